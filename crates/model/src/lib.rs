@@ -1,0 +1,26 @@
+//! Keelhaul's vocabulary: names, requests, errors, checksums and the cluster map.
+
+pub mod checksum;
+mod error;
+pub mod limits;
+
+pub use error::{Error, ErrorKind};
+pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
+
+/// What a client and a gateway say to each other.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub mod object {
+    include!(concat!(env!("OUT_DIR"), "/keelhaul.object.rs"));
+}
+
+/// Chunks, layouts, and the requests that storage nodes serve.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub mod chunk {
+    include!(concat!(env!("OUT_DIR"), "/keelhaul.chunk.rs"));
+}
+
+/// The cluster map.
+#[allow(missing_docs)]
+pub mod cluster {
+    include!(concat!(env!("OUT_DIR"), "/keelhaul.cluster.rs"));
+}

@@ -1,0 +1,23 @@
+//! The sizes that every part of the system agrees on.
+
+/// The longest object name, in bytes of UTF-8.
+pub const MAX_NAME_BYTES: usize = 1024;
+
+/// The longest idempotency key.
+pub const MAX_KEY_BYTES: usize = 128;
+
+/// The most that an object's [`Metadata`](crate::object::Metadata) may take when encoded.
+pub const MAX_METADATA_BYTES: usize = 4096;
+
+/// The largest object.
+pub const MAX_OBJECT_BYTES: u64 = 1 << 40;
+
+/// The largest chunk. Small enough that a master spreads over many disks, and that little is
+/// sent again after a gateway dies.
+pub const MAX_CHUNK_BYTES: u32 = 32 << 20;
+
+/// The most blocks that one append or read moves on a storage link.
+pub const MAX_TRANSFER_BLOCKS: u32 = 64;
+
+/// The most entries in a page of a list.
+pub const MAX_LIST_ENTRIES: u32 = 1000;

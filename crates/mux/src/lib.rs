@@ -1,0 +1,1 @@
+//! Keelhaul connections on tokio and rustls, inside one memory budget.
