@@ -67,7 +67,12 @@ impl BodySum {
         let algorithm = CrcAlgorithm::Crc64Nvme;
         Self {
             size: self.size + next.size,
-            checksum: crc_fast::checksum_combine(algorithm, self.checksum, next.checksum, next.size),
+            checksum: crc_fast::checksum_combine(
+                algorithm,
+                self.checksum,
+                next.checksum,
+                next.size,
+            ),
         }
     }
 }

@@ -3,6 +3,7 @@
 pub mod checksum;
 mod error;
 pub mod limits;
+pub mod units;
 
 pub use error::{Error, ErrorKind};
 pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
