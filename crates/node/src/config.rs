@@ -1,0 +1,191 @@
+//! The parts that every server's config file has, and the loader for such files.
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use keelhaul_model::units::Size;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::{Error, files};
+
+/// The `[node]` table.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// As in its certificate and in the cluster map.
+    pub name: String,
+    /// Keeps a node from using another cluster's map or data.
+    pub cluster_id: String,
+    /// Where it serves the Keelhaul protocol.
+    pub listen: SocketAddr,
+    /// Where it serves `/metrics`, `/healthz` and `/readyz`, if anywhere.
+    pub metrics: Option<SocketAddr>,
+    /// The cluster's CA certificate.
+    pub ca: ConfigPath,
+    /// This node's certificate.
+    pub certificate: ConfigPath,
+    /// This node's private key.
+    pub key: ConfigPath,
+    /// The budget for streams and connections; see [`default_budget`].
+    ///
+    /// [`default_budget`]: crate::machine::default_budget
+    pub memory: Option<Size>,
+    /// Worker threads. By default, one for each core.
+    pub threads: Option<usize>,
+}
+
+/// The `[catalog]` table.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct CatalogConfig {
+    /// The members (`host:port`) of the root shard, whose map leads to everything else.
+    pub endpoints: Vec<String>,
+}
+
+/// A path in a config file. [`load`] makes it relative to that file's folder, so that a node's
+/// folder can be moved, and used from any working directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ConfigPath(pub PathBuf);
+
+thread_local! {
+    /// The folder of the file being loaded: serde has no other way to hand context to a field.
+    static FOLDER: RefCell<PathBuf> = const { RefCell::new(PathBuf::new()) };
+}
+
+impl<'de> Deserialize<'de> for ConfigPath {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let path = PathBuf::deserialize(deserializer)?;
+        Ok(Self(FOLDER.with_borrow(|folder| folder.join(path))))
+    }
+}
+
+impl Deref for ConfigPath {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl AsRef<Path> for ConfigPath {
+    fn as_ref(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl From<PathBuf> for ConfigPath {
+    fn from(path: PathBuf) -> Self {
+        Self(path)
+    }
+}
+
+/// A value for one field, written `table.field=value`. Strings need no quotes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Override {
+    tables: Vec<String>,
+    field: String,
+    value: toml::Value,
+}
+
+impl FromStr for Override {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (path, value) = text.split_once('=').ok_or("expected FIELD=VALUE")?;
+        let mut tables: Vec<_> = path.trim().split('.').map(str::to_owned).collect();
+        let field = tables.pop().filter(|field| !field.is_empty()).ok_or("no field is named")?;
+        let value = value.parse().unwrap_or_else(|_| value.into());
+        Ok(Self { tables, field, value })
+    }
+}
+
+impl Override {
+    /// Sets the field, making the tables that lead to it.
+    pub fn apply(&self, mut table: &mut toml::Table) -> Result<(), String> {
+        for name in &self.tables {
+            let entry = table.entry(name).or_insert_with(|| toml::Table::new().into());
+            table = entry.as_table_mut().ok_or_else(|| format!("`{name}` is not a table"))?;
+        }
+        table.insert(self.field.clone(), self.value.clone());
+        Ok(())
+    }
+}
+
+/// Reads a config file.
+pub fn load<T: DeserializeOwned>(path: &Path, overrides: &[Override]) -> Result<T, Error> {
+    parse(&files::read(path)?, path, overrides)
+}
+
+/// Reads `text` as if it were the config file at `path`.
+pub fn parse<T: DeserializeOwned>(
+    text: &str,
+    path: &Path,
+    overrides: &[Override],
+) -> Result<T, Error> {
+    FOLDER.set(path.parent().map(Path::to_owned).unwrap_or_default());
+    let parsed = parse_overridden(text, overrides);
+    FOLDER.take();
+    parsed.map_err(|reason| Error::Config { path: path.to_owned(), reason: reason.trim().into() })
+}
+
+fn parse_overridden<T: DeserializeOwned>(text: &str, overrides: &[Override]) -> Result<T, String> {
+    if overrides.is_empty() {
+        // Straight from the text, so that an error can point at its line.
+        return toml::from_str(text).map_err(|error| error.to_string());
+    }
+    let mut table = text.parse::<toml::Table>().map_err(|error| error.to_string())?;
+    overrides.iter().try_for_each(|field| field.apply(&mut table))?;
+    table.try_into().map_err(|error: toml::de::Error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Server {
+        node: Config,
+    }
+
+    const TEXT: &str = r#"[node]
+        name = "gateway-0"
+        cluster_id = "c"
+        listen = "127.0.0.1:7400"
+        ca = "../ca.pem"
+        certificate = "node.pem"
+        key = "/secrets/node.key"
+    "#;
+
+    fn server(text: &str, overrides: &[&str]) -> Result<Server, Error> {
+        let overrides: Vec<_> = overrides.iter().map(|text| text.parse().unwrap()).collect();
+        parse(text, Path::new("/etc/keelhaul/node.toml"), &overrides)
+    }
+
+    #[test]
+    fn paths_are_relative_to_the_file() {
+        let node = server(TEXT, &[]).unwrap().node;
+        assert_eq!(&*node.certificate, Path::new("/etc/keelhaul/node.pem"));
+        assert_eq!(&*node.key, Path::new("/secrets/node.key"));
+    }
+
+    #[test]
+    fn a_mistyped_field_is_named_with_its_file_and_line() {
+        let error = server(&format!("{TEXT}memroy = \"1GiB\""), &[]).unwrap_err().to_string();
+        for part in ["/etc/keelhaul/node.toml", "line 8", "unknown field `memroy`", "`memory`"] {
+            assert!(error.contains(part), "{error}");
+        }
+    }
+
+    #[test]
+    fn overrides_are_typed_and_checked() {
+        let node = server(TEXT, &["node.memory=64MiB", "node.threads=3"]).unwrap().node;
+        assert_eq!((node.memory, node.threads), (Some(Size::mib(64)), Some(3)));
+        assert!(server(TEXT, &["node.memory=lots"]).is_err());
+        assert!(server(TEXT, &["node.name.first=x"]).is_err());
+    }
+}

@@ -1,0 +1,16 @@
+//! What every Keelhaul server shares: config, certificates, tokens, metrics and shutdown.
+
+pub mod config;
+mod error;
+pub mod files;
+pub mod machine;
+pub mod pki;
+pub mod process;
+mod role;
+pub mod token;
+
+pub use config::{CatalogConfig, Config, ConfigPath};
+pub use error::Error;
+pub use pki::Pem;
+pub use process::Shutdown;
+pub use role::{Peer, Role};

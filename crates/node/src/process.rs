@@ -1,0 +1,60 @@
+//! What a server process does once, at its start: logs, limits and signals.
+
+use std::io::{self, IsTerminal};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Cancelled when it is time to drain and stop.
+pub type Shutdown = tokio_util::sync::CancellationToken;
+
+/// Sends logs to standard error.
+///
+/// `KEELHAUL_LOG` chooses what is logged (`debug`, or `info,keelhaul_keeper=debug`), and
+/// `KEELHAUL_LOG_FORMAT=json` makes each line a JSON object.
+pub fn init_logging(default: Level) {
+    let chosen = std::env::var("KEELHAUL_LOG").ok().and_then(|text| text.parse().ok());
+    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(default));
+    // A full disk under the log must not take the node down with it.
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = match std::env::var("KEELHAUL_LOG_FORMAT").as_deref() {
+        Ok("json") => lines.json().flatten_event(true).boxed(),
+        _ => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+    };
+    // This fails only if logging is set up already.
+    tracing_subscriber::registry().with(lines).with(filter).try_init().ok();
+}
+
+/// Raises the limit on open files as far as is allowed. The usual 1,024 is too few connections.
+pub fn raise_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "the limit on open files stays as it is");
+    }
+}
+
+/// A [`Shutdown`] that SIGTERM or SIGINT cancels. A second signal ends the process at once.
+pub fn shutdown_on_signal() -> io::Result<Shutdown> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut next = async move || {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    let shutdown = Shutdown::new();
+    let trigger = shutdown.clone();
+    tokio::spawn(async move {
+        next().await;
+        tracing::info!("shutting down");
+        sd_notify::notify(&[sd_notify::NotifyState::Stopping]).ok();
+        trigger.cancel();
+        next().await;
+        std::process::exit(130);
+    });
+    Ok(shutdown)
+}
