@@ -1,0 +1,46 @@
+# `make demo` shows Keelhaul at work. `make test` runs every check. Each sets up what it needs.
+
+CARGO ?= cargo
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod))
+
+# Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
+export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
+
+.PHONY: build debug demo test lint format setup clean
+
+## Leaves target/release/keelhaul, with keelhaul-catalog beside it.
+build: setup
+	$(CARGO) build --locked --release --package keelhaul
+	scripts/build-catalog $(TARGET)/release
+
+## The same in target/debug, with debug assertions. The end-to-end tests run these.
+debug: setup
+	$(CARGO) build --locked --package keelhaul
+	scripts/build-catalog $(TARGET)/debug
+
+demo: build
+	scripts/demo $(TARGET)/release/keelhaul
+
+test: setup
+	scripts/build-catalog $(TARGET)/debug
+	$(CARGO) test --locked --workspace --no-fail-fast
+	@set -e; for module in $(GO_MODULES); do echo "go test in $$module"; go -C $$module test ./...; done
+
+lint: setup
+	scripts/setup rustfmt clippy
+	$(CARGO) fmt --all --check
+	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --locked --workspace --no-deps
+	@set -e; for module in $(GO_MODULES); do echo "gofmt and go vet in $$module"; \
+		if gofmt -l $$module | grep .; then exit 1; fi; go -C $$module vet ./...; done
+
+format:
+	$(CARGO) fmt --all
+	gofmt -w $(GO_MODULES)
+
+setup:
+	@scripts/setup
+
+clean:
+	$(CARGO) clean

@@ -1,0 +1,31 @@
+//! The `keelhaul` binary: every server, the local cluster launcher, and the client's commands.
+
+mod allocator;
+mod commands;
+mod exit;
+mod runtime;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Object storage for programs that share a few connections among many streams.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let command = Cli::parse().command;
+    keelhaul_node::process::init_logging(command.log_level());
+    keelhaul_node::process::raise_file_limit();
+    match command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("keelhaul: {error:#}");
+            exit::code(&error)
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! The async runtime. Each command makes its own, since only it knows how many threads it wants.
+
+use anyhow::Context;
+
+/// Runs `work` with so many worker threads, or with one for each core.
+pub(crate) fn block_on<T>(
+    threads: Option<usize>,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.unwrap_or_else(keelhaul_node::machine::cores).max(1))
+        .enable_all()
+        .build()
+        .context("cannot start the runtime")?;
+    let result = runtime.block_on(work);
+    // A thread that is blocked on a pipe or a dead disk must not keep the process from ending.
+    runtime.shutdown_background();
+    result
+}
