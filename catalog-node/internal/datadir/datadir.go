@@ -1,0 +1,229 @@
+// Package datadir owns a member's data folder: who it belongs to, who is using
+// it, and whether it is known to have lost anything.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"syscall"
+)
+
+const (
+	labelFile    = "keelhaul-catalog.json"
+	labelFormat  = 1
+	etcdFolder   = "member" // etcd's choice
+	damagedAside = "member.damaged"
+
+	// OverrideFile is what an operator creates to end a wait for proof.
+	OverrideFile = "proceed-without-proof"
+)
+
+// Owner is the member that a folder belongs to.
+type Owner struct {
+	Cluster string   `json:"cluster"`
+	Shard   uint32   `json:"shard"`
+	Name    string   `json:"name"`
+	Members []string `json:"members"` // sorted
+}
+
+func (o Owner) String() string {
+	return fmt.Sprintf("%s of shard %d %v in cluster %s", o.Name, o.Shard, o.Members, o.Cluster)
+}
+
+// State is what a folder knows about itself. It cannot know that it is old.
+type State string
+
+const (
+	// Created folders belong to a new shard, and have taken part in nothing.
+	Created State = "created"
+	// Kept folders have lost nothing, as far as they can tell.
+	Kept State = "kept"
+	// Lost folders were found empty or damaged, and have not caught up yet.
+	Lost State = "lost"
+)
+
+type label struct {
+	Format int   `json:"format"`
+	Owner  Owner `json:"owner"`
+	State  State `json:"state"`
+}
+
+// Dir is a data folder, locked until the process ends.
+type Dir struct {
+	Path string
+	// HadLog says whether Open found a Raft log to start from.
+	HadLog bool
+
+	lock  *os.File
+	label label
+}
+
+// Create formats an empty folder for a member of a shard that has never run.
+func Create(path string, owner Owner) error {
+	dir, err := claim(path, owner)
+	if err != nil {
+		return err
+	}
+	defer dir.lock.Close()
+	if dir.State() != "" {
+		return fmt.Errorf("data folder %s is already formatted; --create is only for a new shard", path)
+	}
+	return dir.mark(Created)
+}
+
+// Open locks the folder for its owner. A missing or empty one is Lost.
+func Open(path string, owner Owner) (*Dir, error) {
+	dir, err := claim(path, owner)
+	if err != nil {
+		return nil, err
+	}
+	dir.TakeOverride() // An override answers one wait; it must not outlive its process.
+
+	logs, _ := fs.Glob(os.DirFS(path), etcdFolder+"/wal/*.wal")
+	switch {
+	case dir.State() == Created:
+		// Whatever is here is a first start that was cut short.
+		err = os.RemoveAll(filepath.Join(path, etcdFolder))
+	case len(logs) == 0:
+		if err = dir.mark(Lost); err == nil {
+			err = dir.SetAside()
+		}
+	default:
+		dir.HadLog = true
+		// After a crash the log's tail may be in the page cache only, and we
+		// are about to tell the others that we hold it.
+		err = syncPath(filepath.Join(path, logs[len(logs)-1]))
+	}
+	return dir, err
+}
+
+// State returns the folder's state.
+func (d *Dir) State() State { return d.label.State }
+
+// MarkKept records that the folder holds all that it should.
+func (d *Dir) MarkKept() error {
+	if d.State() == Kept {
+		return nil
+	}
+	return d.mark(Kept)
+}
+
+// SetAside moves etcd's files out of its way. The next Open finds the folder Lost.
+func (d *Dir) SetAside() error {
+	from, to := filepath.Join(d.Path, etcdFolder), filepath.Join(d.Path, damagedAside)
+	if _, err := os.Stat(from); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, err := os.Stat(to); err == nil {
+		// The first copy is the one that may hold something of value.
+		to = filepath.Join(to, "again")
+		if err := os.RemoveAll(to); err != nil {
+			return err
+		}
+	}
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return d.lock.Sync()
+}
+
+// RemoveSetAside deletes what SetAside kept.
+func (d *Dir) RemoveSetAside() error { return os.RemoveAll(filepath.Join(d.Path, damagedAside)) }
+
+// TakeOverride reports whether an operator has created OverrideFile, and uses it up.
+func (d *Dir) TakeOverride() bool {
+	return os.Remove(filepath.Join(d.Path, OverrideFile)) == nil
+}
+
+func claim(path string, owner Owner) (*Dir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	dir := &Dir{Path: path, lock: lock, label: label{Format: labelFormat, Owner: owner}}
+	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errors.New("is in use by another process")
+	} else if err == nil {
+		err = dir.readLabel()
+	}
+	if err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data folder %s %w", path, err)
+	}
+	return dir, nil
+}
+
+func (d *Dir) readLabel() error {
+	text, err := os.ReadFile(filepath.Join(d.Path, labelFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.checkEmpty()
+	}
+	var found label
+	if err == nil {
+		err = json.Unmarshal(text, &found)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("has an unreadable %s: %w", labelFile, err)
+	case found.Format != labelFormat:
+		return fmt.Errorf("has format %d, and this program reads %d", found.Format, labelFormat)
+	case !reflect.DeepEqual(found.Owner, d.label.Owner):
+		return fmt.Errorf("belongs to %v, not to %v", found.Owner, d.label.Owner)
+	case found.State != Created && found.State != Kept && found.State != Lost:
+		return fmt.Errorf("is in the unknown state %q", found.State)
+	}
+	d.label = found
+	return nil
+}
+
+func (d *Dir) checkEmpty() error {
+	entries, err := os.ReadDir(d.Path)
+	if err != nil {
+		return fmt.Errorf("cannot be listed: %w", err)
+	}
+	for _, entry := range entries {
+		switch entry.Name() {
+		case "lost+found", labelFile + ".new", OverrideFile:
+		default:
+			return fmt.Errorf("holds %q but no %s, so it is not a catalog member's", entry.Name(), labelFile)
+		}
+	}
+	return nil
+}
+
+func (d *Dir) mark(state State) error {
+	d.label.State = state
+	text, err := json.Marshal(d.label)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(d.Path, labelFile)
+	if err := os.WriteFile(path+".new", append(text, '\n'), 0o600); err != nil {
+		return err
+	}
+	if err := syncPath(path + ".new"); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return errors.Join(d.lock.Sync(), syncPath(filepath.Dir(d.Path)))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}

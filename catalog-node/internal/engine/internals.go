@@ -1,0 +1,44 @@
+package engine
+
+import (
+	"net/http"
+	"reflect"
+	"unsafe"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
+)
+
+// internals are the four private fields of etcd's server that the guard needs.
+// etcd has no hook between its network and its Raft node, and the alternatives
+// are a fork, or a proxy that decodes and copies every message.
+//
+// This is the program's only use of unsafe. Fields are found by name and
+// checked by type, so an etcd that moves one fails at once on every start. They
+// are written only before the server starts.
+type internals struct {
+	node       *raft.Node
+	log        **raft.MemoryStorage
+	transport  *rafthttp.Transporter
+	peerClient *http.RoundTripper
+}
+
+func internalsOf(server *etcdserver.EtcdServer) internals {
+	fields := reflect.ValueOf(server).Elem()
+	raftFields := fields.FieldByName("r")
+	return internals{
+		node:       field[raft.Node](raftFields, "Node"),
+		log:        field[*raft.MemoryStorage](raftFields, "raftStorage"),
+		transport:  field[rafthttp.Transporter](raftFields, "transport"),
+		peerClient: field[http.RoundTripper](fields, "peerRt"),
+	}
+}
+
+func field[T any](parent reflect.Value, name string) *T {
+	found := parent.FieldByName(name)
+	if !found.IsValid() || found.Type() != reflect.TypeFor[T]() {
+		panic("this version of etcd has no field " + name + " of the expected type")
+	}
+	return (*T)(unsafe.Pointer(found.UnsafeAddr()))
+}

@@ -1,0 +1,5 @@
+//go:build !defects
+
+package member
+
+const oldDiskVotes = false

@@ -1,0 +1,69 @@
+// Command keelhaul-catalog runs one member of one catalog shard: an embedded
+// etcd, behind a guard that keeps an old or empty disk from undoing writes.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"keelhaul/catalog-node/internal/config"
+	"keelhaul/catalog-node/internal/datadir"
+	"keelhaul/catalog-node/internal/member"
+)
+
+func main() {
+	path := flag.String("config", "", "the member's TOML `file`")
+	create := flag.Bool("create", false, "format data_dir for a shard that has never run, and exit")
+	flag.Parse()
+	if *path == "" || flag.NArg() > 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err := run(*path, *create); err != nil {
+		fmt.Fprintln(os.Stderr, "keelhaul-catalog:", err)
+		os.Exit(1)
+	}
+}
+
+func run(path string, create bool) error {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	if create {
+		return datadir.Create(cfg.DataDir, member.Owner(cfg))
+	}
+
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", cfg.Name))
+	tuneRuntime(cfg.Threads)
+	// etcd's dialer would send the shard's own traffic through a web proxy.
+	os.Unsetenv("HTTPS_PROXY")
+	os.Unsetenv("https_proxy")
+
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	err = member.Run(ctx, cfg)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case errors.Is(err, member.ErrStartAgain):
+		return startAgain()
+	default:
+		return err
+	}
+}
+
+// startAgain replaces this process with a fresh one that has the same id.
+func startAgain() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
+}
