@@ -1,0 +1,320 @@
+//! The connection after its handshake: what the application may ask of it.
+//!
+//! [`receive`] has what the peer may ask, and [`transmit`] what is written when.
+
+mod receive;
+mod transmit;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+pub use self::receive::Event;
+use crate::credit::Reclaim;
+use crate::schedule::Turns;
+use crate::stream::{Last, Stream};
+use crate::{Balance, Code, MAX_MESSAGE, MAX_NOTE, StreamId};
+
+/// How many frames that make no progress a peer may send between two ticks (T-62). An honest
+/// peer sends a few for each stream, and earns more with every block, so it never comes close.
+const PATIENCE: u32 = 16 * 1024;
+
+/// What each block or new stream adds to that.
+const PATIENCE_EARNED: u32 = 8;
+
+/// Which end of a connection this is. Only the client opens streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Side {
+    /// The end that dialled.
+    Client,
+    /// The end that listened.
+    Server,
+}
+
+/// One end of a connection. `B` is a block waiting to be sent.
+///
+/// Calls about a stream that has ended do nothing, since the peer can end one at any time.
+/// Messages that are over their limit are the caller's bug, and panic.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Connection<B> {
+    side: Side,
+    /// Stream 0 is always here: its upload credit is the opening allowance.
+    streams: BTreeMap<StreamId, Box<Stream<B>>>,
+    balance: Balance,
+    slots: Slots,
+    pings: Pings,
+    /// Streams that may have a control frame due, each at most once.
+    control: VecDeque<StreamId>,
+    turns: Turns,
+    /// A GOAWAY that is still to be written.
+    goaway: Option<(Code, Bytes)>,
+    /// Set when either side goes away: no later stream is processed.
+    last_stream: Option<StreamId>,
+    patience: u32,
+}
+
+/// Stream slots are credit too, counted by stream number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Slots {
+    /// The newest stream.
+    opened: u32,
+    /// The newest stream whose OPEN has been written or read.
+    on_wire: u32,
+    /// The limit that has been written or read.
+    limit: u32,
+    /// The limit that the server has decided on, or that the client would like.
+    target: u32,
+    /// The last limit that the client asked for.
+    asked: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Pings {
+    due: bool,
+    sent: u64,
+    answered: u64,
+    /// Only the peer's latest ping is answered (T-51).
+    to_answer: Option<u64>,
+}
+
+impl<B> Connection<B> {
+    /// A connection on which HELLO and WELCOME have passed. It has no slots and no credit.
+    pub fn new(side: Side) -> Self {
+        Self {
+            side,
+            streams: BTreeMap::from([(StreamId::CONNECTION, Box::new(Stream::new()))]),
+            balance: Balance::default(),
+            slots: Slots::default(),
+            pings: Pings::default(),
+            control: VecDeque::new(),
+            turns: Turns::default(),
+            goaway: None,
+            last_stream: None,
+            patience: PATIENCE,
+        }
+    }
+
+    /// Opens a stream, if this is a client with a slot and nobody is going away.
+    ///
+    /// What is granted or queued before the next [`poll_frame`](Self::poll_frame) leaves with it.
+    pub fn open(&mut self, request: Bytes) -> Option<StreamId> {
+        assert!(request.len() <= MAX_MESSAGE);
+        if self.side == Side::Server || self.spare_slots() == 0 || self.is_going_away() {
+            return None;
+        }
+        self.slots.opened += 1;
+        let id = StreamId(self.slots.opened);
+        self.streams.insert(id, Box::new(Stream::new()));
+        self.change(id, |stream| stream.request = Some(request));
+        Some(id)
+    }
+
+    /// Sends the server's head. It must come before the first block.
+    pub fn send_head(&mut self, id: StreamId, head: Bytes) {
+        assert!(self.side == Side::Server && head.len() <= MAX_MESSAGE);
+        self.change(id, |stream| stream.head = Some(head));
+    }
+
+    /// Sends a note, in place of any that has not left yet.
+    pub fn send_note(&mut self, id: StreamId, note: Bytes) {
+        assert!(note.len() <= MAX_NOTE);
+        self.change(id, |stream| stream.note = Some(note));
+    }
+
+    /// Queues a block, which must not be empty. Returns false if the body has ended.
+    pub fn send(&mut self, id: StreamId, checksum: u32, block: B) -> bool {
+        let accepted = self.change(id, |stream| {
+            stream.expected = stream.expected.saturating_sub(1);
+            stream.accepts_blocks().then(|| stream.blocks.push_back((checksum, block)))
+        });
+        accepted.flatten().is_some()
+    }
+
+    /// Says that `blocks` more would be queued, given the credit. Returns whether that is more
+    /// than there is, so that a frame may be due.
+    pub fn expect(&mut self, id: StreamId, blocks: u32) -> bool {
+        let short = self.change(id, |stream| {
+            stream.expected = blocks;
+            stream.blocks.len() as u64 + u64::from(blocks) > stream.credit()
+        });
+        short.unwrap_or(false)
+    }
+
+    /// Takes back the queued blocks that there is no credit for.
+    pub fn retract(&mut self, id: StreamId) -> impl Iterator<Item = B> + use<B> {
+        let uncovered = self.change(id, |stream| {
+            // With the last frame queued, a shorter body would pass for the whole.
+            let covered = if stream.accepts_blocks() { stream.credit() } else { u64::MAX };
+            stream.blocks.split_off(covered.min(stream.blocks.len() as u64) as usize)
+        });
+        uncovered.into_iter().flatten().map(|(_, block)| block)
+    }
+
+    /// Sends the client's end mark after the queued blocks.
+    pub fn end(&mut self, id: StreamId, trailer: Bytes) {
+        assert!(self.side == Side::Client && trailer.len() <= MAX_NOTE);
+        self.change(id, |stream| {
+            if stream.accepts_blocks() {
+                stream.expected = 0;
+                stream.last = Some(Last::End(trailer));
+            }
+        });
+    }
+
+    /// Ends a stream. [`Code::OK`] follows the queued blocks; any other code drops them, along
+    /// with an end mark that has not left (T-17). Only the first call counts.
+    ///
+    /// No more blocks will be reported, so the memory behind its credit is free at once.
+    pub fn close(&mut self, id: StreamId, code: Code, payload: Bytes) {
+        assert!(id != StreamId::CONNECTION && payload.len() <= MAX_MESSAGE);
+        let inflow = self.change(id, |stream| {
+            if !stream.is_closing() {
+                if code != Code::OK {
+                    stream.blocks.clear();
+                }
+                stream.expected = 0;
+                stream.last = Some(Last::Close(code, payload));
+            }
+            stream.inflow.take()
+        });
+        self.balance.close_inflow(inflow.flatten());
+    }
+
+    /// Forgets a stream and its queued blocks without telling the peer, because the connection
+    /// has been lost.
+    pub fn abandon(&mut self, id: StreamId) {
+        assert!(id != StreamId::CONNECTION);
+        self.streams.remove(&id);
+    }
+
+    /// Lets the peer send `blocks` more, for which the caller has memory. On
+    /// [`StreamId::CONNECTION`], a server adds to the opening allowance.
+    pub fn grant(&mut self, id: StreamId, blocks: u32) {
+        self.change(id, |stream| {
+            stream.inflow.as_mut().map(|flow| flow.unannounced += u64::from(blocks))
+        });
+    }
+
+    /// Asks for a stream's unspent credit back, and pings to find out whether it came (T-25).
+    pub fn reclaim(&mut self, id: StreamId) {
+        let asked = self.change(id, |stream| {
+            let flow = stream.inflow.as_mut().filter(|flow| flow.reclaim == Reclaim::None);
+            flow.map(|flow| flow.reclaim = Reclaim::Due)
+        });
+        self.pings.due |= asked.flatten().is_some();
+    }
+
+    /// Lets the client open `slots` more streams. Stream numbers are never reused, so once they
+    /// run out the server goes away.
+    pub fn grant_slots(&mut self, slots: u32) {
+        assert!(self.side == Side::Server);
+        self.slots.target = self.slots.target.saturating_add(slots);
+        if self.slots.target == u32::MAX && !self.is_going_away() {
+            self.go_away(Code::OK, Bytes::new());
+        }
+    }
+
+    /// Tells the server that this many callers are waiting to open streams.
+    pub fn want_slots(&mut self, callers: u32) {
+        assert!(self.side == Side::Client);
+        self.slots.target = self.slots.opened.saturating_add(callers);
+    }
+
+    /// Asks the peer for a sign of life.
+    pub fn ping(&mut self) {
+        self.pings.due = true;
+    }
+
+    /// Stops new streams, and tells the peer why (T-55).
+    pub fn go_away(&mut self, code: Code, payload: Bytes) {
+        assert!(payload.len() <= MAX_MESSAGE);
+        self.last_stream.get_or_insert(StreamId(self.slots.opened));
+        self.goaway = Some((code, payload));
+    }
+
+    /// Notes that time has passed, which renews the peer's right to send idle frames.
+    pub fn tick(&mut self) {
+        self.patience = PATIENCE;
+    }
+
+    /// Whether the stream's last frame is still to be written or read.
+    pub fn is_open(&self, id: StreamId) -> bool {
+        self.streams.contains_key(&id)
+    }
+
+    /// How many streams are open.
+    pub fn open_streams(&self) -> usize {
+        self.streams.len() - 1
+    }
+
+    /// How many streams are waiting for the socket.
+    pub fn sending_streams(&self) -> usize {
+        self.turns.len()
+    }
+
+    /// The stream that was opened last.
+    pub fn newest(&self) -> StreamId {
+        StreamId(self.slots.opened)
+    }
+
+    /// Whether the peer has certainly not processed a stream, and never will (T-56).
+    pub fn is_unprocessed(&self, id: StreamId) -> bool {
+        id.0 > self.slots.on_wire || self.last_stream.is_some_and(|last| id > last)
+    }
+
+    /// Whether either side has decided to go away.
+    pub fn is_going_away(&self) -> bool {
+        self.last_stream.is_some()
+    }
+
+    /// Whether a ping is due or unanswered.
+    pub fn is_pinging(&self) -> bool {
+        self.pings.due || self.pings.answered < self.pings.sent
+    }
+
+    /// Slots that are granted and not yet used.
+    pub fn spare_slots(&self) -> u32 {
+        let limit = if self.side == Side::Server { self.slots.target } else { self.slots.limit };
+        limit - self.slots.opened
+    }
+
+    /// How many blocks the stream may send, queued ones included.
+    pub fn credit(&self, id: StreamId) -> u64 {
+        self.streams.get(&id).map_or(0, |stream| stream.credit())
+    }
+
+    /// How many of the stream's blocks are waiting to leave.
+    pub fn queued(&self, id: StreamId) -> u32 {
+        self.streams.get(&id).map_or(0, |stream| stream.blocks.len() as u32)
+    }
+
+    /// How many more blocks may be reported for the stream: what memory must stand behind.
+    pub fn promised(&self, id: StreamId) -> u64 {
+        let flow = self.streams.get(&id).and_then(|stream| stream.inflow.as_ref());
+        flow.map_or(0, |flow| flow.window.available() + flow.unannounced)
+    }
+
+    /// The connection's own windows.
+    pub fn balance(&self) -> Balance {
+        self.balance
+    }
+
+    /// Changes a stream, if it is still open, and lines it up for whatever is then due.
+    fn change<T>(&mut self, id: StreamId, change: impl FnOnce(&mut Stream<B>) -> T) -> Option<T> {
+        let stream = self.streams.get_mut(&id)?;
+        let result = change(stream);
+        if !stream.in_control_queue {
+            stream.in_control_queue = true;
+            self.control.push_back(id);
+        }
+        if !stream.in_turns && stream.can_send() {
+            stream.in_turns = true;
+            self.turns.join(id, stream.sent());
+        }
+        Some(result)
+    }
+
+    fn note_progress(&mut self) {
+        self.patience = (self.patience + PATIENCE_EARNED).min(PATIENCE);
+    }
+}
