@@ -1,1 +1,32 @@
 //! Keelhaul connections on tokio and rustls, inside one memory budget.
+//!
+//! A [`Dialer`] makes a [`Connection`], on which requests are opened; a [`Server`] hands each
+//! request to a [`Service`]. Both ends then hold a [`Stream`], which moves [`Block`]s, and is also
+//! an ordinary async reader and writer. Dropping it cancels the request.
+//!
+//! Every block lives in a page of the process's [`Budget`], and every unit of credit that a peer
+//! holds has a page set aside for it. So the task that reads a socket never waits for a stream,
+//! and a stream that stops holds nothing but its own pages.
+//!
+//! `keelhaul-wire` keeps the ledger and the rules. This crate adds what needs a clock, a socket
+//! or a view of the whole process: how much credit to give, and when to take it back.
+
+mod budget;
+mod config;
+mod dial;
+mod driver;
+mod error;
+mod io;
+mod listen;
+mod socket;
+mod state;
+mod stream;
+pub mod tls;
+
+pub use budget::{Account, Block, Budget, Charge, Lease, Page, Usage};
+pub use config::Config;
+pub use dial::{Connection, Credit, Dialer, Open};
+pub use error::{Error, Loss};
+pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};
+pub use listen::{Admitted, Hello, Server, Service};
+pub use stream::Stream;

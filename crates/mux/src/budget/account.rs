@@ -1,0 +1,219 @@
+//! Who holds the pages, and how the surplus is shared among them.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::task::{Poll, Waker};
+use std::{fmt, iter, mem};
+
+use parking_lot::Mutex;
+
+use super::{Budget, Buffer, Charge, PAGE_BYTES, Page, Purpose};
+
+/// A tenant, a connection or a stream, as a holder of pages. Clones are the same account.
+///
+/// An account may hold a multiple of what is still *free* to its parent, so shares shrink by
+/// themselves as memory fills, nobody needs to know how many others there are, and however many
+/// stop with their pages in hand, some are left for a newcomer.
+#[derive(Clone)]
+pub struct Account(pub(super) Arc<Node>);
+
+pub(super) struct Node {
+    pub(super) budget: Budget,
+    parent: Option<Account>,
+    /// In eighths: how many pages it may hold for each that its parent could still take.
+    weight: u64,
+    /// Its own pages and its children's.
+    held: AtomicU32,
+    /// `watchers` are woken when `held` falls below this.
+    alarm: AtomicU32,
+    watchers: Mutex<Vec<Waker>>,
+}
+
+/// Alone, a tenant can have 8/9 of the surplus, a connection 2/3 of that, and a stream 1/9 of that.
+const TENANT_WEIGHT: u64 = 64;
+const CONNECTION_WEIGHT: u64 = 16;
+const STREAM_WEIGHT: u64 = 1;
+
+impl Account {
+    pub(super) fn tenant(budget: Budget) -> Self {
+        Self::new(budget, None, TENANT_WEIGHT)
+    }
+
+    /// A new account within this one's share.
+    #[must_use]
+    pub fn child(&self) -> Self {
+        let weight = if self.0.parent.is_none() { CONNECTION_WEIGHT } else { STREAM_WEIGHT };
+        Self::new(self.0.budget.clone(), Some(self.clone()), weight)
+    }
+
+    fn new(budget: Budget, parent: Option<Self>, weight: u64) -> Self {
+        let (held, alarm, watchers) = Default::default();
+        Self(Arc::new(Node { budget, parent, weight, held, alarm, watchers }))
+    }
+
+    /// The budget that this account is part of.
+    pub fn budget(&self) -> &Budget {
+        &self.0.budget
+    }
+
+    /// How many pages it and its children hold, filled or not.
+    pub fn held(&self) -> u32 {
+        self.0.held.load(SeqCst)
+    }
+
+    /// Takes between one page and `most`.
+    ///
+    /// An account that holds nothing always gets a page in the end. One that holds some gets only
+    /// surplus, and may have to wait for its own to be freed: so never wait here while keeping
+    /// pages of the same account that nobody else will free.
+    pub async fn lease(&self, most: u32) -> Lease {
+        loop {
+            let held = self.held();
+            if let Some(lease) = self.try_lease(most.max(1)) {
+                return lease;
+            }
+            if held == 0 {
+                return self.adopt(self.budget().wait_for(Purpose::Progress, PAGE_BYTES).await);
+            }
+            poll_fn(|cx| match self.watch(held, cx.waker()) {
+                true => Poll::Pending,
+                false => Poll::Ready(()),
+            })
+            .await;
+        }
+    }
+
+    /// Takes up to `most` pages of this account's share of the surplus, if it has any left.
+    pub fn try_lease(&self, most: u32) -> Option<Lease> {
+        let pages = self.budget().take_surplus(|free| self.share(free).min(most.into()) as u32);
+        if pages < most {
+            self.budget().note_refusal();
+        }
+        (pages > 0).then(|| self.count(pages))
+    }
+
+    /// A lease of no pages.
+    pub fn empty_lease(&self) -> Lease {
+        Lease { account: self.clone(), pages: 0 }
+    }
+
+    /// Turns a charge for one page into a lease of it.
+    pub(crate) fn adopt(&self, charge: Charge) -> Lease {
+        debug_assert_eq!(charge.bytes, PAGE_BYTES);
+        charge.into_pages();
+        self.count(1)
+    }
+
+    /// Arranges a wake-up when fewer than `pages` are held. Returns false if that is so already.
+    pub(crate) fn watch(&self, pages: u32, waker: &Waker) -> bool {
+        let mut watchers = self.0.watchers.lock();
+        if !watchers.iter().any(|watcher| watcher.will_wake(waker)) {
+            watchers.push(waker.clone());
+        }
+        self.0.alarm.fetch_max(pages, SeqCst);
+        self.held() >= pages
+    }
+
+    /// How many of `free` pages this account may take: the most `x` for which
+    /// `held + x <= weight * (room - x)`, where `room` is what its parent may take.
+    fn share(&self, free: u64) -> u64 {
+        let room = self.0.parent.as_ref().map_or(free, |parent| parent.share(free));
+        let held = u64::from(self.0.held.load(Relaxed));
+        (self.0.weight * room).saturating_sub(8 * held) / (self.0.weight + 8)
+    }
+
+    fn count(&self, pages: u32) -> Lease {
+        for node in self.lineage() {
+            node.held.fetch_add(pages, SeqCst);
+        }
+        Lease { account: self.clone(), pages }
+    }
+
+    fn uncount(&self, pages: u32) {
+        for node in self.lineage() {
+            if node.held.fetch_sub(pages, SeqCst) - pages < node.alarm.load(SeqCst) {
+                let watchers = {
+                    let mut watchers = node.watchers.lock();
+                    node.alarm.store(0, SeqCst);
+                    mem::take(&mut *watchers)
+                };
+                watchers.into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+
+    pub(super) fn release(&self, pages: u32) {
+        // The budget first, so that whoever is woken finds the pages there.
+        self.budget().release(u64::from(pages) * PAGE_BYTES);
+        self.uncount(pages);
+    }
+
+    fn lineage(&self) -> impl Iterator<Item = &Node> {
+        iter::successors(Some(&*self.0), |node| node.parent.as_ref().map(|parent| &*parent.0))
+    }
+}
+
+impl fmt::Debug for Account {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Account").field("held", &self.held()).finish()
+    }
+}
+
+/// The right to some pages. It uses no real memory until they are taken out of it.
+#[derive(Debug)]
+#[must_use = "the pages are given back when this is dropped"]
+pub struct Lease {
+    account: Account,
+    pages: u32,
+}
+
+impl Lease {
+    /// How many pages are left.
+    pub fn pages(&self) -> u32 {
+        self.pages
+    }
+
+    /// Whose they are.
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
+    /// Takes out an empty page.
+    pub fn page(&mut self) -> Option<Page> {
+        (self.pages > 0).then(Buffer::default).and_then(|buffer| self.cover(buffer))
+    }
+
+    /// Takes out up to `pages` as a lease of their own.
+    pub fn split(&mut self, pages: u32) -> Self {
+        let pages = pages.min(self.pages);
+        self.pages -= pages;
+        Self { account: self.account.clone(), pages }
+    }
+
+    /// Takes over the pages of another lease from the same budget, whichever account's it is.
+    pub fn merge(&mut self, mut other: Self) {
+        assert!(Arc::ptr_eq(&self.account.budget().0, &other.account.budget().0));
+        let pages = mem::take(&mut other.pages);
+        if pages > 0 && !Arc::ptr_eq(&self.account.0, &other.account.0) {
+            self.account.count(pages).pages = 0;
+            other.account.uncount(pages);
+        }
+        self.pages += pages;
+    }
+
+    /// Spends one page of the lease on a buffer that exists already.
+    pub(crate) fn cover(&mut self, buffer: Buffer) -> Option<Page> {
+        self.pages = self.pages.checked_sub(1)?;
+        Some(Page::new(buffer, self.account.clone()))
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        if self.pages > 0 {
+            self.account.release(self.pages);
+        }
+    }
+}

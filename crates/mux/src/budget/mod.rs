@@ -1,0 +1,310 @@
+//! The process's memory budget.
+//!
+//! Everything is taken from one counter, but each [`Purpose`] must stop at its own ceiling, and
+//! the more it is needed to free other memory, the higher that is:
+//!
+//! ```text
+//!   0%                                   80%         92%        97%        100%
+//!   | surplus: larger windows, read-ahead | admission | progress | essential |
+//! ```
+//!
+//! So pressure first stops windows from growing, then admits fewer streams, and still leaves each
+//! admitted stream a page to move with, and a link to move it over.
+
+mod account;
+mod page;
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
+use std::{fmt, mem};
+
+use keelhaul_wire::BLOCK_SIZE;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+pub use self::account::{Account, Lease};
+pub(crate) use self::page::Buffer;
+pub use self::page::{Block, Page};
+
+pub(crate) const PAGE_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// What memory is wanted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A link or a request to another node, without which held pages could not be passed on.
+    Essential,
+    /// What an admitted stream needs to go on at all, such as its first page.
+    Progress,
+    /// A stream slot.
+    Stream,
+    /// A connection from a client.
+    Connection,
+    /// Whatever only makes things faster.
+    Surplus,
+}
+
+impl Purpose {
+    /// Those that may wait in line, most urgent first.
+    const QUEUED: [Self; 3] = [Self::Essential, Self::Progress, Self::Stream];
+
+    /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
+    /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
+    /// go further than streams, or a busy server could never be joined.
+    fn ceilings(self) -> (u64, u64) {
+        match self {
+            Self::Essential => (100, 100),
+            Self::Progress => (97, 100),
+            Self::Connection => (92, 85),
+            Self::Stream => (92, 78),
+            Self::Surplus => (80, 100),
+        }
+    }
+}
+
+/// One process's memory for streams. Clones share it.
+#[derive(Clone)]
+pub struct Budget(Arc<Inner>);
+
+struct Inner {
+    limit: u64,
+    /// Charges and leased pages, in bytes. It never passes `limit`.
+    used: AtomicU64,
+    /// The charges among them.
+    overhead: AtomicU64,
+    /// The leased pages that exist.
+    filled_pages: AtomicU64,
+    /// How often surplus was asked for and not fully given.
+    refusals: AtomicU64,
+    refused: Notify,
+    /// The total length of `queues`, so that the usual case takes no lock.
+    waiting: AtomicUsize,
+    queues: Mutex<[VecDeque<Waiter>; Purpose::QUEUED.len()]>,
+    tenants: Mutex<HashMap<String, Weak<account::Node>>>,
+}
+
+struct Waiter {
+    bytes: u64,
+    /// Memory is handed over, not just announced, so a waiter that is not being polled cannot
+    /// hold up the line.
+    reply: oneshot::Sender<Charge>,
+}
+
+/// A place in line. Dropping it leaves the line.
+pub(crate) type Ticket = oneshot::Receiver<Charge>;
+
+/// Where a budget has gone, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The budget. The next three never add up to more.
+    pub limit: u64,
+    /// Charges for connections, stream slots and the like.
+    pub overhead: u64,
+    /// Pages set aside, as credit or for reads, that hold nothing yet.
+    pub granted: u64,
+    /// Pages that hold bytes.
+    pub held: u64,
+    /// How many are waiting in line for memory.
+    pub waiting: u64,
+}
+
+impl Budget {
+    /// A budget of `limit` bytes.
+    pub fn new(limit: u64) -> Self {
+        page::widen_cache(limit);
+        Self(Arc::new(Inner {
+            limit,
+            used: AtomicU64::new(0),
+            overhead: AtomicU64::new(0),
+            filled_pages: AtomicU64::new(0),
+            refusals: AtomicU64::new(0),
+            refused: Notify::new(),
+            waiting: AtomicUsize::new(0),
+            queues: Mutex::default(),
+            tenants: Mutex::default(),
+        }))
+    }
+
+    /// A new account under `tenant`'s, with the standing of a connection.
+    pub fn account(&self, tenant: &str) -> Account {
+        let mut tenants = self.0.tenants.lock();
+        if let Some(node) = tenants.get(tenant).and_then(Weak::upgrade) {
+            return Account(node).child();
+        }
+        tenants.retain(|_, node| node.strong_count() > 0);
+        let account = Account::tenant(self.clone());
+        tenants.insert(tenant.to_owned(), Arc::downgrade(&account.0));
+        account.child()
+    }
+
+    /// Waits in line for memory that is not pages, and that will be given back soon.
+    ///
+    /// Only a twentieth of the budget is sure to come free, so no more than that is charged.
+    pub async fn charge(&self, bytes: u64) -> Charge {
+        self.wait_for(Purpose::Progress, bytes.min(self.0.limit / 20)).await
+    }
+
+    /// Takes memory that is not pages, if there is surplus.
+    pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
+        self.try_take(Purpose::Surplus, bytes)
+    }
+
+    /// Resolves when someone gets less memory than they asked for: time to drop read-ahead.
+    pub async fn pressure(&self) {
+        let refused = self.0.refused.notified();
+        if !self.has_waiters() {
+            refused.await;
+        }
+    }
+
+    /// Where the budget has gone. The figures are read one after another, not at one instant.
+    pub fn usage(&self) -> Usage {
+        let used = self.0.used.load(Relaxed);
+        let overhead = self.0.overhead.load(Relaxed).min(used);
+        let held = (self.0.filled_pages.load(Relaxed) * PAGE_BYTES).min(used - overhead);
+        let waiting = self.0.waiting.load(Relaxed) as u64;
+        Usage { limit: self.0.limit, overhead, granted: used - overhead - held, held, waiting }
+    }
+
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.0.waiting.load(SeqCst) > 0
+    }
+
+    pub(crate) fn refusals(&self) -> u64 {
+        self.0.refusals.load(Relaxed)
+    }
+
+    pub(crate) fn overhead_percent(&self) -> u64 {
+        self.0.overhead.load(Relaxed) * 100 / self.0.limit.max(1)
+    }
+
+    /// Takes memory at once or not at all, and never ahead of those in line for the same.
+    pub(crate) fn try_take(&self, purpose: Purpose, bytes: u64) -> Option<Charge> {
+        if self.has_waiters()
+            && self.0.queues.lock().get(purpose as usize).is_some_and(|queue| !queue.is_empty())
+        {
+            return None;
+        }
+        self.take(purpose, bytes)
+    }
+
+    pub(crate) async fn wait_for(&self, purpose: Purpose, bytes: u64) -> Charge {
+        match self.try_take(purpose, bytes) {
+            Some(charge) => charge,
+            None => self.enqueue(purpose, bytes).await.expect("the budget outlives its waiters"),
+        }
+    }
+
+    /// Joins the line for one of the [`Purpose::QUEUED`].
+    pub(crate) fn enqueue(&self, purpose: Purpose, bytes: u64) -> Ticket {
+        let (reply, ticket) = oneshot::channel();
+        {
+            let mut queues = self.0.queues.lock();
+            let queue = &mut queues[purpose as usize];
+            if queue.len() == queue.capacity() {
+                // Grow only for those who still wait, or cancelling would be a way to use memory.
+                queue.retain(|waiter| !waiter.reply.is_closed());
+            }
+            queue.push_back(Waiter { bytes, reply });
+            self.0.waiting.store(queues.iter().map(VecDeque::len).sum(), SeqCst);
+        }
+        self.note_refusal();
+        // Memory may have been freed after the caller looked and before `waiting` was raised.
+        self.serve_waiters();
+        ticket
+    }
+
+    fn take(&self, purpose: Purpose, bytes: u64) -> Option<Charge> {
+        let (ceiling, overhead_ceiling) = purpose.ceilings();
+        if self.0.overhead.load(SeqCst).saturating_add(bytes) > self.percent(overhead_ceiling) {
+            return None;
+        }
+        let ceiling = self.percent(ceiling);
+        let fits = |used: u64| Some(used + bytes).filter(|&total| total <= ceiling);
+        self.0.used.fetch_update(SeqCst, SeqCst, fits).ok()?;
+        self.0.overhead.fetch_add(bytes, SeqCst);
+        Some(Charge { budget: self.clone(), bytes })
+    }
+
+    /// Takes as many pages of surplus as `share` allows, given how many are free.
+    fn take_surplus(&self, share: impl Fn(u64) -> u32) -> u32 {
+        let ceiling = self.percent(Purpose::Surplus.ceilings().0);
+        let mut pages = 0;
+        let _ = self.0.used.fetch_update(SeqCst, SeqCst, |used| {
+            pages = share(ceiling.saturating_sub(used) / PAGE_BYTES);
+            (pages > 0).then_some(used + u64::from(pages) * PAGE_BYTES)
+        });
+        pages
+    }
+
+    fn release(&self, bytes: u64) {
+        self.0.used.fetch_sub(bytes, SeqCst);
+        if self.has_waiters() {
+            self.serve_waiters();
+        }
+    }
+
+    fn serve_waiters(&self) {
+        // One at a time and outside the lock: a waiter that has just left gives its memory back.
+        while let Some((waiter, charge)) = self.next_waiter() {
+            let _ = waiter.reply.send(charge);
+        }
+    }
+
+    fn next_waiter(&self) -> Option<(Waiter, Charge)> {
+        let mut queues = self.0.queues.lock();
+        let next = queues.iter_mut().zip(Purpose::QUEUED).find_map(|(queue, purpose)| {
+            while queue.pop_front_if(|waiter| waiter.reply.is_closed()).is_some() {}
+            let charge = self.take(purpose, queue.front()?.bytes)?;
+            Some((queue.pop_front()?, charge))
+        });
+        self.0.waiting.store(queues.iter().map(VecDeque::len).sum(), SeqCst);
+        next
+    }
+
+    fn note_refusal(&self) {
+        self.0.refusals.fetch_add(1, Relaxed);
+        self.0.refused.notify_waiters();
+    }
+
+    fn percent(&self, percent: u64) -> u64 {
+        self.0.limit / 100 * percent
+    }
+}
+
+impl fmt::Debug for Budget {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.usage().fmt(f)
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        page::narrow_cache(self.limit);
+    }
+}
+
+/// Budget taken for something other than pages. Dropping it gives it back.
+#[derive(Debug)]
+#[must_use = "the memory is given back when this is dropped"]
+pub struct Charge {
+    budget: Budget,
+    bytes: u64,
+}
+
+impl Charge {
+    /// Stops counting this as overhead. The caller now answers for its bytes.
+    fn into_pages(mut self) {
+        self.budget.0.overhead.fetch_sub(mem::take(&mut self.bytes), SeqCst);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.budget.0.overhead.fetch_sub(self.bytes, SeqCst);
+            self.budget.release(self.bytes);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Pages, and the blocks that they become.
+//!
+//! Every page is the same size, whatever it holds, so one byte and 16 KiB cost the same credit
+//! and the same memory, and any free page fits any block.
+
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use keelhaul_wire::{BLOCK_SIZE, BlockBuffer};
+use parking_lot::Mutex;
+
+use super::{Account, PAGE_BYTES};
+
+/// Free pages, the warmest last. Allocators hand memory of this size back to the kernel, and
+/// faulting it in again costs about as much as encrypting it.
+static CACHE: Mutex<Cache> = Mutex::new(Cache { pages: Vec::new(), capacity: 0 });
+
+/// The cache holds up to this fraction of the process's budgets.
+const CACHE_DIVISOR: u64 = 32;
+
+struct Cache {
+    pages: Vec<Box<[u8]>>,
+    capacity: usize,
+}
+
+pub(super) fn widen_cache(budget: u64) {
+    CACHE.lock().capacity += (budget / CACHE_DIVISOR / PAGE_BYTES) as usize;
+}
+
+pub(super) fn narrow_cache(budget: u64) {
+    let cache = &mut *CACHE.lock();
+    cache.capacity -= (budget / CACHE_DIVISOR / PAGE_BYTES) as usize;
+    cache.pages.truncate(cache.capacity);
+}
+
+/// A page's memory, before it is known whose it is.
+pub(crate) struct Buffer {
+    bytes: Box<[u8]>,
+    len: usize,
+}
+
+impl Default for Buffer {
+    fn default() -> Self {
+        let cached = CACHE.lock().pages.pop();
+        Self { bytes: cached.unwrap_or_else(|| vec![0; BLOCK_SIZE].into()), len: 0 }
+    }
+}
+
+impl BlockBuffer for Buffer {
+    fn append(&mut self, bytes: &[u8]) {
+        self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);
+        self.len += bytes.len();
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        let mut cache = CACHE.lock();
+        if cache.pages.len() < cache.capacity {
+            cache.pages.push(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
+/// A page being filled. It stays charged to its account until it is dropped.
+pub struct Page {
+    buffer: Buffer,
+    account: Account,
+}
+
+impl Page {
+    pub(super) fn new(buffer: Buffer, account: Account) -> Self {
+        account.budget().0.filled_pages.fetch_add(1, Relaxed);
+        Self { buffer, account }
+    }
+
+    /// Adds as much of `bytes` as fits, and says how much that was.
+    pub fn extend(&mut self, bytes: &[u8]) -> usize {
+        let taken = bytes.len().min(BLOCK_SIZE - self.buffer.len);
+        self.buffer.append(&bytes[..taken]);
+        taken
+    }
+
+    /// The whole page, to be filled in place before [`set_len`](Self::set_len). What has not been
+    /// written holds the bytes of earlier blocks.
+    pub fn buffer(&mut self) -> &mut [u8; BLOCK_SIZE] {
+        self.buffer.bytes.as_mut_array().expect("every page is one block long")
+    }
+
+    /// Says how much of the page has been filled.
+    pub fn set_len(&mut self, len: usize) {
+        assert!(len <= BLOCK_SIZE);
+        self.buffer.len = len;
+    }
+
+    /// Whether it holds a whole block.
+    pub fn is_full(&self) -> bool {
+        self.buffer.len == BLOCK_SIZE
+    }
+
+    /// Makes the page immutable, so that it can be shared and sent.
+    pub fn into_block(self, checksum: u32) -> Block {
+        Block { page: Arc::new(self), checksum }
+    }
+}
+
+impl Deref for Page {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.buffer.bytes[..self.buffer.len]
+    }
+}
+
+impl Drop for Page {
+    fn drop(&mut self) {
+        self.account.budget().0.filled_pages.fetch_sub(1, Relaxed);
+        self.account.release(1);
+    }
+}
+
+impl fmt::Debug for Page {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Page({} bytes)", self.len())
+    }
+}
+
+/// Up to 16 KiB of a body, with a checksum that the transport carries and does not read.
+///
+/// Clones share the page. A received block stays charged to the stream that it came on, whose
+/// credit is renewed when the last clone is dropped: holding blocks is backpressure.
+#[derive(Clone, Debug)]
+pub struct Block {
+    page: Arc<Page>,
+    checksum: u32,
+}
+
+impl Block {
+    /// The checksum that travels with the block.
+    pub fn checksum(&self) -> u32 {
+        self.checksum
+    }
+
+    /// The same bytes with another checksum.
+    #[must_use]
+    pub fn with_checksum(self, checksum: u32) -> Self {
+        Self { checksum, ..self }
+    }
+}
+
+impl Deref for Block {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.page
+    }
+}
+
+impl AsRef<[u8]> for Block {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}

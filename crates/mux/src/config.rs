@@ -1,0 +1,48 @@
+//! What can be tuned. Windows are in blocks of 16 KiB.
+
+use std::time::Duration;
+
+/// Settings for one end of a connection. The two ends need not agree.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The most streams that a server lets one connection have at once.
+    pub max_streams: u32,
+    /// What a server charges to its budget for each stream slot. It stands for the request, the
+    /// answer, and the task that serves them.
+    pub stream_charge: u64,
+    /// The most credit that a stream starts with. The default, 256 KiB, lets a small object
+    /// arrive in one round trip. Credit costs budget, but no real memory until it is spent.
+    pub first_window: u32,
+    /// The most that a window grows to. Only a long round trip takes it this far: on a local
+    /// network it stops at about 2 MiB, beyond which a stream is no faster.
+    pub max_window: u32,
+    /// The most that a server's opening allowance grows to, on a connection that keeps using it.
+    pub opening_allowance: u32,
+    /// While streams are open, how long the peer may be quiet before it is pinged.
+    pub ping_after: Duration,
+    /// How long a ping may go unanswered, with nothing else heard, before the connection is dead.
+    pub dead_after: Duration,
+    /// How long the TCP, TLS and Keelhaul handshakes may take together.
+    pub handshake_timeout: Duration,
+    /// The most handshakes that a server has under way.
+    pub max_handshakes: usize,
+    /// How long a server that is shutting down lets open streams run.
+    pub drain_timeout: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            max_streams: 128,
+            stream_charge: 12 * 1024,
+            first_window: 16,
+            max_window: 1024,
+            opening_allowance: 128,
+            ping_after: Duration::from_secs(1),
+            dead_after: Duration::from_secs(10),
+            handshake_timeout: Duration::from_secs(10),
+            max_handshakes: 256,
+            drain_timeout: Duration::from_secs(10),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The side that dials, and opens streams.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_wire::{Balance, Content, Frame, MAX_MESSAGE, Side, Violation};
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use crate::budget::{Account, Block, Budget, Lease, Purpose};
+use crate::driver::Driver;
+use crate::socket::{self, CONNECTION_BYTES, Socket};
+use crate::state::Shared;
+use crate::{Config, Error, Loss, Stream};
+
+/// What the dialling side is charged for an open stream's state.
+const STREAM_BYTES: u64 = 1024;
+
+/// Makes connections.
+#[derive(Clone, Debug)]
+pub struct Dialer {
+    /// From [`tls::client_config`](crate::tls::client_config).
+    pub tls: Arc<ClientConfig>,
+    /// What the connections and their streams are charged to.
+    pub budget: Budget,
+    /// Their settings.
+    pub config: Config,
+}
+
+impl Dialer {
+    /// Connects to `address` (host:port), checks that its certificate is for `server_name`, and
+    /// says `hello`. Returns the connection and the server's welcome.
+    ///
+    /// A server's refusal is [`Error::Closed`]; every other failure is [`Error::Unsent`].
+    pub async fn dial(
+        &self,
+        address: &str,
+        server_name: &str,
+        hello: Bytes,
+    ) -> Result<(Connection, Bytes), Error> {
+        // Boxed, because a TLS handshake is large and callers keep this future for each stream.
+        let handshake = Box::pin(async {
+            let charge = self.budget.wait_for(Purpose::Essential, CONNECTION_BYTES).await;
+            let (socket, reply) = self.greet(address, server_name, hello).await?;
+            Ok((charge, socket, reply))
+        });
+        let result = timeout(self.config.handshake_timeout, handshake).await;
+        let (charge, socket, reply) = result.unwrap_or(Err(Loss::Silent)).map_err(Error::Unsent)?;
+        match reply {
+            Content::Welcome(welcome) => {
+                let shared =
+                    Shared::new(Side::Client, self.budget.account(""), self.config.clone());
+                tokio::spawn(Driver::new(shared.clone(), *socket, charge).run(|_, _| ()));
+                Ok((Connection(Arc::new(Handle(shared))), welcome))
+            }
+            Content::GoAway { code, payload, .. } => Err(Error::Closed { code, payload }),
+            _ => Err(Error::Unsent(Violation::UnexpectedFrame.into())),
+        }
+    }
+
+    async fn greet(
+        &self,
+        address: &str,
+        server_name: &str,
+        hello: Bytes,
+    ) -> Result<(Box<Socket>, Content<crate::budget::Buffer>), Loss> {
+        let invalid = |what: &str| io::Error::new(io::ErrorKind::InvalidInput, what);
+        let name = ServerName::try_from(server_name).map_err(|_| invalid("bad server name"))?;
+        if hello.len() > MAX_MESSAGE {
+            return Err(invalid("the credentials are too long").into());
+        }
+        let tcp = TcpStream::connect(address).await?;
+        socket::tune(&tcp)?;
+        let tls = TlsConnector::from(self.tls.clone()).connect(name.to_owned(), tcp).await?;
+        let mut socket = Box::new(Socket::new(tls.into())?);
+        socket.write_one(Frame::connection(Content::Hello(hello))).await?;
+        let reply = socket.read_one().await?;
+        Ok((socket, reply.content))
+    }
+}
+
+/// A request, and all that should leave with it.
+#[derive(Debug)]
+pub struct Open {
+    /// Up to [`MAX_MESSAGE`] bytes.
+    pub request: Bytes,
+    /// The start of the body. With `end`, it is the whole body, and leaves at once if the opening
+    /// allowance covers it.
+    pub body: Vec<Block>,
+    /// The end mark.
+    pub end: Option<Bytes>,
+    /// The server's credit for its body.
+    pub credit: Credit,
+}
+
+impl Open {
+    /// A request with nothing else, so far.
+    pub fn new(request: impl Into<Bytes>) -> Self {
+        Self { request: request.into(), body: Vec::new(), end: None, credit: Credit::None }
+    }
+}
+
+/// The credit that a request carries.
+#[derive(Debug)]
+pub enum Credit {
+    /// No body is expected. A server that has one must ask.
+    None,
+    /// A first window, which then follows demand.
+    Window,
+    /// These pages and no more. What arrives stays charged to the lease's account, so a gateway's
+    /// reads count against the client that they are for.
+    Exactly(Lease),
+}
+
+/// A connection to a server. It closes when its last clone and its last stream have gone.
+#[derive(Clone, Debug)]
+pub struct Connection(Arc<Handle>);
+
+#[derive(Debug)]
+struct Handle(Arc<Shared>);
+
+impl Connection {
+    /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
+    /// nothing has been sent.
+    pub async fn open(&self, open: Open) -> Result<Stream, Error> {
+        let shared = self.shared();
+        let (slot, _caller) = match shared.slots.try_acquire() {
+            Ok(slot) => (Ok(slot), None),
+            Err(_) => {
+                let caller = Caller::new(shared);
+                (shared.slots.acquire().await, Some(caller))
+            }
+        };
+        let Ok(slot) = slot else {
+            return Err(Error::Unsent(
+                shared.with(|state| state.refusal()).unwrap_or(Loss::Closed),
+            ));
+        };
+        let charge = shared.account.budget().wait_for(Purpose::Essential, STREAM_BYTES).await;
+        slot.forget();
+        let id = shared.with(|state| state.open(open, charge))?;
+        Ok(Stream::new(shared.clone(), id))
+    }
+
+    /// How many streams are open.
+    pub fn open_streams(&self) -> usize {
+        self.shared().with(|state| state.open_streams())
+    }
+
+    /// How many more could be opened without asking. A server gives slots out as they are needed,
+    /// so zero does not mean that the connection is full.
+    pub fn free_slots(&self) -> usize {
+        self.shared().slots.available_permits()
+    }
+
+    /// How many callers are waiting for a slot.
+    pub fn waiting(&self) -> usize {
+        self.shared().with(|state| state.count_callers(0)) as usize
+    }
+
+    /// Whether new streams can be opened: it is neither closed nor going away.
+    pub fn is_usable(&self) -> bool {
+        !self.shared().slots.is_closed()
+    }
+
+    /// How long a ping has gone unanswered with nothing else heard.
+    pub fn silence(&self) -> Duration {
+        self.shared().with(|state| state.silence())
+    }
+
+    /// The connection's credit ledger.
+    pub fn balance(&self) -> Balance {
+        self.shared().with(|state| state.balance())
+    }
+
+    /// The account that its streams' pages are charged under.
+    pub fn account(&self) -> &Account {
+        &self.shared().account
+    }
+
+    /// Waits until the connection has ended, and says why.
+    pub async fn closed(&self) -> Error {
+        loop {
+            let lost = self.shared().on_loss.notified();
+            match self.shared().with(|state| state.loss()) {
+                Some(loss) => return Error::Lost(loss),
+                None => lost.await,
+            }
+        }
+    }
+
+    /// Drops the connection and its streams, with no goodbye.
+    pub fn abort(&self) {
+        self.shared().lose(Loss::Closed);
+    }
+
+    fn shared(&self) -> &Arc<Shared> {
+        &self.0.0
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.0.with(|state| state.leave());
+    }
+}
+
+/// Counts as a caller waiting for a slot, for as long as it lives.
+struct Caller<'a>(&'a Shared);
+
+impl<'a> Caller<'a> {
+    fn new(shared: &'a Shared) -> Self {
+        shared.with(|state| state.count_callers(1));
+        Self(shared)
+    }
+}
+
+impl Drop for Caller<'_> {
+    fn drop(&mut self) {
+        self.0.with(|state| state.count_callers(-1));
+    }
+}

@@ -1,0 +1,157 @@
+//! The task that owns a connection's socket.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_wire::{Code, Frame, StreamId};
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use crate::Loss;
+use crate::budget::{Buffer, Charge};
+use crate::socket::{Batch, LARGE_BATCH, SMALL_BATCH, Socket};
+use crate::state::Shared;
+
+/// How long a connection that is closing waits for its last words to be taken.
+pub(crate) const LINGER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Driver {
+    shared: Arc<Shared>,
+    socket: Socket,
+    timer: Pin<Box<Sleep>>,
+    frames: Vec<Frame<Buffer>>,
+    batch: Batch,
+    /// Pays for batches above the small size, in TLS and again in the kernel.
+    boost: Option<Charge>,
+    /// Whether a batch has been full since the last tick.
+    is_busy: bool,
+    _charge: Charge,
+}
+
+impl Driver {
+    pub(crate) fn new(shared: Arc<Shared>, socket: Socket, charge: Charge) -> Self {
+        let mut batch = Batch::default();
+        batch.limit = SMALL_BATCH;
+        let (timer, frames) = (Box::pin(sleep(Duration::ZERO)), Vec::new());
+        Self { shared, socket, timer, frames, batch, boost: None, is_busy: false, _charge: charge }
+    }
+
+    /// Runs the connection to its end, giving each new request to `on_open`.
+    pub(crate) async fn run(mut self, mut on_open: impl FnMut(StreamId, Bytes)) {
+        let loss = poll_fn(|cx| match self.turn(cx, &mut on_open) {
+            Ok(()) => Poll::Pending,
+            Err(loss) => Poll::Ready(loss),
+        })
+        .await;
+        let was_aborted = self.shared.with(|state| state.loss().is_some());
+        self.shared.lose(loss.clone());
+
+        let code = match loss {
+            Loss::Violation(violation) => {
+                tracing::warn!(%violation, "closing a connection");
+                violation.code()
+            }
+            Loss::Silent => Code::TIMED_OUT,
+            Loss::Closed if !was_aborted => Code::OK,
+            _ => return,
+        };
+        let last_word = self.shared.with(|state| state.last_word(code));
+        let _ = timeout(LINGER, async {
+            self.socket.write_one(last_word?).await.ok()?;
+            self.socket.close().await.ok()
+        })
+        .await;
+    }
+
+    /// Reads a little and writes a little. If there is more to do, it asks to be polled again,
+    /// behind the tasks that it has just woken.
+    fn turn(
+        &mut self,
+        cx: &mut Context<'_>,
+        on_open: &mut impl FnMut(StreamId, Bytes),
+    ) -> Result<(), Loss> {
+        let read = self.socket.poll_read(cx, &mut self.frames);
+        let flushed = self.socket.poll_flush(cx);
+        let is_tick = self.timer.as_mut().poll(cx).is_ready();
+
+        let mut opened = Vec::new();
+        let outcome = self.shared.with(|state| {
+            state.loss().map_or(Ok(()), Err)?;
+            if !self.frames.is_empty() {
+                state.receive(self.frames.drain(..), &mut opened)?;
+            }
+            // What came before the end of the socket still counts: it may be an answer.
+            let more_to_read = read?.is_ready();
+            let can_write = flushed?.is_ready();
+            if is_tick {
+                state.tick(Instant::now())?;
+            }
+            state.transmit(can_write.then_some(&mut self.batch), cx);
+            Ok::<_, Loss>((more_to_read, state.is_done(), state.tick_period()))
+        });
+        for (id, request) in opened {
+            on_open(id, request);
+        }
+        let (more_to_read, is_done, tick_period) = outcome?;
+
+        let more_to_write = self.write(cx)?;
+        if is_done {
+            return Err(Loss::Closed);
+        }
+        self.set_timer(is_tick, tick_period, cx);
+        if more_to_read || more_to_write {
+            cx.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Writes the batch, and returns whether another could follow at once.
+    fn write(&mut self, cx: &mut Context<'_>) -> Result<bool, Loss> {
+        if self.batch.is_empty() {
+            return Ok(false);
+        }
+        let was_full = self.batch.is_full();
+        self.socket.encrypt(&mut self.batch)?;
+        let is_flushed = self.socket.poll_flush(cx)?.is_ready();
+        if was_full {
+            self.resize_batch(is_flushed);
+        }
+        Ok(is_flushed && was_full)
+    }
+
+    /// Long writes save processor time, and short ones save waiting. Whether the kernel took the
+    /// last one whole tells which is scarce.
+    fn resize_batch(&mut self, was_taken_whole: bool) {
+        self.is_busy = true;
+        if self.boost.is_none() {
+            self.boost = self.shared.account.budget().try_charge(2 * LARGE_BATCH as u64);
+        }
+        self.batch.limit = match was_taken_whole && self.boost.is_some() {
+            true => (self.batch.limit * 2).min(LARGE_BATCH),
+            false => (self.batch.limit / 2).max(SMALL_BATCH),
+        };
+    }
+
+    fn set_timer(&mut self, has_fired: bool, period: Duration, cx: &mut Context<'_>) {
+        if has_fired && !std::mem::take(&mut self.is_busy) && self.socket.is_flushed() {
+            (self.boost, self.batch.limit) = (None, SMALL_BATCH);
+        }
+        let due = Instant::now() + period;
+        if has_fired || self.timer.deadline() > due {
+            self.timer.as_mut().reset(due);
+            if self.timer.as_mut().poll(cx).is_ready() {
+                cx.waker().wake_by_ref();
+            }
+        }
+    }
+}
+
+impl Drop for Driver {
+    /// The runtime may drop the task at any await; its streams must not be left waiting.
+    fn drop(&mut self) {
+        self.shared.lose(Loss::Closed);
+    }
+}

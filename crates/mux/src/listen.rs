@@ -1,0 +1,259 @@
+//! The side that listens, and serves streams.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use keelhaul_wire::{Code, Content, Frame, Side, StreamId, Violation};
+use rustc_hash::FxHashMap;
+use rustls::ServerConfig;
+use rustls::pki_types::CertificateDer;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::{self, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::budget::{Budget, Charge, Purpose};
+use crate::driver::{Driver, LINGER};
+use crate::socket::{self, CONNECTION_BYTES, Socket};
+use crate::state::Shared;
+use crate::{Config, Loss, Stream};
+
+/// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
+const HANDSHAKE_BYTES: u64 = 80 * 1024;
+
+/// When every place is taken, a handshake older than this gives way to a new one, so that peers
+/// who never finish cannot shut others out (T-4).
+const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
+
+/// What a server does with its connections and their requests.
+pub trait Service: Send + Sync + 'static {
+    /// What is known about one connection's peer.
+    type Session: Send + Sync + 'static;
+
+    /// Accepts a peer, or refuses it with a code and a payload. No credit is granted before this.
+    fn admit(&self, hello: &Hello) -> Result<Admitted<Self::Session>, (Code, Bytes)>;
+
+    /// Serves one request, in a task of its own. The stream's slot is held until this returns,
+    /// even if the client has cancelled (T-14).
+    fn serve(
+        self: Arc<Self>,
+        session: Arc<Self::Session>,
+        request: Bytes,
+        stream: Stream,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// The payload that goes with [`Code::BUSY`] when there is no memory for another connection.
+    fn busy(&self) -> Bytes {
+        Bytes::new()
+    }
+}
+
+/// How a peer introduced itself.
+#[derive(Debug)]
+pub struct Hello {
+    /// The payload of HELLO.
+    pub payload: Bytes,
+    /// Where it is.
+    pub address: SocketAddr,
+    /// Its certificate, verified, if the server asks for one.
+    pub certificate: Option<CertificateDer<'static>>,
+}
+
+/// A peer that has been accepted.
+#[derive(Debug)]
+pub struct Admitted<S> {
+    /// Whose share of the budget the connection uses.
+    pub tenant: String,
+    /// Given to each of its requests.
+    pub session: S,
+    /// The payload of WELCOME, up to [`MAX_MESSAGE`](crate::MAX_MESSAGE) bytes.
+    pub welcome: Bytes,
+}
+
+/// Accepts connections.
+#[derive(Clone, Debug)]
+pub struct Server {
+    /// From [`tls::server_config`](crate::tls::server_config).
+    pub tls: Arc<ServerConfig>,
+    /// What the connections and their streams are charged to.
+    pub budget: Budget,
+    /// Their settings.
+    pub config: Config,
+}
+
+/// A connection that has been welcomed.
+struct Accepted<S> {
+    socket: Socket,
+    charge: Charge,
+    admitted: Admitted<S>,
+}
+
+impl Server {
+    /// Serves until `shutdown`, and then until the open streams have ended or
+    /// [`Config::drain_timeout`] has passed. Dropping the future drops every connection.
+    ///
+    /// All handshakes run in this one task, so a storm of them takes at most one core from the
+    /// streams that are already running.
+    pub async fn serve<S: Service>(
+        &self,
+        listener: TcpListener,
+        service: Arc<S>,
+        shutdown: impl Future,
+    ) {
+        let mut shutdown = pin!(shutdown);
+        let mut handshakes = FuturesUnordered::new();
+        // When each handshake began, oldest first. Dropping the sender ends it.
+        let mut places: VecDeque<(Instant, oneshot::Sender<()>)> = VecDeque::new();
+        let mut connections = Connections::default();
+        loop {
+            places.retain(|(_, place)| !place.is_closed());
+            let is_full = places.len() >= self.config.max_handshakes;
+            let opening = places.front().filter(|_| is_full).map(|(at, _)| *at + HANDSHAKE_GRACE);
+            tokio::select! {
+                _ = &mut shutdown => break,
+                (tcp, address) = accept(&listener, opening) => {
+                    places.pop_front_if(|_| is_full);
+                    let (place, evicted) = oneshot::channel();
+                    places.push_back((Instant::now(), place));
+                    handshakes.push(self.handshake(tcp, address, &*service, evicted));
+                }
+                Some(accepted) = handshakes.next() => {
+                    if let Some(accepted) = accepted {
+                        connections.start(self, &service, accepted);
+                    }
+                }
+                Some(()) = connections.reap() => {}
+            }
+        }
+        drop((listener, handshakes));
+        connections.drain(self.config.drain_timeout).await;
+    }
+
+    async fn handshake<S: Service>(
+        &self,
+        tcp: TcpStream,
+        address: SocketAddr,
+        service: &S,
+        evicted: oneshot::Receiver<()>,
+    ) -> Option<Accepted<S::Session>> {
+        let result = tokio::select! {
+            result = self.greet(tcp, address, service) => result,
+            () = sleep(self.config.handshake_timeout) => Err(Loss::Silent),
+            _ = evicted => Err(Loss::Silent),
+        };
+        result.inspect_err(|error| tracing::debug!(%address, %error, "handshake failed")).ok()
+    }
+
+    async fn greet<S: Service>(
+        &self,
+        tcp: TcpStream,
+        address: SocketAddr,
+        service: &S,
+    ) -> Result<Accepted<S::Session>, Loss> {
+        socket::tune(&tcp)?;
+        // A peer that says nothing costs no TLS state.
+        tcp.readable().await?;
+        let handshake_charge = self.budget.charge(HANDSHAKE_BYTES).await;
+        let tls = TlsAcceptor::from(self.tls.clone()).accept(tcp).await?;
+        let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
+        let mut socket = Socket::new(tls.into())?;
+
+        let verdict = match socket.read_one().await.map(|frame| frame.content) {
+            Ok(Content::Hello(payload)) => service.admit(&Hello { payload, address, certificate }),
+            Ok(_) => Err((Violation::UnexpectedFrame.code(), Bytes::new())),
+            Err(Loss::Violation(violation)) => Err((violation.code(), Bytes::new())),
+            Err(loss) => return Err(loss),
+        };
+        let verdict = verdict.and_then(|admitted| {
+            let charge = self.budget.try_take(Purpose::Connection, CONNECTION_BYTES);
+            Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
+        });
+        match verdict {
+            Ok((admitted, charge)) => {
+                drop(handshake_charge);
+                let welcome = Content::Welcome(admitted.welcome.clone());
+                socket.write_one(Frame::connection(welcome)).await?;
+                Ok(Accepted { socket, charge, admitted })
+            }
+            Err((code, payload)) => {
+                let refusal = Content::GoAway { last: StreamId::CONNECTION, code, payload };
+                socket.write_one(Frame::connection(refusal)).await?;
+                let _ = timeout(LINGER, socket.close()).await;
+                Err(Loss::Closed)
+            }
+        }
+    }
+}
+
+/// The next socket, but not before `opening`.
+async fn accept(listener: &TcpListener, opening: Option<Instant>) -> (TcpStream, SocketAddr) {
+    if let Some(opening) = opening {
+        sleep_until(opening).await;
+    }
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                // Most likely out of file descriptors, which only time will cure.
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// A server's running connections.
+#[derive(Default)]
+struct Connections {
+    drivers: JoinSet<()>,
+    states: FxHashMap<task::Id, Weak<Shared>>,
+}
+
+impl Connections {
+    fn start<S: Service>(&mut self, server: &Server, service: &Arc<S>, new: Accepted<S::Session>) {
+        let account = server.budget.account(&new.admitted.tenant);
+        let shared = Shared::new(Side::Server, account, server.config.clone());
+        let driver = Driver::new(shared.clone(), new.socket, new.charge);
+        let state = Arc::downgrade(&shared);
+        let (service, session) = (service.clone(), Arc::new(new.admitted.session));
+        let task = self.drivers.spawn(driver.run(move |id, request| {
+            let (service, session) = (service.clone(), session.clone());
+            let (stream, slot) = (Stream::new(shared.clone(), id), Slot(shared.clone(), id));
+            tokio::spawn(async move {
+                let _slot = slot;
+                service.serve(session, request, stream).await;
+            });
+        }));
+        self.states.insert(task.id(), state);
+    }
+
+    /// Waits for a connection to end. `None` if there are none.
+    async fn reap(&mut self) -> Option<()> {
+        let ended = self.drivers.join_next_with_id().await?;
+        self.states.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+        Some(())
+    }
+
+    async fn drain(mut self, limit: Duration) {
+        for shared in self.states.values().filter_map(Weak::upgrade) {
+            shared.with(|state| state.leave());
+        }
+        let _ = timeout(limit, async { while self.reap().await.is_some() {} }).await;
+    }
+}
+
+/// Holds a stream's slot for as long as the task that serves it runs.
+struct Slot(Arc<Shared>, StreamId);
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.0.with(|state| state.release(self.1));
+    }
+}

@@ -1,0 +1,271 @@
+//! What the application asks of a connection and its streams.
+
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use keelhaul_wire::{Code, StreamId};
+
+use super::entry::{Entry, Interest};
+use super::window::Window;
+use super::{Role, State};
+use crate::budget::{Block, Charge};
+use crate::{Credit, Error, Loss, Open};
+
+/// How many blocks may be waiting for a connection's socket, shared among the streams that have
+/// any. However much credit a peer grants, it gets no more read ahead for it than this (P5.a).
+const BACKLOG: u32 = 256;
+
+/// A stream's part of the backlog stays between these: large enough to be worth a disk read.
+const STREAM_BACKLOG: (u32, u32) = (8, 128);
+
+impl State {
+    /// Opens a stream, for which the caller has a slot.
+    pub(crate) fn open(&mut self, open: Open, charge: Charge) -> Result<StreamId, Error> {
+        if let Some(loss) = self.refusal() {
+            return Err(Error::Unsent(loss));
+        }
+        let id = self.wire.open(open.request).ok_or(Error::Unsent(Loss::Closed))?;
+        let window = match open.credit {
+            Credit::None => None,
+            Credit::Window => {
+                Some(Window::following(self.account.child().empty_lease(), self.bounds().first))
+            }
+            Credit::Exactly(lease) => {
+                self.wire.grant(id, lease.pages());
+                Some(Window::fixed(lease))
+            }
+        };
+        self.streams.insert(id, Entry::new(window, 1, Some(charge)));
+        self.renew(id);
+        for block in open.body.into_iter().filter(|block| !block.is_empty()) {
+            self.wire.send(id, block.checksum(), block);
+        }
+        if let Some(trailer) = open.end {
+            self.wire.end(id, trailer);
+        }
+        self.wake_driver();
+        Ok(id)
+    }
+
+    /// Counts callers that start or stop waiting for a slot, and returns how many there are.
+    pub(crate) fn count_callers(&mut self, change: i32) -> u32 {
+        let Role::Client { callers, .. } = &mut self.role else { return 0 };
+        *callers = callers.saturating_add_signed(change);
+        let callers = *callers;
+        if change > 0 {
+            self.wake_driver();
+        }
+        callers
+    }
+
+    /// Hands over up to `most` blocks, and says how many. None means that the body is whole.
+    pub(crate) fn poll_recv(
+        &mut self,
+        id: StreamId,
+        cx: &mut Context<'_>,
+        most: usize,
+        deliver: impl FnMut(Block),
+    ) -> Poll<Result<usize, Error>> {
+        let is_client = self.is_client();
+        let entry = self.entry(id);
+        if let Some(window) = entry.window.as_mut().filter(|window| !window.unread.is_empty()) {
+            let count = window.unread.len().min(most.max(1));
+            window.unread.drain(..count).for_each(deliver);
+            return Poll::Ready(Ok(count));
+        }
+        match &entry.ending {
+            Some(Error::Closed { code: Code::OK, .. }) if is_client => return Poll::Ready(Ok(0)),
+            Some(error) => return Poll::Ready(Err(error.clone())),
+            None if entry.trailer.is_some() => return Poll::Ready(Ok(0)),
+            None => entry.wait(Interest::Read, cx.waker()),
+        }
+        if let Some(window) = &mut entry.window {
+            window.reader_waits();
+            if window.wanted > 0 {
+                self.renew(id);
+            }
+        }
+        Poll::Pending
+    }
+
+    pub(crate) fn poll_head(
+        &mut self,
+        id: StreamId,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<Option<Bytes>, Error>> {
+        let entry = self.entry(id);
+        if entry.head.is_some() || entry.unread() > 0 {
+            return Poll::Ready(Ok(entry.head.take()));
+        }
+        match &entry.ending {
+            Some(Error::Closed { code: Code::OK, .. }) => Poll::Ready(Ok(None)),
+            Some(error) => Poll::Ready(Err(error.clone())),
+            None => {
+                entry.wait(Interest::Read, cx.waker());
+                Poll::Pending
+            }
+        }
+    }
+
+    pub(crate) fn poll_note(
+        &mut self,
+        id: StreamId,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<Bytes, Error>> {
+        let entry = self.entry(id);
+        if let Some(note) = entry.note.take() {
+            return Poll::Ready(Ok(note));
+        }
+        entry.check_open()?;
+        entry.wait(Interest::Note, cx.waker());
+        Poll::Pending
+    }
+
+    pub(crate) fn poll_ending(&mut self, id: StreamId, cx: &mut Context<'_>) -> Poll<Error> {
+        let entry = self.entry(id);
+        if let Err(ending) = entry.check_open() {
+            return Poll::Ready(ending);
+        }
+        entry.wait(Interest::End, cx.waker());
+        Poll::Pending
+    }
+
+    /// How many more blocks are worth having ready, beyond `promised`. `on_spec` of them may be
+    /// ahead of the credit; with none allowed, blocks that are ahead of it give zero.
+    pub(crate) fn poll_room(
+        &mut self,
+        id: StreamId,
+        cx: &mut Context<'_>,
+        promised: u32,
+        on_spec: u32,
+    ) -> Poll<Result<u32, Error>> {
+        self.entry(id).check_open()?;
+        let credit = u32::try_from(self.wire.credit(id)).unwrap_or(u32::MAX);
+        let queued = self.wire.queued(id);
+        if queued > credit && on_spec == 0 {
+            return Poll::Ready(Ok(0));
+        }
+        let senders = self.wire.sending_streams().max(1) as u32;
+        let backlog = (BACKLOG / senders).clamp(STREAM_BACKLOG.0, STREAM_BACKLOG.1);
+        let taken = queued.saturating_add(promised);
+        let room = credit.saturating_add(on_spec).min(backlog).saturating_sub(taken);
+        // Waiting until half the backlog has gone keeps the pieces large.
+        if room > 0 && queued <= backlog / 2 {
+            return Poll::Ready(Ok(room));
+        }
+        if taken >= credit && self.wire.expect(id, promised.saturating_add(1)) {
+            self.wake_driver();
+        }
+        let entry = self.entry(id);
+        entry.low_water = backlog / 2;
+        entry.wait(Interest::Write, cx.waker());
+        Poll::Pending
+    }
+
+    pub(crate) fn poll_flushed(
+        &mut self,
+        id: StreamId,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<(), Error>> {
+        let queued = self.wire.queued(id);
+        let entry = self.entry(id);
+        match &entry.ending {
+            // An answer can come before the waiter has seen the queue empty.
+            Some(Error::Closed { code: Code::OK, .. }) if entry.end_sent => Poll::Ready(Ok(())),
+            Some(error) => Poll::Ready(Err(error.clone())),
+            None if queued == 0 => Poll::Ready(Ok(())),
+            None => {
+                if !entry.is_awaited(Interest::Write) {
+                    entry.low_water = 0;
+                }
+                entry.wait(Interest::Write, cx.waker());
+                Poll::Pending
+            }
+        }
+    }
+
+    pub(crate) fn send(&mut self, id: StreamId, block: Block) -> Result<(), Error> {
+        self.entry(id).check_open()?;
+        if !block.is_empty() && !self.wire.send(id, block.checksum(), block) {
+            return Err(Error::Finished);
+        }
+        self.wake_driver();
+        Ok(())
+    }
+
+    pub(crate) fn retract(&mut self, id: StreamId) -> u64 {
+        self.wire.retract(id).map(|block| block.len() as u64).sum()
+    }
+
+    pub(crate) fn send_head(&mut self, id: StreamId, head: Bytes) {
+        self.wire.send_head(id, head);
+        self.wake_driver();
+    }
+
+    pub(crate) fn send_note(&mut self, id: StreamId, note: Bytes) {
+        self.wire.send_note(id, note);
+        self.wake_driver();
+    }
+
+    pub(crate) fn end(&mut self, id: StreamId, trailer: Bytes) {
+        self.wire.end(id, trailer);
+        self.wake_driver();
+    }
+
+    /// Ends the body in the way that this side does: with an end mark, or with an empty answer.
+    pub(crate) fn poll_shut_down(
+        &mut self,
+        id: StreamId,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<(), Error>> {
+        if self.is_client() {
+            self.end(id, Bytes::new());
+            return self.poll_flushed(id, cx);
+        }
+        self.poll_flushed(id, cx).map_ok(|()| self.close(id, Code::OK, Bytes::new()))
+    }
+
+    pub(crate) fn close(&mut self, id: StreamId, code: Code, payload: Bytes) {
+        let Some(entry) = self.streams.get_mut(&id) else { return };
+        let was_open = entry.ending.is_none();
+        entry.end(Error::Finished, false, &mut self.wakes);
+        if was_open {
+            self.wire.close(id, code, payload);
+            self.wake_driver();
+        }
+    }
+
+    /// One of the stream's holders has let go.
+    pub(crate) fn release(&mut self, id: StreamId) {
+        self.entry(id).holders -= 1;
+        self.retire(id);
+        if let (Some(_), Role::Server { slots, .. }) = (&self.loss, &mut self.role) {
+            slots.close();
+        }
+    }
+
+    pub(crate) fn trailer(&mut self, id: StreamId) -> Option<Bytes> {
+        let entry = self.entry(id);
+        entry.trailer.clone().filter(|_| entry.unread() == 0)
+    }
+
+    pub(crate) fn unread(&mut self, id: StreamId) -> u32 {
+        self.entry(id).unread()
+    }
+
+    pub(crate) fn peer_wants(&mut self, id: StreamId) -> u32 {
+        self.entry(id).window.as_ref().map_or(0, |window| window.wanted)
+    }
+
+    pub(crate) fn queued(&self, id: StreamId) -> u32 {
+        self.wire.queued(id)
+    }
+
+    pub(crate) fn end_sent(&mut self, id: StreamId) -> bool {
+        self.entry(id).end_sent
+    }
+
+    fn entry(&mut self, id: StreamId) -> &mut Entry {
+        self.streams.get_mut(&id).expect("an entry lasts as long as its holders")
+    }
+}

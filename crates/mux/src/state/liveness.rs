@@ -1,0 +1,65 @@
+//! Whether the peer is still there, and how far away it is.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::Config;
+
+/// Even a busy connection is pinged this often. A peer that keeps talking but has stopped reading
+/// would otherwise never be found out.
+const ROUTINE_PING: Duration = Duration::from_secs(5);
+
+/// While other frames keep coming, a ping gets this many times as long for its answer.
+const TALKING_GRACE: u32 = 4;
+
+#[derive(Debug)]
+pub(super) struct Liveness {
+    heard_at: Instant,
+    pinged_at: Instant,
+    /// Since when an answer has been owed.
+    waiting_since: Option<Instant>,
+    /// The shortest round trip so far.
+    pub(super) round_trip: Option<Duration>,
+}
+
+impl Liveness {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { heard_at: now, pinged_at: now, waiting_since: None, round_trip: None }
+    }
+
+    pub(super) fn heard(&mut self, now: Instant) {
+        self.heard_at = now;
+    }
+
+    pub(super) fn pinged(&mut self, now: Instant) {
+        self.pinged_at = now;
+        self.waiting_since.get_or_insert(now);
+    }
+
+    /// A ping has been answered. If `more` are out, the wait for those starts now.
+    pub(super) fn answered(&mut self, now: Instant, more: bool) {
+        if !more {
+            let sample = now - self.pinged_at;
+            self.round_trip = Some(self.round_trip.map_or(sample, |best| best.min(sample)));
+        }
+        self.waiting_since = more.then_some(now);
+    }
+
+    pub(super) fn should_ping(&self, now: Instant, has_streams: bool, config: &Config) -> bool {
+        self.waiting_since.is_none()
+            && (now - self.pinged_at >= ROUTINE_PING
+                || (has_streams && now - self.heard_at >= config.ping_after))
+    }
+
+    /// Counted from the ping, so a process that was itself paused does not blame its peers.
+    pub(super) fn silence(&self, now: Instant) -> Duration {
+        self.waiting_since.map_or(Duration::ZERO, |since| now - since.max(self.heard_at))
+    }
+
+    /// T-52.
+    pub(super) fn is_dead(&self, now: Instant, config: &Config) -> bool {
+        self.silence(now) >= config.dead_after
+            || self.waiting_since.is_some_and(|at| now - at >= config.dead_after * TALKING_GRACE)
+    }
+}

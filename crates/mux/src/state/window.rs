@@ -1,0 +1,177 @@
+//! How much credit a stream's sender gets.
+//!
+//! A window covers three kinds of page: credit that the peer has not spent, blocks waiting to be
+//! read, and blocks that the application has read and still holds. Credit is renewed as pages
+//! are freed, so a window fills up, and the sender stops, wherever downstream the delay is.
+
+use std::collections::VecDeque;
+
+use crate::budget::{Account, Block, Buffer, Lease};
+
+/// Credit is renewed in steps of half a window, but of no more than this, so that a long round
+/// trip does not need twice the memory.
+const LARGEST_STEP: u32 = 32;
+
+/// The sizes between which a connection's windows move.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bounds {
+    pub(super) first: u32,
+    pub(super) largest: u32,
+}
+
+/// The receiving half of a stream.
+#[derive(Debug)]
+pub(super) struct Window {
+    /// One page for each block that the peer may still send.
+    credit: Lease,
+    pub(super) unread: VecDeque<Block>,
+    /// False once the body has ended, and for credit that the application supplied.
+    renews: bool,
+    /// Zero until the peer asks, and again after a take-back.
+    size: u32,
+    /// Blocks that the peer has asked for since the last grant.
+    pub(super) wanted: u32,
+    /// What has happened since `size` last had a chance to change.
+    round: Round,
+    idle: Idle,
+}
+
+#[derive(Debug, Default)]
+struct Round {
+    blocks: u32,
+    sender_waited: bool,
+    reader_waited: bool,
+}
+
+/// Notices credit that is mostly not being used.
+#[derive(Debug, Default)]
+pub(super) struct Idle {
+    pub(super) spent_since_sweep: u32,
+    sweeps: u8,
+}
+
+impl Idle {
+    /// Says for how many sweeps running, this one included, `credit` has been far more than enough.
+    pub(super) fn sweep(&mut self, credit: u32) -> u8 {
+        let spent = std::mem::take(&mut self.spent_since_sweep);
+        self.sweeps =
+            if credit > spent.saturating_mul(8) { self.sweeps.saturating_add(1) } else { 0 };
+        self.sweeps
+    }
+}
+
+impl Window {
+    /// A window of `size` that follows demand, of which `credit` has been granted.
+    pub(super) fn following(credit: Lease, size: u32) -> Self {
+        let (unread, round, idle) = Default::default();
+        Self { credit, unread, renews: true, size, wanted: 0, round, idle }
+    }
+
+    /// Exactly this credit, and no more.
+    pub(super) fn fixed(credit: Lease) -> Self {
+        Self { renews: false, ..Self::following(credit, 0) }
+    }
+
+    pub(super) fn account(&self) -> &Account {
+        self.credit.account()
+    }
+
+    /// Gives a block that has arrived the page that was set aside for it.
+    pub(super) fn receive(&mut self, buffer: Buffer, checksum: u32) {
+        let page = self.credit.cover(buffer).expect("the ledger admits only blocks with credit");
+        self.unread.push_back(page.into_block(checksum));
+        self.round.blocks = self.round.blocks.saturating_add(1);
+        self.idle.spent_since_sweep = self.idle.spent_since_sweep.saturating_add(1);
+    }
+
+    pub(super) fn sender_waits(&mut self, blocks: u32, answered: bool, bounds: Bounds) {
+        self.round.sender_waited = true;
+        self.idle = Idle::default();
+        if !answered {
+            self.wanted = blocks.max(1);
+        }
+        // The peer's figure is only a hint, so it is believed no further than the first window.
+        self.size = self.size.max(self.size.saturating_add(blocks.max(1)).min(bounds.first));
+    }
+
+    pub(super) fn reader_waits(&mut self) {
+        // Everyone waits for the first block; that says nothing about the window.
+        self.round.reader_waited |= self.round.blocks > 0;
+    }
+
+    /// Takes what credit is due from the surplus, and returns how much that was.
+    pub(super) fn renew(&mut self, bounds: Bounds) -> u32 {
+        if !self.renews {
+            return 0;
+        }
+        self.resize(bounds);
+        let room = self.size.saturating_sub(self.account().held());
+        let is_stuck = self.wanted > 0 && self.credit.pages() == 0 && self.unread.is_empty();
+        if room == 0 || (room < step(self.size) && !is_stuck) {
+            return 0;
+        }
+        self.account().try_lease(room).map_or(0, |lease| self.add(lease))
+    }
+
+    pub(super) fn add(&mut self, lease: Lease) -> u32 {
+        let pages = lease.pages();
+        self.credit.merge(lease);
+        self.wanted = 0;
+        pages
+    }
+
+    /// Once for each window's worth of blocks: doubles if the window alone was the limit, and
+    /// shrinks if the reader was.
+    fn resize(&mut self, bounds: Bounds) {
+        if self.size == 0 || self.round.blocks < self.size {
+            return;
+        }
+        let in_use = self.account().held().saturating_sub(self.credit.pages());
+        let draining = in_use.saturating_sub(self.unread.len() as u32) <= self.size / 2;
+        let round = std::mem::take(&mut self.round);
+        if round.sender_waited && round.reader_waited && draining {
+            self.size = (self.size * 2).min(bounds.largest);
+        } else if !round.reader_waited && self.size > bounds.first {
+            self.size = (self.size - self.size / 4).max(bounds.first);
+        }
+    }
+
+    /// When the account holds fewer pages than this, it is worth renewing.
+    pub(super) fn alarm(&self) -> Option<u32> {
+        let held = self.account().held();
+        let is_stuck = self.wanted > 0 && self.credit.pages() == 0 && self.unread.is_empty();
+        let step = if is_stuck { 1 } else { step(held) };
+        (self.renews && self.size > 0 && held > 0).then(|| held + 1 - step)
+    }
+
+    /// Whether the stream cannot move without a page from the reserve.
+    pub(super) fn is_starving(&self) -> bool {
+        self.renews && self.wanted > 0 && self.account().held() == 0
+    }
+
+    /// Returns whether to take the credit back, after it has been idle for `patience` sweeps.
+    pub(super) fn sweep(&mut self, patience: u8) -> bool {
+        let idle = self.renews && self.idle.sweep(self.credit.pages()) >= patience;
+        if idle {
+            (self.size, self.idle, self.round) = Default::default();
+        }
+        idle
+    }
+
+    /// Frees the pages behind credit that the peer has given back.
+    pub(super) fn forfeit(&mut self, blocks: u32, bounds: Bounds) {
+        drop(self.credit.split(blocks));
+        // The peer asks once for each grant, so a request made before the take-back still stands.
+        self.size = self.size.max(self.wanted.min(bounds.first));
+    }
+
+    /// No more blocks will come.
+    pub(super) fn close(&mut self) {
+        self.renews = false;
+        drop(self.credit.split(u32::MAX));
+    }
+}
+
+fn step(size: u32) -> u32 {
+    (size / 2).clamp(1, LARGEST_STEP)
+}

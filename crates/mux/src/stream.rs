@@ -1,0 +1,185 @@
+//! One request, as either end sees it.
+
+use std::future::poll_fn;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use keelhaul_wire::{Code, StreamId};
+
+use crate::Error;
+use crate::budget::{Account, Block};
+use crate::io::Adapter;
+use crate::state::Shared;
+
+/// One request: a body in each direction, and the messages around them.
+///
+/// The client sends blocks and an [`end`](Self::end) mark. The server sends an optional
+/// [head](Self::send_head), blocks, and [`finish`](Self::finish)es with an answer. Dropping a
+/// stream before that cancels it.
+///
+/// Every method takes `&self` and is cancel-safe, so one task can wait for several things at once.
+/// A stream is also an [`AsyncRead`](tokio::io::AsyncRead) and an
+/// [`AsyncWrite`](tokio::io::AsyncWrite), at the price of a copy.
+///
+/// Messages must keep to [`MAX_MESSAGE`](crate::MAX_MESSAGE), and trailers and notes to
+/// [`MAX_NOTE`](crate::MAX_NOTE); a longer one panics.
+#[derive(Debug)]
+pub struct Stream {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) id: StreamId,
+    account: OnceLock<Account>,
+    pub(crate) adapter: Option<Box<Adapter>>,
+}
+
+impl Stream {
+    pub(crate) fn new(shared: Arc<Shared>, id: StreamId) -> Self {
+        Self { shared, id, account: OnceLock::new(), adapter: None }
+    }
+
+    /// The account for pages that this stream will send. What it receives is counted apart, so
+    /// that neither direction can keep the other from its first page.
+    pub fn account(&self) -> &Account {
+        self.account.get_or_init(|| self.shared.account.child())
+    }
+
+    /// The next block, or `None` after the last of a body that is whole.
+    pub async fn recv(&self) -> Result<Option<Block>, Error> {
+        let mut next = None;
+        poll_fn(|cx| self.shared.with(|state| state.poll_recv(self.id, cx, 1, |b| next = Some(b))))
+            .await?;
+        Ok(next)
+    }
+
+    /// Waits for a block, and adds up to `most` that have arrived to `blocks`. Returns how many,
+    /// which is zero after the last of a body that is whole.
+    pub async fn recv_many(&self, blocks: &mut Vec<Block>, most: usize) -> Result<usize, Error> {
+        poll_fn(|cx| {
+            self.shared.with(|state| state.poll_recv(self.id, cx, most, |block| blocks.push(block)))
+        })
+        .await
+    }
+
+    /// How many blocks have arrived and not been taken.
+    pub fn unread(&self) -> u32 {
+        self.shared.with(|state| state.unread(self.id))
+    }
+
+    /// How many blocks the peer says that it has ready, and lacks credit for.
+    pub fn peer_wants(&self) -> u32 {
+        self.shared.with(|state| state.peer_wants(self.id))
+    }
+
+    /// Queues a block. It leaves when there is credit for it and its turn comes.
+    ///
+    /// The queue is bounded by the budget, which every block is charged to. To keep it short,
+    /// wait for [`room`](Self::room) or [`ready`](Self::ready) first.
+    pub fn send(&self, block: Block) -> Result<(), Error> {
+        self.shared.with(|state| state.send(self.id, block))
+    }
+
+    /// Waits until more blocks could leave soon, and says how many: the lesser of the peer's
+    /// credit and this stream's part of the socket, less `promised` blocks that the caller is
+    /// already fetching. If credit is what is missing, the peer is asked for it.
+    ///
+    /// Returns zero only when queued blocks lack credit, as they do after a take-back. Then
+    /// either [`retract`](Self::retract) them, or wait until they are [`flushed`](Self::flushed).
+    pub async fn room(&self, promised: u32) -> Result<u32, Error> {
+        poll_fn(|cx| self.shared.with(|state| state.poll_room(self.id, cx, promised, 0))).await
+    }
+
+    /// Like [`room`](Self::room), for a sender that cannot fetch its blocks again and does not
+    /// mind holding `ahead` of them, at least one, while it waits for credit. Never zero.
+    pub async fn ready(&self, ahead: u32) -> Result<u32, Error> {
+        poll_fn(|cx| self.shared.with(|state| state.poll_room(self.id, cx, 0, ahead.max(1)))).await
+    }
+
+    /// Drops the last queued blocks, those that there is no credit for. Returns their bytes.
+    pub fn retract(&self) -> u64 {
+        self.shared.with(|state| state.retract(self.id))
+    }
+
+    /// Waits until every queued block has left.
+    pub async fn flushed(&self) -> Result<(), Error> {
+        poll_fn(|cx| self.shared.with(|state| state.poll_flushed(self.id, cx))).await
+    }
+
+    /// How many blocks are waiting to leave.
+    pub fn queued(&self) -> u32 {
+        self.shared.with(|state| state.queued(self.id))
+    }
+
+    /// Sends a note, which needs no credit and may overtake blocks. A later note replaces one
+    /// that has not been read.
+    pub fn send_note(&self, note: Bytes) {
+        self.shared.with(|state| state.send_note(self.id, note));
+    }
+
+    /// The peer's latest note, once there is one that has not been taken.
+    pub async fn note(&self) -> Result<Bytes, Error> {
+        poll_fn(|cx| self.shared.with(|state| state.poll_note(self.id, cx))).await
+    }
+
+    /// Waits until the stream has ended, and says how.
+    pub async fn closed(&self) -> Error {
+        poll_fn(|cx| self.shared.with(|state| state.poll_ending(self.id, cx))).await
+    }
+}
+
+/// For the client.
+impl Stream {
+    /// Sends the end mark, after the queued blocks.
+    pub fn end(&self, trailer: Bytes) {
+        self.shared.with(|state| state.end(self.id, trailer));
+    }
+
+    /// Whether the end mark has left. Until the stream has ended, false can still become true:
+    /// to be sure, [`cancel`](Self::cancel) first.
+    pub fn end_sent(&self) -> bool {
+        self.shared.with(|state| state.end_sent(self.id))
+    }
+
+    /// Cancels the stream, as dropping it does. Nothing that is still queued will be sent.
+    pub fn cancel(&self) {
+        self.finish(Code::CANCELLED, Bytes::new());
+    }
+
+    /// The server's head, or `None` if its body or its answer came without one.
+    pub async fn head(&self) -> Result<Option<Bytes>, Error> {
+        poll_fn(|cx| self.shared.with(|state| state.poll_head(self.id, cx))).await
+    }
+
+    /// The server's answer. It follows the body, so a body must be read for it to come.
+    pub async fn answer(&self) -> Result<Bytes, Error> {
+        match self.closed().await {
+            Error::Closed { code: Code::OK, payload } => Ok(payload),
+            error => Err(error),
+        }
+    }
+}
+
+/// For the server.
+impl Stream {
+    /// The client's end mark, once it has come and every block before it has been taken.
+    pub fn trailer(&self) -> Option<Bytes> {
+        self.shared.with(|state| state.trailer(self.id))
+    }
+
+    /// Sends the head: at most once, and before any block.
+    pub fn send_head(&self, head: Bytes) {
+        self.shared.with(|state| state.send_head(self.id, head));
+    }
+
+    /// Answers. [`Code::OK`] follows the queued blocks; any other code drops them.
+    pub fn finish(&self, code: Code, answer: Bytes) {
+        self.shared.with(|state| state.close(self.id, code, answer));
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.shared.with(|state| {
+            state.close(self.id, Code::CANCELLED, Bytes::new());
+            state.release(self.id);
+        });
+    }
+}

@@ -1,0 +1,117 @@
+//! TLS settings for Keelhaul connections: version 1.3 only, ALPN, and no early data (T-1, T-2).
+
+use std::sync::Arc;
+
+use keelhaul_wire::ALPN;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+/// Why certificates or keys could not be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The text is not what it should be.
+    #[error("bad PEM: {0}")]
+    Pem(#[from] pem::Error),
+    /// A certificate or a key was refused.
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    /// The CA cannot verify clients.
+    #[error(transparent)]
+    Verifier(#[from] VerifierBuilderError),
+}
+
+/// The certificate authorities to believe.
+#[derive(Clone, Debug)]
+pub struct Trust(Arc<RootCertStore>);
+
+impl Trust {
+    /// Reads one or more CA certificates.
+    pub fn from_pem(pem: &[u8]) -> Result<Self, Error> {
+        let mut roots = RootCertStore::empty();
+        for certificate in certificates(pem)? {
+            roots.add(certificate)?;
+        }
+        Ok(Self(Arc::new(roots)))
+    }
+}
+
+/// A certificate chain and its private key.
+#[derive(Debug)]
+pub struct Identity {
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Identity {
+    /// Reads a chain, leaf first, and the leaf's key.
+    pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, Error> {
+        Ok(Self { chain: certificates(chain)?, key: PrivateKeyDer::from_pem_slice(key)? })
+    }
+}
+
+impl Clone for Identity {
+    fn clone(&self) -> Self {
+        Self { chain: self.chain.clone(), key: self.key.clone_key() }
+    }
+}
+
+/// Settings for dialling. Nodes show an `identity`; clients have none.
+pub fn client_config(
+    trust: &Trust,
+    identity: Option<&Identity>,
+) -> Result<Arc<ClientConfig>, Error> {
+    let builder = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(trust.0.clone());
+    let mut config = match identity.cloned() {
+        Some(Identity { chain, key }) => builder.with_client_auth_cert(chain, key)?,
+        None => builder.with_no_client_auth(),
+    };
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.resumption = rustls::client::Resumption::disabled();
+    Ok(Arc::new(config))
+}
+
+/// Settings for listening. With a `client_ca`, every peer must show a certificate from it.
+pub fn server_config(
+    identity: &Identity,
+    client_ca: Option<&Trust>,
+) -> Result<Arc<ServerConfig>, Error> {
+    let builder =
+        ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13])?;
+    let builder = match client_ca {
+        Some(trust) => builder.with_client_cert_verifier(
+            WebPkiClientVerifier::builder_with_provider(trust.0.clone(), provider()).build()?,
+        ),
+        None => builder.with_no_client_auth(),
+    };
+    let Identity { chain, key } = identity.clone();
+    let mut config = builder.with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    // Connections are few and long, and after a failure they go to another server, which could
+    // not resume them. Without resumption there is no early data to replay (P6.b).
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+/// AES-128 first: it is the cheapest for each byte, and every byte is encrypted several times.
+fn provider() -> Arc<CryptoProvider> {
+    use aws_lc_rs::cipher_suite::*;
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            TLS13_AES_128_GCM_SHA256,
+            TLS13_AES_256_GCM_SHA384,
+            TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
+    let found: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+    if found.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(found) }
+}

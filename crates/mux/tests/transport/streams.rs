@@ -1,0 +1,133 @@
+//! What an application sees when both ends behave.
+
+use keelhaul_mux::{Budget, Code, Config, Credit, Error, Open, Outcome};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::support::{MIB, Peer, block, eventually, pair, pattern, within};
+
+#[tokio::test]
+async fn a_request_carries_messages_and_blocks_both_ways() {
+    let (peer, connection, budget) = pair().await;
+    let body = vec![block(&budget, b"up").await];
+    let open = Open { body, end: Some("sum".into()), credit: Credit::Window, ..Open::new("put") };
+    let client = connection.open(open).await.unwrap();
+
+    let (request, server) = peer.accept().await;
+    let received = server.recv().await.unwrap().unwrap();
+    assert_eq!((&*request, &*received, received.checksum()), (&b"put"[..], &b"up"[..], 2));
+    assert!(server.recv().await.unwrap().is_none());
+    assert_eq!(server.trailer().unwrap(), "sum");
+    server.send_note("saved".into());
+    assert_eq!(client.note().await.unwrap(), "saved");
+
+    server.send_head("head".into());
+    server.send(block(&peer.budget, b"down").await).unwrap();
+    server.finish(Code::OK, "done".into());
+    assert_eq!(client.head().await.unwrap().unwrap(), "head");
+    assert_eq!(&*client.recv().await.unwrap().unwrap(), b"down");
+    assert!(client.recv().await.unwrap().is_none());
+    assert_eq!(client.answer().await.unwrap(), "done");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_is_an_ordinary_reader_and_writer_under_any_budget() {
+    let sent = pattern(20_000_003);
+    // The smallest has no surplus at all: every page comes from the reserve.
+    for limit in [1024 * MIB, 2 * MIB, 240 * 1024] {
+        let peer = Peer::start(limit, Config::default()).await;
+        let connection = peer.connect(&Budget::new(limit)).await;
+        let client = connection.open(Open::new("echo")).await.unwrap();
+        let (_, mut server) = peer.accept().await;
+        let (mut from_server, mut to_server) = tokio::io::split(client);
+
+        let mut echoed = Vec::new();
+        let echo = async {
+            let mut body = Vec::new();
+            server.read_to_end(&mut body).await?;
+            server.write_all(&body).await?;
+            server.shutdown().await
+        };
+        let write = async {
+            to_server.write_all(&sent).await?;
+            to_server.shutdown().await
+        };
+        let all = async { tokio::try_join!(echo, write, from_server.read_to_end(&mut echoed)) };
+        within(all).await.unwrap();
+        assert!(echoed == sent);
+    }
+}
+
+#[tokio::test]
+async fn p2_c_a_dropped_upload_is_an_error_and_not_an_end() {
+    let (peer, connection, _budget) = pair().await;
+    let mut client = connection.open(Open::new("put")).await.unwrap();
+    let (_, mut server) = peer.accept().await;
+    client.write_all(b"half").await.unwrap();
+    client.flush().await.unwrap();
+    drop(client);
+    assert!(server.read_to_end(&mut Vec::new()).await.is_err());
+    assert!(matches!(server.closed().await, Error::Closed { code: Code::CANCELLED, .. }));
+}
+
+#[tokio::test]
+async fn p4_g_a_download_that_is_cut_off_is_an_error_and_not_an_end() {
+    let (peer, connection, _budget) = pair().await;
+    let mut client = connection.open(Open::new("get")).await.unwrap();
+    let (_, mut server) = peer.accept().await;
+    let mut received = Vec::new();
+    let send = async move {
+        server.write_all(b"half").await.unwrap();
+        server.flush().await.unwrap();
+    };
+    let ((), result) =
+        within(async { tokio::join!(send, client.read_to_end(&mut received)) }).await;
+    assert!(result.is_err());
+    assert_eq!(received, b"half");
+}
+
+#[tokio::test]
+async fn t_3_a_refused_hello_says_why() {
+    let peer = Peer::start(64 * MIB, Config::default()).await;
+    let dialer = peer.dialer(&Budget::new(64 * MIB), Config::default());
+    let error = dialer.dial(&peer.address, "test", "stranger".into()).await.unwrap_err();
+    assert!(
+        matches!(error, Error::Closed { code: Code::UNAUTHENTICATED, payload } if payload == "who?")
+    );
+    let error = dialer.dial(&peer.address, "impostor", "farm".into()).await.unwrap_err();
+    assert_eq!(error.outcome(), Outcome::Refused);
+}
+
+#[tokio::test]
+async fn t_55_a_draining_server_finishes_open_streams_and_takes_no_more() {
+    let (mut peer, connection, budget) = pair().await;
+    let client = connection.open(Open::new("old")).await.unwrap();
+    let (_, server) = peer.accept().await;
+    peer.begin_shutdown();
+    eventually(|| !connection.is_usable()).await;
+    let refused = connection.open(Open::new("new")).await.unwrap_err();
+    assert_eq!(refused.outcome(), Outcome::Refused);
+
+    server.finish(Code::OK, "in time".into());
+    assert_eq!(client.answer().await.unwrap(), "in time");
+    peer.stopped().await;
+    drop((client, server, connection));
+    for budget in [&budget, &peer.budget] {
+        eventually(|| budget.usage().overhead + budget.usage().granted == 0).await;
+    }
+}
+
+#[tokio::test]
+async fn p5_j_callers_wait_in_order_for_a_slot() {
+    let peer = Peer::start(64 * MIB, Config { max_streams: 1, ..Config::default() }).await;
+    let connection = peer.connect(&Budget::new(64 * MIB)).await;
+    let _first = connection.open(Open::new("first")).await.unwrap();
+    let (_, serving) = peer.accept().await;
+    for (waiting, name) in [(1, "second"), (2, "third")] {
+        let caller = connection.clone();
+        tokio::spawn(async move { caller.open(Open::new(name)).await.unwrap().closed().await });
+        eventually(|| connection.waiting() == waiting).await;
+    }
+    drop(serving);
+    assert_eq!(peer.accept().await.0, "second");
+    assert_eq!(peer.accept().await.0, "third");
+}

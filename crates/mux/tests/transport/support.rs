@@ -1,0 +1,122 @@
+//! A server on loopback, and connections to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_mux::tls::{self, Identity, Trust};
+use keelhaul_mux::{
+    Admitted, Block, Budget, Code, Config, Connection, Dialer, Hello, Server, Service, Stream,
+};
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+pub(crate) const MIB: u64 = 1 << 20;
+
+/// Long enough for a loaded machine; only a test that has hung gets there.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A server that hands its streams to the test.
+pub(crate) struct Peer {
+    pub(crate) address: String,
+    pub(crate) budget: Budget,
+    pub(crate) trust: Trust,
+    requests: Mutex<mpsc::Receiver<(Bytes, Stream)>>,
+    stop: Option<oneshot::Sender<()>>,
+    task: JoinHandle<()>,
+}
+
+struct HandOver(mpsc::Sender<(Bytes, Stream)>);
+
+impl Service for HandOver {
+    type Session = ();
+
+    /// The hello is the tenant's name.
+    fn admit(&self, hello: &Hello) -> Result<Admitted<()>, (Code, Bytes)> {
+        match std::str::from_utf8(&hello.payload) {
+            Ok("stranger") | Err(_) => Err((Code::UNAUTHENTICATED, "who?".into())),
+            Ok(tenant) => Ok(Admitted { tenant: tenant.into(), session: (), welcome: "hi".into() }),
+        }
+    }
+
+    async fn serve(self: Arc<Self>, _: Arc<()>, request: Bytes, stream: Stream) {
+        let _ = self.0.send((request, stream)).await;
+    }
+}
+
+impl Peer {
+    pub(crate) async fn start(budget: u64, config: Config) -> Self {
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+        let params = rcgen::CertificateParams::new(["test".to_owned()]).unwrap();
+        let certificate = params.self_signed(&key).unwrap().pem();
+        let identity = Identity::from_pem(certificate.as_bytes(), key.serialize_pem().as_bytes());
+        let tls = tls::server_config(&identity.unwrap(), None).unwrap();
+        let trust = Trust::from_pem(certificate.as_bytes()).unwrap();
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let budget = Budget::new(budget);
+        let server = Server { tls, budget: budget.clone(), config };
+        let (hand_over, requests) = mpsc::channel(1);
+        let (stop, stopped) = oneshot::channel();
+        let task = tokio::spawn(async move {
+            server.serve(listener, Arc::new(HandOver(hand_over)), stopped).await;
+        });
+        Self { address, budget, trust, requests: Mutex::new(requests), stop: Some(stop), task }
+    }
+
+    pub(crate) fn dialer(&self, budget: &Budget, config: Config) -> Dialer {
+        let tls = tls::client_config(&self.trust, None).unwrap();
+        Dialer { tls, budget: budget.clone(), config }
+    }
+
+    pub(crate) async fn connect(&self, budget: &Budget) -> Connection {
+        let dialer = self.dialer(budget, Config::default());
+        dialer.dial(&self.address, "test", "farm".into()).await.unwrap().0
+    }
+
+    pub(crate) async fn accept(&self) -> (Bytes, Stream) {
+        within(self.requests.lock().await.recv()).await.unwrap()
+    }
+
+    pub(crate) fn begin_shutdown(&mut self) {
+        self.stop = None;
+    }
+
+    pub(crate) async fn stopped(&mut self) {
+        within(&mut self.task).await.unwrap();
+    }
+}
+
+/// A server with plenty of memory, a connection to it, and the client's budget.
+pub(crate) async fn pair() -> (Peer, Connection, Budget) {
+    let peer = Peer::start(1024 * MIB, Config::default()).await;
+    let budget = Budget::new(1024 * MIB);
+    let connection = peer.connect(&budget).await;
+    (peer, connection, budget)
+}
+
+pub(crate) async fn block(budget: &Budget, bytes: &[u8]) -> Block {
+    let mut page = budget.account("test").lease(1).await.page().unwrap();
+    page.extend(bytes);
+    page.into_block(bytes.len() as u32)
+}
+
+/// Bytes in which a block that is lost, repeated or misplaced shows.
+pub(crate) fn pattern(len: usize) -> Vec<u8> {
+    (0..len as u32).map(|n| (n.wrapping_mul(0x9e37_79b1) >> 24) as u8).collect()
+}
+
+pub(crate) async fn within<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, work).await.expect("the test has hung")
+}
+
+pub(crate) async fn eventually(mut condition: impl FnMut() -> bool) {
+    within(async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await;
+}
