@@ -1,0 +1,190 @@
+//! Chooses which member of a shard to talk to, and notices when to choose again.
+//!
+//! Any member gives right answers, so this is only about speed. The leader is best: it saves a
+//! hop, and then a sick follower costs nothing. Members are asked who leads only when a request
+//! fails, is slow, or reveals a new term, so a healthy shard sees no extra traffic.
+//!
+//! A request is given up when the leader changes, and not merely because it is slow: sending it
+//! again would only add to the load of a shard that is struggling.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::TlsConnector;
+
+use super::grpc::Channel;
+use super::proto::{STATUS, StatusResponse, TXN, TxnRequest, TxnResponse};
+use crate::engine::Fault;
+
+/// How long a request may go unanswered before we ask who leads, and how often we ask again.
+const SUSPECT_AFTER: Duration = Duration::from_millis(100);
+/// How long a leader has to speak up before a follower will do.
+const LEADER_WAIT: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least time between two surveys.
+const SURVEY_GAP: Duration = Duration::from_millis(25);
+/// How often to look for the leader while making do with a follower.
+const FOLLOWER_GAP: Duration = Duration::from_secs(1);
+/// Raft may drop a proposal without a word, and then only this ends the wait.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(2500);
+
+pub(super) struct Members {
+    channels: Vec<Arc<Channel>>,
+    choice: watch::Receiver<Result<Choice, Fault>>,
+    doubts: mpsc::Sender<()>,
+}
+
+#[derive(Clone)]
+struct Choice {
+    channel: Arc<Channel>,
+    term: u64,
+    leads: bool,
+    made: Instant,
+}
+
+impl Members {
+    pub(super) fn start(endpoints: &[String], tls: &TlsConnector) -> Self {
+        let channel = |address: &String| Arc::new(Channel::new(address.clone(), tls.clone()));
+        let (chosen, choice) = watch::channel(Err(Fault::Unavailable("no member answers".into())));
+        let (doubts, doubted) = mpsc::channel(1);
+        let channels: Vec<_> = endpoints.iter().map(channel).collect();
+        tokio::spawn(keep_choosing(channels.clone(), chosen, doubted));
+        Self { channels, choice, doubts }
+    }
+
+    /// Sends `request` through every member.
+    pub(super) async fn probe(&self, request: &TxnRequest) -> Vec<(String, Result<(), Fault>)> {
+        let probes = self.channels.iter().map(|channel| async move {
+            let probe = async {
+                channel.connect().await?;
+                channel.call::<TxnResponse>(TXN, request).await.map(drop)
+            };
+            let result = timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| {
+                channel.disconnect();
+                Err(Fault::Unavailable("no answer in time".into()))
+            });
+            (channel.address.clone(), result)
+        });
+        join_all(probes).await
+    }
+
+    /// One attempt, on one member.
+    pub(super) async fn transact(&self, request: TxnRequest) -> Result<TxnResponse, Fault> {
+        let mut choices = self.choice.clone();
+        let choice = self.choose(&mut choices).await?;
+        let give_up = |why| Err(Fault::Unknown(format!("{}: {why}", choice.channel.address)));
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let mut call = std::pin::pin!(choice.channel.call::<TxnResponse>(TXN, &request));
+        let result = loop {
+            tokio::select! {
+                biased;
+                result = &mut call => break result,
+                _ = choices.wait_for(|now| now.as_ref().is_ok_and(|now| now.term > choice.term)) => {
+                    break give_up("the leader changed");
+                }
+                () = sleep(SUSPECT_AFTER) => {}
+            }
+            self.doubt();
+            let replaced = |now: &Choice| !Arc::ptr_eq(&now.channel, &choice.channel);
+            // In the same term, a leader that is slow to answer surveys may just be busy.
+            let cut_off = Instant::now() + REQUEST_TIMEOUT / 2 >= deadline || !choice.leads;
+            if Instant::now() >= deadline
+                || cut_off && choices.borrow().as_ref().is_ok_and(replaced)
+            {
+                break give_up("no answer in time");
+            }
+        };
+        let settled = choice.leads || choice.made.elapsed() < FOLLOWER_GAP;
+        if !result.as_ref().is_ok_and(|response| settled && response.header.term <= choice.term) {
+            self.doubt();
+        }
+        result
+    }
+
+    async fn choose(
+        &self,
+        choices: &mut watch::Receiver<Result<Choice, Fault>>,
+    ) -> Result<Choice, Fault> {
+        if choices.borrow_and_update().is_err() {
+            self.doubt();
+            let _ = choices.changed().await;
+        }
+        choices.borrow().clone()
+    }
+
+    fn doubt(&self) {
+        // If it is full, a survey is due anyway.
+        let _ = self.doubts.try_send(());
+    }
+}
+
+async fn keep_choosing(
+    channels: Vec<Arc<Channel>>,
+    chosen: watch::Sender<Result<Choice, Fault>>,
+    mut doubted: mpsc::Receiver<()>,
+) {
+    // A question to a silent member outlives its survey, so that it can time out and drop the
+    // connection, or a slow dial can finish. The lock keeps that to one for each member.
+    let asking: Vec<_> = channels.iter().map(|_| Arc::new(tokio::sync::Mutex::new(()))).collect();
+    while doubted.recv().await.is_some() {
+        let questions = channels.iter().zip(&asking).filter_map(|(channel, asking)| {
+            let (channel, turn) = (channel.clone(), asking.clone().try_lock_owned().ok()?);
+            Some(tokio::spawn(async move {
+                let _turn = turn;
+                ask(channel).await
+            }))
+        });
+        let choice = survey(questions.collect()).await;
+        if let Err(fault) = &choice {
+            tracing::debug!(%fault, "no catalog member can serve");
+        }
+        chosen.send_modify(|chosen| *chosen = choice);
+        sleep(SURVEY_GAP).await;
+    }
+}
+
+/// The member that leads the latest term heard of, or failing that, one that follows it.
+async fn survey(
+    mut answers: FuturesUnordered<tokio::task::JoinHandle<Result<Choice, Fault>>>,
+) -> Result<Choice, Fault> {
+    let mut best = Err(Fault::Unavailable("no member answers".into()));
+    let deadline = Instant::now() + LEADER_WAIT;
+    let mut heard = 0;
+    loop {
+        let answer = tokio::select! {
+            answer = answers.next() => answer,
+            () = sleep_until(deadline), if best.is_ok() || heard > 1 => None,
+        };
+        let Some(Ok(answer)) = answer else { return best };
+        heard += 1;
+        let rank = |it: &Result<Choice, Fault>| it.as_ref().ok().map(|it| (it.term, it.leads));
+        if rank(&answer) >= rank(&best) {
+            best = answer;
+        }
+        // A deposed leader may not know yet, so one answer alone is not enough.
+        if heard > 1 && best.as_ref().is_ok_and(|best| best.leads) {
+            return best;
+        }
+    }
+}
+
+async fn ask(channel: Arc<Channel>) -> Result<Choice, Fault> {
+    let unavailable = |why| Fault::Unavailable(format!("{}: {why}", channel.address));
+    channel.connect().await?;
+    let Ok(status) = timeout(STATUS_TIMEOUT, channel.call::<StatusResponse>(STATUS, &())).await
+    else {
+        channel.disconnect();
+        return Err(unavailable("no answer in time"));
+    };
+    let status = status.map_err(|fault| Fault::Unavailable(fault.to_string()))?;
+    if status.leader == 0 {
+        return Err(unavailable("its shard has no leader"));
+    }
+    let leads = status.leader == status.header.member_id;
+    Ok(Choice { channel, term: status.term, leads, made: Instant::now() })
+}

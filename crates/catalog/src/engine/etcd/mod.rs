@@ -1,0 +1,172 @@
+//! The engine of a cluster: one etcd cluster for each shard, over gRPC and mutual TLS.
+//!
+//! A request costs etcd far more than an operation inside one, so whatever is waiting when a
+//! shard has room goes as one request. Nothing ever waits for a batch to fill.
+
+mod batch;
+mod grpc;
+mod members;
+mod proto;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use keelhaul_model::cluster;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio_rustls::TlsConnector;
+
+use self::batch::{Batch, Commits, Reads};
+use self::members::Members;
+use self::proto::{RequestOp, TxnRequest};
+use super::{Answer, Cluster, Engine, Fault, Query, Transaction};
+
+/// How many operations of one kind may queue for a shard. Beyond that, callers wait to join.
+const QUEUE: usize = 1024;
+
+// Requests in flight to one shard. Fewer make larger batches and cost less; more wait less.
+const READS_IN_FLIGHT: usize = 2;
+const COMMITS_IN_FLIGHT: usize = 2;
+const SCANS_IN_FLIGHT: usize = 4;
+
+/// The etcd shards of one Keelhaul cluster.
+pub struct Etcd {
+    tls: TlsConnector,
+    root: Arc<Shard>,
+    others: Mutex<HashMap<u32, Arc<Shard>>>,
+}
+
+impl Etcd {
+    /// Connects when first used. Must be called inside a tokio runtime.
+    ///
+    /// The root shard is always reached at `root_endpoints`, whatever the map says.
+    pub fn new(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
+        let mut tls = tls.clone();
+        tls.alpn_protocols = vec![b"h2".to_vec()];
+        let tls = TlsConnector::from(Arc::new(tls));
+        Self { root: Shard::start(root_endpoints, &tls), tls, others: Mutex::default() }
+    }
+}
+
+impl Cluster for Etcd {
+    fn root(&self) -> Arc<dyn Engine> {
+        self.root.clone()
+    }
+
+    fn shard(&self, shard: &cluster::Shard) -> Arc<dyn Engine> {
+        let mut others = self.others.lock();
+        if let Some(known) = others.get(&shard.id).filter(|s| s.endpoints == shard.endpoints) {
+            return known.clone();
+        }
+        let engine = Shard::start(shard.endpoints.clone(), &self.tls);
+        others.insert(shard.id, engine.clone());
+        engine
+    }
+}
+
+/// Its tasks end when it is dropped.
+struct Shard {
+    endpoints: Vec<String>,
+    members: Arc<Members>,
+    reads: Queue<Reads>,
+    /// Apart from single reads, which should not wait for a list.
+    scans: Queue<Reads>,
+    commits: Queue<Commits>,
+}
+
+impl Shard {
+    fn start(endpoints: Vec<String>, tls: &TlsConnector) -> Arc<Self> {
+        let members = Arc::new(Members::start(&endpoints, tls));
+        Arc::new(Self {
+            endpoints,
+            reads: Queue::start(&members, READS_IN_FLIGHT),
+            scans: Queue::start(&members, SCANS_IN_FLIGHT),
+            commits: Queue::start(&members, COMMITS_IN_FLIGHT),
+            members,
+        })
+    }
+}
+
+impl Engine for Shard {
+    fn read(&self, query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
+        let queue = if query.span.is_some() { &self.scans } else { &self.reads };
+        Box::pin(queue.call(query))
+    }
+
+    fn commit(&self, transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>> {
+        Box::pin(self.commits.call(transaction))
+    }
+
+    fn probe_members(&self) -> BoxFuture<'_, Vec<(String, Result<(), Fault>)>> {
+        let read = RequestOp::read(Bytes::from_static(b"probe"), Bytes::new(), 0);
+        let request = TxnRequest { compare: Vec::new(), success: vec![read] };
+        Box::pin(async move { self.members.probe(&request).await })
+    }
+}
+
+type Reply<B> = oneshot::Sender<Result<<B as Batch>::Output, Fault>>;
+
+struct Queue<B: Batch>(mpsc::Sender<(B::Input, Reply<B>)>);
+
+impl<B: Batch> Queue<B> {
+    fn start(members: &Arc<Members>, in_flight: usize) -> Self {
+        let (sender, waiting) = mpsc::channel(QUEUE);
+        tokio::spawn(dispatch::<B>(members.clone(), waiting, in_flight));
+        Self(sender)
+    }
+
+    async fn call(&self, input: B::Input) -> Result<B::Output, Fault> {
+        let (reply, answer) = oneshot::channel();
+        self.0
+            .send((input, reply))
+            .await
+            .map_err(|_| Fault::Unavailable("shutting down".into()))?;
+        answer.await.map_err(|_| Fault::Unknown("shutting down".into()))?
+    }
+}
+
+/// A batch is closed before it is sent, so no read shares a request that left before it began.
+async fn dispatch<B: Batch>(
+    members: Arc<Members>,
+    mut waiting: mpsc::Receiver<(B::Input, Reply<B>)>,
+    in_flight: usize,
+) {
+    let room = Arc::new(Semaphore::new(in_flight));
+    let mut next = None;
+    while let Ok(permit) = room.clone().acquire_owned().await {
+        if next.is_none() {
+            let Some(first) = waiting.recv().await else { return };
+            next = Some(first);
+        }
+        let (mut batch, mut replies) = (B::default(), Vec::new());
+        while let Some((input, reply)) = next.take().or_else(|| waiting.try_recv().ok()) {
+            if reply.is_closed() {
+                continue;
+            }
+            if let Err(input) = batch.add(input) {
+                next = Some((input, reply));
+                break;
+            }
+            replies.push(reply);
+        }
+        if !replies.is_empty() {
+            let members = members.clone();
+            tokio::spawn(async move {
+                send(&members, batch, replies).await;
+                drop(permit);
+            });
+        }
+    }
+}
+
+async fn send<B: Batch>(members: &Members, mut batch: B, replies: Vec<Reply<B>>) {
+    let outputs = members.transact(batch.request()).await.and_then(|response| {
+        batch.outputs(response).ok_or_else(|| Fault::Unknown("etcd's answer is malformed".into()))
+    });
+    match outputs {
+        Ok(outputs) => replies.into_iter().zip(outputs).for_each(|(to, it)| drop(to.send(Ok(it)))),
+        Err(fault) => replies.into_iter().for_each(|to| drop(to.send(Err(fault.clone())))),
+    }
+}

@@ -1,0 +1,99 @@
+//! What can go wrong, and what it means for the caller.
+
+use keelhaul_model::ErrorKind;
+
+use crate::engine::Fault;
+
+/// A failed call. It had no effect and never will, unless it is [`Error::Unknown`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The tenant has no such bucket.
+    #[error("bucket not found")]
+    BucketNotFound,
+    /// The tenant already has a bucket of that name.
+    #[error("the bucket exists")]
+    BucketExists,
+    /// The bucket holds objects.
+    #[error("the bucket is not empty")]
+    BucketNotEmpty,
+    /// The write began in an earlier bucket of the same name. A new attempt will find the new one.
+    #[error("the bucket was deleted and made again during the write")]
+    BucketReplaced,
+    /// The version has been collected, or never existed.
+    #[error("that version no longer exists")]
+    VersionGone,
+    /// The write's condition was false. This is its recorded result.
+    #[error("condition failed")]
+    ConditionFailed,
+    /// A copy's source was missing. This is its recorded result.
+    #[error("the source of the copy was not found")]
+    SourceNotFound,
+    /// The key has a receipt for another request, or for other bytes.
+    #[error("the idempotency key was used for a different request")]
+    KeyReused,
+    /// The key is so old that its receipt, if it had one, may have been purged.
+    #[error("the idempotency key is too old")]
+    KeyExpired,
+    /// The attempt has been fenced. Another may succeed.
+    #[error("the upload was taken over or collected")]
+    Superseded,
+    /// The cluster map changed after it was read.
+    #[error("the cluster map has changed")]
+    Conflict,
+    /// The request makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+    /// Too many writes are waiting for this name.
+    #[error("too many writes are waiting for this object")]
+    Busy,
+    /// A shard did not answer in time.
+    #[error("the catalog is unavailable: {0}")]
+    Unavailable(String),
+    /// A record cannot be understood.
+    #[error("unreadable catalog record: {0}")]
+    Corrupt(String),
+    /// The write may have taken effect, or may yet. Its chunks must stay.
+    #[error("the catalog may or may not have committed: {0}")]
+    Unknown(String),
+}
+
+impl Error {
+    /// Whether the call may have taken effect.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Self::Unknown(_))
+    }
+}
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Unavailable(reason) => Self::Unavailable(reason),
+            Fault::Unknown(reason) => Self::Unknown(reason),
+        }
+    }
+}
+
+impl From<Error> for keelhaul_model::Error {
+    fn from(error: Error) -> Self {
+        let kind = match error {
+            // The kind says all there is to say about these.
+            Error::BucketNotFound => return ErrorKind::BucketNotFound.into(),
+            Error::BucketExists => return ErrorKind::BucketExists.into(),
+            Error::BucketNotEmpty => return ErrorKind::BucketNotEmpty.into(),
+            Error::VersionGone => return ErrorKind::VersionGone.into(),
+            Error::ConditionFailed => return ErrorKind::ConditionFailed.into(),
+            Error::KeyReused => return ErrorKind::KeyReused.into(),
+            Error::KeyExpired => return ErrorKind::KeyExpired.into(),
+            Error::Superseded => return ErrorKind::Superseded.into(),
+            Error::BucketReplaced => ErrorKind::Superseded,
+            Error::SourceNotFound => ErrorKind::NotFound,
+            Error::Conflict => ErrorKind::StaleEpoch,
+            Error::Invalid(_) => ErrorKind::Invalid,
+            Error::Busy => ErrorKind::Busy,
+            Error::Unavailable(_) => ErrorKind::Unavailable,
+            Error::Corrupt(_) => ErrorKind::Internal,
+            Error::Unknown(_) => ErrorKind::OutcomeUnknown,
+        };
+        Self::new(kind, error.to_string())
+    }
+}

@@ -1,0 +1,124 @@
+//! What a write asks for, reduced to the digests that its receipt keeps.
+
+use aws_lc_rs::digest::{Context, SHA256};
+use keelhaul_model::chunk::UploadId;
+use keelhaul_model::limits::MAX_KEY_BYTES;
+use keelhaul_model::object::{Condition, IdempotencyKey, Metadata};
+use prost::Message;
+
+use crate::keys::Position;
+use crate::{BucketName, Error, Result, now_ms};
+
+/// A receipt is kept until its key's time has passed, so that time may not be far ahead.
+const MAX_KEY_LEAD_MS: u64 = 3_600_000;
+
+/// An idempotency key, together with whose it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteKey {
+    pub(crate) digest: [u8; 16],
+    /// 0 if the application chose the key.
+    pub(crate) issued_ms: u64,
+}
+
+impl WriteKey {
+    /// Scopes `key` to `identity`: the same key under another identity is another key.
+    pub fn new(identity: &[&str], key: &IdempotencyKey) -> Result<Self> {
+        if !(1..=MAX_KEY_BYTES).contains(&key.id.len()) {
+            let reason = format!("an idempotency key must have 1 to {MAX_KEY_BYTES} bytes");
+            return Err(Error::Invalid(reason));
+        }
+        if key.issued_ms > now_ms() + MAX_KEY_LEAD_MS {
+            return Err(Error::Invalid("the idempotency key is dated in the future".into()));
+        }
+        let issued = key.issued_ms.to_be_bytes();
+        let identity = identity.iter().map(|part| part.as_bytes());
+        Ok(Self {
+            digest: digest(identity.chain([&key.id[..], &issued])),
+            issued_ms: key.issued_ms,
+        })
+    }
+
+    /// Whether a receipt for this key could have been purged.
+    pub(crate) fn is_behind(&self, horizon_ms: u64) -> bool {
+        self.issued_ms != 0 && self.issued_ms < horizon_ms
+    }
+}
+
+/// One attempt at a put or a copy.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteRequest<'a> {
+    /// Where to write.
+    pub bucket: BucketName<'a>,
+    /// The object's name.
+    pub name: &'a str,
+    /// The same for every attempt.
+    pub key: WriteKey,
+    /// What must be true of the object at the commit.
+    pub condition: Option<Condition>,
+    /// As the request gave it. It only identifies the request; the body says what is stored.
+    pub metadata: Option<&'a Metadata>,
+    /// What a copy copies.
+    pub source: Option<Source<'a>>,
+    /// New for every attempt.
+    pub upload: UploadId,
+}
+
+/// The source of a copy. It only identifies the request: the caller reads it.
+#[derive(Clone, Copy, Debug)]
+pub struct Source<'a> {
+    /// Its bucket.
+    pub bucket: &'a str,
+    /// Its name.
+    pub name: &'a str,
+    /// What must be true of it.
+    pub condition: Option<Condition>,
+}
+
+impl WriteRequest<'_> {
+    pub(crate) fn digest(&self) -> u64 {
+        let condition = self.condition.unwrap_or_default().encode_to_vec();
+        let metadata = self.metadata.map(Message::encode_to_vec).unwrap_or_default();
+        let Some(source) = self.source else {
+            return request_digest(&[b"put", &condition, &metadata]);
+        };
+        request_digest(&[
+            b"copy",
+            &condition,
+            // To a copy, no metadata means "the source's", which differs from empty metadata.
+            &[u8::from(self.metadata.is_some())],
+            &metadata,
+            source.bucket.as_bytes(),
+            source.name.as_bytes(),
+            &source.condition.unwrap_or_default().encode_to_vec(),
+        ])
+    }
+}
+
+/// One attempt at a put, copy or delete, as the rules see it.
+#[derive(Clone, Debug)]
+pub(crate) struct Intent {
+    pub(crate) position: Position,
+    pub(crate) bucket_id: u64,
+    pub(crate) key: WriteKey,
+    pub(crate) request: u64,
+    pub(crate) condition: Option<Condition>,
+    /// None for a delete.
+    pub(crate) upload: Option<UploadId>,
+    /// Whether a replay must bring the same bytes. A copy's source may have changed since.
+    pub(crate) same_body: bool,
+}
+
+/// Short, because it is only compared with other requests that had the same key.
+pub(crate) fn request_digest(parts: &[&[u8]]) -> u64 {
+    u128::from_be_bytes(digest(parts.iter().copied())) as u64
+}
+
+fn digest<'a>(parts: impl Iterator<Item = &'a [u8]>) -> [u8; 16] {
+    let mut context = Context::new(&SHA256);
+    for part in parts {
+        context.update(&(part.len() as u64).to_be_bytes());
+        context.update(part);
+    }
+    let hash = context.finish();
+    std::array::from_fn(|index| hash.as_ref()[index])
+}

@@ -1,0 +1,105 @@
+//! Lines up this process's writes to one name, and commits those that are waiting together.
+//!
+//! Left alone, n writers of a hot name would all read it, one would win, and the rest would try
+//! again: n² transactions. Here a process has one transaction in the race, and a win commits
+//! everything that queued behind the last one.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::intent::Intent;
+use crate::keys::Position;
+use crate::routes::Place;
+use crate::rules::{self, Applied, Change, Verdict};
+use crate::transact::Patience;
+use crate::view::{Snapshot, View};
+use crate::{Catalog, Error, Result, now_ms};
+
+const MAX_WAITING: usize = 4096;
+/// With the largest records, this many writes make a transaction of about 1 MiB.
+const MAX_ROUND: usize = 64;
+
+/// The waiting writes of each name that has a transaction under way.
+#[derive(Default)]
+pub(crate) struct Lanes(Mutex<HashMap<Position, VecDeque<Job>>>);
+
+struct Job {
+    intent: Arc<Intent>,
+    change: Arc<Change>,
+    deadline: Instant,
+    reply: oneshot::Sender<Reply>,
+}
+
+struct Reply {
+    verdict: Result<Verdict<Applied>>,
+    in_doubt: bool,
+}
+
+impl Catalog {
+    /// Runs [`rules::commit`]. See [`Self::transact_hoping`] for `hope`.
+    pub(crate) async fn submit(
+        &self,
+        intent: &Arc<Intent>,
+        change: &Arc<Change>,
+        hope: Option<Snapshot>,
+        patience: &mut Patience,
+    ) -> Result<Verdict<Applied>> {
+        let (reply, answer) = oneshot::channel();
+        let deadline = patience.deadline;
+        let job = Job { intent: intent.clone(), change: change.clone(), deadline, reply };
+        match self.0.lanes.0.lock().entry(intent.position.clone()) {
+            Entry::Occupied(lane) if lane.get().len() >= MAX_WAITING => {
+                return Err(patience.blame(Error::Busy));
+            }
+            Entry::Occupied(lane) => lane.into_mut().push_back(job),
+            Entry::Vacant(lane) => {
+                lane.insert(VecDeque::new());
+                // A task of its own, so that the first caller's cancelling cannot strand the rest.
+                tokio::spawn(self.clone().drive(job, hope));
+            }
+        }
+        let reply = answer.await.map_err(|_| Error::Unknown("shutting down".into()))?;
+        patience.in_doubt |= reply.in_doubt;
+        reply.verdict.map_err(|error| patience.blame(error))
+    }
+
+    async fn drive(self, first: Job, mut hope: Option<Snapshot>) {
+        let position = first.intent.position.clone();
+        let mut round = vec![first];
+        while let Some(deadline) = round.iter().map(|job| job.deadline).max() {
+            let mut patience = Patience::until(deadline);
+            let decide = |view: &mut View<'_>| {
+                let now_ms = now_ms();
+                let commit = |job: &Job| rules::commit(view, &job.intent, &job.change, now_ms);
+                Ok(round.iter().map(commit).collect::<Vec<_>>())
+            };
+            let place = Place::At(position.as_bytes());
+            let verdicts = self.transact_hoping(place, &mut patience, hope.take(), decide).await;
+            let verdicts =
+                verdicts.unwrap_or_else(|e| round.iter().map(|_| Err(e.clone())).collect());
+            // Closed before anyone is answered, so that a caller's next write finds it free.
+            let next = self.0.lanes.next_round(&position);
+            for (job, verdict) in std::mem::replace(&mut round, next).into_iter().zip(verdicts) {
+                let _ = job.reply.send(Reply { verdict, in_doubt: patience.in_doubt });
+            }
+        }
+    }
+}
+
+impl Lanes {
+    /// Takes some waiting writes, or closes the lane if there are none.
+    fn next_round(&self, position: &Position) -> Vec<Job> {
+        let mut lanes = self.0.lock();
+        let waiting = std::iter::from_fn(|| lanes.get_mut(position)?.pop_front());
+        let round: Vec<_> = waiting.filter(|job| !job.reply.is_closed()).take(MAX_ROUND).collect();
+        if round.is_empty() {
+            lanes.remove(position);
+        }
+        round
+    }
+}

@@ -1,0 +1,220 @@
+//! The stored records: a format byte, then protobuf. Engines see only bytes.
+
+use bytes::Bytes;
+use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::object::ObjectInfo;
+use prost::{Enumeration, Message};
+
+use crate::{Error, Result};
+
+const FORMAT: u8 = 1;
+
+pub(crate) fn encode(record: &impl Message) -> Bytes {
+    let mut bytes = Vec::with_capacity(1 + record.encoded_len());
+    bytes.push(FORMAT);
+    record.encode_raw(&mut bytes);
+    bytes.into()
+}
+
+pub(crate) fn decode<T: Message + Default>(bytes: &[u8]) -> Result<T> {
+    match bytes {
+        [FORMAT, body @ ..] => T::decode(body).map_err(|error| Error::Corrupt(error.to_string())),
+        _ => Err(Error::Corrupt("its format is unknown to this program".into())),
+    }
+}
+
+/// What every read and commit in a range checks.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Guard {
+    /// Equals the map's epoch for the range only while this shard owns it. A shard that gives a
+    /// range away must change its guard, not remove it: a slow creator would write it again.
+    #[prost(uint64, tag = "1")]
+    pub(crate) epoch: u64,
+    /// Receipts and fences stamped before this may be gone, so older keys and uploads are refused.
+    #[prost(uint64, tag = "2")]
+    pub(crate) horizon_ms: u64,
+    /// No purged tombstone had a higher version.
+    #[prost(uint64, tag = "3")]
+    pub(crate) floor: u64,
+}
+
+/// A live object, with what its write's [`Receipt`] needs beyond `info`.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Record {
+    #[prost(message, required, tag = "1")]
+    pub(crate) info: ObjectInfo,
+    #[prost(message, required, tag = "2")]
+    pub(crate) layout: Layout,
+    /// The digest of the idempotency key.
+    #[prost(bytes = "vec", tag = "3")]
+    pub(crate) key: Vec<u8>,
+    #[prost(fixed64, tag = "4")]
+    pub(crate) request: u64,
+    /// How far the receipt's stamp is after `info.modified_ms`. Zero unless clocks disagree.
+    #[prost(uint64, tag = "5")]
+    pub(crate) stamp_lead_ms: u64,
+}
+
+impl Record {
+    pub(crate) fn receipt(&self) -> Receipt {
+        Receipt {
+            stamp_ms: self.info.modified_ms.saturating_add(self.stamp_lead_ms),
+            request: self.request,
+            outcome: Outcome::Done.into(),
+            version: self.info.version,
+            size: self.info.size,
+            checksum: self.info.checksum,
+            modified_ms: self.info.modified_ms,
+        }
+    }
+}
+
+/// What became of the write that had some idempotency key.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Receipt {
+    /// The latest of the key's time, the upload's and the commit's.
+    #[prost(uint64, tag = "1")]
+    pub(crate) stamp_ms: u64,
+    /// The digest of the operation, its conditions and its metadata.
+    #[prost(fixed64, tag = "2")]
+    pub(crate) request: u64,
+    #[prost(enumeration = "Outcome", tag = "3")]
+    pub(crate) outcome: i32,
+    /// The version written or deleted; 0 for none.
+    #[prost(uint64, tag = "4")]
+    pub(crate) version: u64,
+    #[prost(uint64, tag = "5")]
+    pub(crate) size: u64,
+    #[prost(fixed64, tag = "6")]
+    pub(crate) checksum: u64,
+    #[prost(uint64, tag = "7")]
+    pub(crate) modified_ms: u64,
+}
+
+impl Receipt {
+    /// The answer that a request with this digest gets, the first time and ever after.
+    pub(crate) fn answer(self, request: u64) -> Result<Self> {
+        if self.request != request {
+            return Err(Error::KeyReused);
+        }
+        match Outcome::try_from(self.outcome) {
+            Ok(Outcome::Done) => Ok(self),
+            Ok(Outcome::ConditionFailed) => Err(Error::ConditionFailed),
+            Ok(Outcome::SourceNotFound) => Err(Error::SourceNotFound),
+            Ok(Outcome::BucketExists) => Err(Error::BucketExists),
+            Ok(Outcome::BucketNotFound) => Err(Error::BucketNotFound),
+            Ok(Outcome::BucketNotEmpty) => Err(Error::BucketNotEmpty),
+            Err(error) => Err(Error::Corrupt(error.to_string())),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+#[repr(i32)]
+pub(crate) enum Outcome {
+    Done = 0,
+    ConditionFailed = 1,
+    SourceNotFound = 2,
+    BucketExists = 3,
+    BucketNotFound = 4,
+    BucketNotEmpty = 5,
+}
+
+/// Keeps a deleted object's version from being used again.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Tombstone {
+    #[prost(uint64, tag = "1")]
+    pub(crate) stamp_ms: u64,
+    #[prost(uint64, tag = "2")]
+    pub(crate) version: u64,
+}
+
+/// Its upload may never again cause a chunk to be named.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Fence {
+    /// When the upload started.
+    #[prost(uint64, tag = "1")]
+    pub(crate) stamp_ms: u64,
+}
+
+/// The durable prefix of an unfinished upload. Whoever removes it or takes it over fences its
+/// holder in the same transaction, so an attempt that is not fenced still has all it inherited.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Progress {
+    #[prost(message, required, tag = "1")]
+    pub(crate) holder: UploadId,
+    #[prost(uint64, tag = "2")]
+    pub(crate) updated_ms: u64,
+    #[prost(uint64, tag = "3")]
+    pub(crate) size: u64,
+    #[prost(fixed64, tag = "4")]
+    pub(crate) checksum: u64,
+    #[prost(fixed64, tag = "5")]
+    pub(crate) salt: u64,
+    #[prost(message, required, tag = "6")]
+    pub(crate) layout: Layout,
+}
+
+/// Chunks that are probably no longer needed.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Discard {
+    #[prost(uint64, tag = "1")]
+    pub(crate) since_ms: u64,
+    #[prost(message, required, tag = "2")]
+    pub(crate) layout: Layout,
+    /// Set for a replaced or deleted version, which can be read for as long as this note lasts.
+    #[prost(message, optional, tag = "3")]
+    pub(crate) info: Option<ObjectInfo>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Bucket {
+    #[prost(uint64, tag = "1")]
+    pub(crate) id: u64,
+    #[prost(uint64, tag = "2")]
+    pub(crate) created_ms: u64,
+    /// How many deletes have begun.
+    #[prost(uint64, tag = "3")]
+    pub(crate) closings: u64,
+    /// Set while the latest of them is undecided.
+    #[prost(message, optional, tag = "4")]
+    pub(crate) deleter: Option<Deleter>,
+}
+
+/// What anyone needs to finish a bucket's delete and write its receipt.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Deleter {
+    #[prost(bytes = "vec", tag = "1")]
+    pub(crate) key: Vec<u8>,
+    #[prost(uint64, tag = "2")]
+    pub(crate) issued_ms: u64,
+}
+
+/// Stops writes to one bucket in one range. It stays for ever once the bucket is gone.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Closure {
+    /// Which of the bucket's [`closings`](Bucket::closings) made it.
+    #[prost(uint64, tag = "1")]
+    pub(crate) closing: u64,
+}
+
+/// The last bucket id, or the epoch of the cluster map.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Counter {
+    #[prost(uint64, tag = "1")]
+    pub(crate) value: u64,
+}
+
+/// Who holds an office.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Tenure {
+    /// For people.
+    #[prost(string, tag = "1")]
+    pub(crate) holder: String,
+    /// Tells apart two runs of one holder.
+    #[prost(fixed64, tag = "2")]
+    pub(crate) token: u64,
+    /// Changes with each renewal.
+    #[prost(uint64, tag = "3")]
+    pub(crate) beat: u64,
+}

@@ -1,0 +1,278 @@
+//! The rules of a write, as pure functions of the records about one name.
+//!
+//! Several writes may share a view, and so a transaction. A rule therefore changes nothing until
+//! it can no longer fail.
+
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::object::condition::Test;
+use keelhaul_model::object::{Condition, ObjectInfo};
+
+use crate::intent::Intent;
+use crate::keys::{Note, Position};
+use crate::records::{Discard, Fence, Outcome, Progress, Receipt, Record, Tombstone};
+use crate::view::View;
+use crate::{Body, Checkpoint, Error, Result};
+
+/// Whether `condition` is true of an object that has `version`, or with `None`, does not exist.
+pub fn holds(condition: Option<&Condition>, version: Option<u64>) -> bool {
+    match condition.and_then(|condition| condition.test) {
+        None => true,
+        Some(Test::Absent(_)) => version.is_none(),
+        Some(Test::Present(_)) => version.is_some(),
+        Some(Test::Version(wanted)) => version == Some(wanted),
+        Some(Test::NotVersion(unwanted)) => version != Some(unwanted),
+    }
+}
+
+/// What a write does if its condition holds.
+#[derive(Debug)]
+pub(crate) enum Change {
+    Store(Body),
+    Delete,
+    /// Nothing but record this outcome.
+    Refuse(Outcome),
+}
+
+/// Whether an attempt may go on, and if so, what came of it.
+#[derive(Debug)]
+pub(crate) enum Verdict<T> {
+    Proceed(T),
+    /// The key has this result, and always will.
+    Decided(Receipt),
+    /// A delete of the bucket has begun. Only the root knows how it ended.
+    Closed,
+    /// A later attempt has taken over the checkpoint, and has got this far.
+    Overtaken {
+        size: u64,
+    },
+}
+
+impl<T> Verdict<T> {
+    fn and_then<U>(self, next: impl FnOnce(T) -> Result<Verdict<U>>) -> Result<Verdict<U>> {
+        match self {
+            Self::Proceed(value) => next(value),
+            Self::Decided(receipt) => Ok(Verdict::Decided(receipt)),
+            Self::Closed => Ok(Verdict::Closed),
+            Self::Overtaken { size } => Ok(Verdict::Overtaken { size }),
+        }
+    }
+}
+
+/// What an attempt that may go on has to work with.
+#[derive(Debug)]
+pub(crate) struct State {
+    record: Option<Record>,
+    progress: Option<Progress>,
+    /// The highest version that the name can ever have had.
+    last_version: u64,
+    horizon_ms: u64,
+}
+
+/// The result that an attempt gave its key.
+#[derive(Debug)]
+pub(crate) struct Applied {
+    pub(crate) receipt: Receipt,
+    /// The name had neither record nor tombstone, so no read was needed.
+    pub(crate) fresh: bool,
+}
+
+/// The tests that every step of a write must pass.
+pub(crate) fn admit(view: &mut View<'_>, intent: &Intent) -> Result<Verdict<State>> {
+    let Intent { position, key, .. } = intent;
+    let record = view.get::<Record>(&position.object())?;
+    let receipt = match &record {
+        Some(record) if record.key == key.digest => Some(record.receipt()),
+        _ => view.get(&position.receipt(&key.digest))?,
+    };
+    if let Some(receipt) = receipt {
+        return Ok(Verdict::Decided(receipt));
+    }
+    if view.has(&view.range().closure_key(intent.bucket_id)) {
+        return Ok(Verdict::Closed);
+    }
+
+    let guard = view.guard()?;
+    let progress = view.get::<Progress>(&position.checkpoint(&key.digest))?;
+    // A checkpoint and a receipt never coexist, so a checkpoint proves that none was purged.
+    if progress.is_none() && key.is_behind(guard.horizon_ms) {
+        return Err(Error::KeyExpired);
+    }
+    if let Some(upload) = intent.upload
+        && is_fenced(view, position, upload)?
+    {
+        let successor = progress.filter(|progress| progress.holder != upload);
+        return successor.map(|p| Verdict::Overtaken { size: p.size }).ok_or(Error::Superseded);
+    }
+
+    let last_version = match &record {
+        Some(record) => record.info.version,
+        None => view.get::<Tombstone>(&position.tombstone())?.map_or(guard.floor, |t| t.version),
+    };
+    Ok(Verdict::Proceed(State { record, progress, last_version, horizon_ms: guard.horizon_ms }))
+}
+
+/// Gives the key its result, unless it has one.
+pub(crate) fn commit(
+    view: &mut View<'_>,
+    intent: &Intent,
+    change: &Change,
+    now_ms: u64,
+) -> Result<Verdict<Applied>> {
+    let verdict =
+        admit(view, intent)?.and_then(|state| apply(view, intent, change, state, now_ms))?;
+    let lost = match &verdict {
+        Verdict::Proceed(applied) => applied.receipt.outcome() != Outcome::Done,
+        // The receipt may be this very attempt's. That is why a note is only a candidate.
+        Verdict::Decided(_) => true,
+        Verdict::Closed | Verdict::Overtaken { .. } => false,
+    };
+    if let (true, Change::Store(body), Some(upload)) = (lost, change, intent.upload) {
+        discard(view, &intent.position, Note::Attempt(upload), body.layout.clone(), now_ms);
+    }
+    Ok(verdict)
+}
+
+fn apply(
+    view: &mut View<'_>,
+    intent: &Intent,
+    change: &Change,
+    state: State,
+    now_ms: u64,
+) -> Result<Verdict<Applied>> {
+    let Intent { position, key, .. } = intent;
+    let started_ms = intent.upload.map_or(0, |upload| upload.started_ms);
+    let stamp_ms = now_ms.max(key.issued_ms).max(started_ms);
+    let mut receipt = Receipt { stamp_ms, request: intent.request, ..Receipt::default() };
+    if let Change::Store(body) = change {
+        check_layout(&body.layout, body.sum)?;
+        (receipt.size, receipt.checksum) = (body.sum.size, body.sum.checksum);
+    }
+
+    let version = state.record.as_ref().map(|record| record.info.version);
+    let fresh = version.is_none() && !view.has(&position.tombstone());
+    let mut stored = false;
+    match change {
+        Change::Refuse(outcome) => receipt.set_outcome(*outcome),
+        _ if !holds(intent.condition.as_ref(), version) => {
+            receipt.set_outcome(Outcome::ConditionFailed);
+        }
+        Change::Delete => {
+            if let Some(old) = state.record {
+                receipt.version = old.info.version;
+                view.remove(position.object());
+                view.put(position.tombstone(), &Tombstone { stamp_ms, version: receipt.version });
+                retire(view, position, old, state.horizon_ms, now_ms);
+            }
+        }
+        Change::Store(body) => {
+            if let Some(old) = state.record {
+                retire(view, position, old, state.horizon_ms, now_ms);
+            } else if !fresh {
+                view.remove(position.tombstone());
+            }
+            (receipt.version, receipt.modified_ms) = (state.last_version + 1, now_ms);
+            view.put(position.object(), &record(intent, body, &receipt));
+            stored = true;
+        }
+    }
+    if !stored {
+        view.put(position.receipt(&key.digest), &receipt);
+    }
+    if let Some(progress) = state.progress {
+        view.remove(position.checkpoint(&key.digest));
+        if Some(progress.holder) != intent.upload {
+            evict(view, position, progress, now_ms);
+        }
+    }
+    Ok(Verdict::Proceed(Applied { receipt, fresh }))
+}
+
+fn record(intent: &Intent, body: &Body, receipt: &Receipt) -> Record {
+    let Receipt { version, size, checksum, modified_ms, .. } = *receipt;
+    Record {
+        info: ObjectInfo { version, size, checksum, modified_ms, metadata: body.metadata.clone() },
+        layout: body.layout.clone(),
+        key: intent.key.digest.to_vec(),
+        request: intent.request,
+        stamp_lead_ms: receipt.stamp_ms - modified_ms,
+    }
+}
+
+/// Gives a version that is being replaced or deleted a garbage note, and its receipt a new home.
+fn retire(view: &mut View<'_>, position: &Position, old: Record, horizon_ms: u64, now_ms: u64) {
+    let receipt = old.receipt();
+    if receipt.stamp_ms >= horizon_ms {
+        view.put(position.receipt(&old.key), &receipt);
+    }
+    let note = Discard { since_ms: now_ms, layout: old.layout, info: Some(old.info) };
+    view.put(position.garbage(Note::Version(receipt.version)), &note);
+}
+
+/// Makes this attempt the holder of the key's checkpoint, if there is one.
+pub(crate) fn resume(
+    view: &mut View<'_>,
+    intent: &Intent,
+    upload: UploadId,
+    now_ms: u64,
+) -> Result<Verdict<Option<Checkpoint>>> {
+    admit(view, intent)?.and_then(|state| {
+        let Some(mut progress) = state.progress else { return Ok(Verdict::Proceed(None)) };
+        if progress.holder != upload {
+            fence(view, &intent.position, progress.holder);
+            (progress.holder, progress.updated_ms) = (upload, now_ms);
+            view.put(intent.position.checkpoint(&intent.key.digest), &progress);
+        }
+        let sum = BodySum { size: progress.size, checksum: progress.checksum };
+        Ok(Verdict::Proceed(Some(Checkpoint { sum, salt: progress.salt, layout: progress.layout })))
+    })
+}
+
+/// Records a checkpoint, unless another attempt holds the key's. Says whether it did.
+pub(crate) fn checkpoint(
+    view: &mut View<'_>,
+    intent: &Intent,
+    next: &Progress,
+) -> Result<Verdict<bool>> {
+    admit(view, intent)?.and_then(|state| {
+        match state.progress {
+            Some(old) if old.holder != next.holder => return Ok(Verdict::Proceed(false)),
+            Some(old) if old.size > next.size || old == *next => {}
+            _ => view.put(intent.position.checkpoint(&intent.key.digest), next),
+        }
+        Ok(Verdict::Proceed(true))
+    })
+}
+
+/// Must go with removing a checkpoint from under its holder.
+pub(crate) fn evict(view: &mut View<'_>, position: &Position, progress: Progress, now_ms: u64) {
+    fence(view, position, progress.holder);
+    discard(view, position, Note::Checkpoint(progress.holder), progress.layout, now_ms);
+}
+
+/// Behind the horizon a fence may have been purged, so every upload there counts as fenced.
+pub(crate) fn is_fenced(view: &mut View<'_>, at: &Position, upload: UploadId) -> Result<bool> {
+    Ok(upload.started_ms < view.guard()?.horizon_ms || view.has(&at.fence(upload)))
+}
+
+pub(crate) fn fence(view: &mut View<'_>, position: &Position, upload: UploadId) {
+    view.put(position.fence(upload), &Fence { stamp_ms: upload.started_ms });
+}
+
+pub(crate) fn discard(view: &mut View<'_>, at: &Position, note: Note, layout: Layout, now_ms: u64) {
+    if !layout.extents.is_empty() {
+        view.put(at.garbage(note), &Discard { since_ms: now_ms, layout, info: None });
+    }
+}
+
+/// The last line of defence against a partial object.
+pub(crate) fn check_layout(layout: &Layout, sum: BodySum) -> Result<()> {
+    let spans = layout.extents.iter().map(|extent| match &extent.chunk {
+        Some(chunk) if extent.depth == 0 => u64::from(chunk.size),
+        _ => extent.span,
+    });
+    match spans.fold(0, u64::saturating_add) {
+        held if held == sum.size => Ok(()),
+        held => Err(Error::Invalid(format!("the chunks hold {held} of {} bytes", sum.size))),
+    }
+}

@@ -1,0 +1,89 @@
+//! Members that are killed or paused under load.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelhaul_catalog::Error;
+use keelhaul_model::object::List;
+use keelhaul_model::object::condition::Test;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use crate::harness::{BUCKET, Shards, World, new_key};
+
+/// Each writer counts with conditional puts, so a commit that is lost, doubled or misreported
+/// breaks its chain; and another process must see each step at once.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
+    let shards = Arc::new(Shards::start(2));
+    let world = World::etcd(shards.clone()).await;
+    let (writer, reader) = (world.gateway(), world.gateway());
+    let (done, steps) = (AtomicBool::new(false), [(); 16].map(|()| AtomicU64::new(0)));
+    let count = async |(name, step): (usize, &AtomicU64)| {
+        let name = name.to_string();
+        while !done.load(SeqCst) {
+            let last = step.load(SeqCst);
+            let test = if last == 0 { Test::Absent(true) } else { Test::Version(last) };
+            assert_eq!(writer.put_if(&name, new_key(), test).await.unwrap().version, last + 1);
+            assert_eq!(reader.version(&name).await, Some(last + 1));
+            step.store(last + 1, SeqCst);
+        }
+    };
+    let all_advance = async || {
+        let targets = steps.each_ref().map(|step| step.load(SeqCst) + 5);
+        while steps.iter().zip(targets).any(|(step, target)| step.load(SeqCst) < target) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let faults = async {
+        for (shard, rank) in [(0, 0), (1, 0), (1, 1), (0, 0)] {
+            all_advance().await;
+            let member = shards.leader_first(shard)[rank];
+            member.signal(Signal::STOP);
+            all_advance().await;
+            member.signal(Signal::CONT);
+        }
+        for shard in [0, 1] {
+            all_advance().await;
+            shards.leader_first(shard)[0].signal(Signal::KILL);
+        }
+        all_advance().await;
+        done.store(true, SeqCst);
+    };
+    tokio::join!(join_all(steps.iter().enumerate().map(count)), faults);
+    let members = reader.probe_members().await;
+    assert_eq!(members.iter().filter(|(_, _, result)| result.is_ok()).count(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on() {
+    let shards = Arc::new(Shards::start(2));
+    let world = World::etcd(shards.clone()).await;
+    let gateway = world.gateway_with_patience(Duration::from_secs(4));
+    let names: Vec<_> = (0..16).map(|n| n.to_string()).collect();
+    let put_all = || join_all(names.iter().map(|name| gateway.put(name, new_key(), "bytes")));
+    assert!(put_all().await.iter().all(Result::is_ok));
+
+    let followers = shards.leader_first(1).split_off(1);
+    followers.iter().for_each(|member| member.signal(Signal::STOP));
+    let all = List { bucket: BUCKET.name.into(), ..List::default() };
+    let gets = join_all(names.iter().map(|name| gateway.get(BUCKET, name)));
+    let (puts, gets, list) = tokio::join!(put_all(), gets, gateway.list(BUCKET.tenant, &all));
+    assert!(matches!(list, Err(Error::Unavailable(_))));
+    assert!(puts.iter().any(Result::is_ok) && puts.iter().any(Result::is_err));
+
+    followers.iter().for_each(|member| member.signal(Signal::CONT));
+    let reader = world.gateway();
+    for ((name, put), get) in names.iter().zip(puts).zip(gets) {
+        match (put, get) {
+            (Ok(_), Ok(Some(_))) => assert_eq!(reader.version(name).await, Some(2)),
+            (Err(Error::Unavailable(_)), Err(Error::Unavailable(_))) => {
+                assert_eq!(reader.version(name).await, Some(1));
+            }
+            (Err(Error::Unknown(_)), Err(Error::Unavailable(_))) => {}
+            outcomes => panic!("{outcomes:?}"),
+        }
+    }
+}

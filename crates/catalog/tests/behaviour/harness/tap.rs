@@ -1,0 +1,139 @@
+//! Sits between one process's catalog and a real engine, to count calls and to mistime commits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use keelhaul_catalog::engine::{Answer, Cluster, Engine, Fault, Query, Transaction};
+use keelhaul_model::cluster::Shard;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+#[derive(Default)]
+pub(crate) struct Tap {
+    /// What happens to each coming commit. After these, they all pass.
+    script: Mutex<VecDeque<Fate>>,
+    counts: Mutex<Counts>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Counts {
+    pub(crate) reads: usize,
+    pub(crate) rows: usize,
+    pub(crate) commits: usize,
+    pub(crate) writes: usize,
+}
+
+enum Fate {
+    Pass,
+    /// Says that it has arrived, and waits to be let through.
+    Hold(oneshot::Sender<()>, oneshot::Receiver<()>),
+    LoseAnswer,
+}
+
+/// A process that will stop just before some commit, as if paused.
+pub(crate) struct Pause {
+    arrived: oneshot::Receiver<()>,
+    release: oneshot::Sender<()>,
+}
+
+impl Pause {
+    pub(crate) async fn reached(&mut self) {
+        (&mut self.arrived).await.unwrap();
+    }
+
+    pub(crate) fn wake(self) {
+        let _ = self.release.send(());
+    }
+}
+
+impl Tap {
+    pub(crate) fn pause_after(&self, commits: usize) -> Pause {
+        let ((arrive, arrived), (release, released)) = (oneshot::channel(), oneshot::channel());
+        let mut script = self.script.lock();
+        script.extend((0..commits).map(|_| Fate::Pass));
+        script.push_back(Fate::Hold(arrive, released));
+        Pause { arrived, release }
+    }
+
+    pub(crate) fn lose_next_answer(&self) {
+        self.script.lock().push_back(Fate::LoseAnswer);
+    }
+
+    /// Since this was last called.
+    pub(crate) fn counts(&self) -> Counts {
+        std::mem::take(&mut self.counts.lock())
+    }
+}
+
+/// A cluster, or one of its engines, seen through a tap.
+pub(crate) struct Tapped<T: ?Sized> {
+    pub(crate) inner: Arc<T>,
+    pub(crate) tap: Arc<Tap>,
+    /// Goes before every key, so that tests can share servers.
+    pub(crate) namespace: [u8; 8],
+}
+
+impl<T: ?Sized> Tapped<T> {
+    fn wrap(&self, inner: Arc<dyn Engine>) -> Arc<dyn Engine> {
+        Arc::new(Tapped { inner, tap: self.tap.clone(), namespace: self.namespace })
+    }
+
+    fn prefix(&self, key: &mut Bytes) {
+        *key = [&self.namespace, &key[..]].concat().into();
+    }
+}
+
+impl Cluster for Tapped<dyn Cluster> {
+    fn root(&self) -> Arc<dyn Engine> {
+        self.wrap(self.inner.root())
+    }
+
+    fn shard(&self, shard: &Shard) -> Arc<dyn Engine> {
+        self.wrap(self.inner.shard(shard))
+    }
+}
+
+impl Engine for Tapped<dyn Engine> {
+    fn read(&self, mut query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
+        let span = query.span.iter_mut().flat_map(|span| [&mut span.start, &mut span.end]);
+        query.keys.iter_mut().chain(span).for_each(|key| self.prefix(key));
+        Box::pin(async move {
+            let mut answer = self.inner.read(query).await?;
+            answer.rows.iter_mut().for_each(|(key, _)| *key = key.slice(self.namespace.len()..));
+            let mut counts = self.tap.counts.lock();
+            counts.reads += 1;
+            counts.rows += answer.rows.len();
+            Ok(answer)
+        })
+    }
+
+    fn commit(&self, mut transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>> {
+        let Transaction { checks, writes } = &mut transaction;
+        let written = writes.len();
+        checks.iter_mut().chain(writes).for_each(|(key, _)| self.prefix(key));
+        let fate = self.tap.script.lock().pop_front();
+        Box::pin(async move {
+            let lose_answer = matches!(fate, Some(Fate::LoseAnswer));
+            if let Some(Fate::Hold(arrive, released)) = fate {
+                let _ = arrive.send(());
+                if released.await.is_err() {
+                    std::future::pending::<()>().await;
+                }
+            }
+            let applied = self.inner.commit(transaction).await?;
+            if lose_answer {
+                return Err(Fault::Unknown("the answer was lost".into()));
+            }
+            let mut counts = self.tap.counts.lock();
+            counts.commits += 1;
+            counts.writes += if applied { written } else { 0 };
+            Ok(applied)
+        })
+    }
+
+    fn probe_members(&self) -> BoxFuture<'_, Vec<(String, Result<(), Fault>)>> {
+        self.inner.probe_members()
+    }
+}

@@ -1,0 +1,251 @@
+//! Versions, conditions and replays.
+
+use futures::future::join_all;
+use keelhaul_catalog::{Body, Error, Refusal, Source, WriteKey, WriteRequest};
+use keelhaul_model::object::condition::Test;
+use keelhaul_model::object::{IdempotencyKey, Metadata};
+
+use crate::harness::{BUCKET, Counts, World, key, new_key, now_ms, request};
+
+on_both_engines!(
+    an_object_reads_back_as_it_was_committed,
+    a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read,
+    overwrites_learn_to_read_ahead,
+    conditions_decide_at_the_commit,
+    a_hot_name_gets_every_version_once,
+    a_refused_copy_stays_refused,
+    p2_e_a_paused_gateway_cannot_commit_what_was_reported_failed,
+    p3_a_a_replayed_put_leaves_the_newer_object,
+    p3_b_replays_around_a_delete_change_nothing,
+    p3_c_racing_attempts_report_one_result,
+    p3_e_a_commit_whose_answer_is_lost_is_found_by_its_receipt,
+    p3_f_a_key_vouches_only_for_its_own_request,
+    p3_g_an_expired_key_is_refused_not_applied_again,
+    p4_c_versions_never_repeat_even_for_a_paused_gateway,
+    p4_d_a_replaced_version_is_readable_until_collected,
+);
+
+async fn an_object_reads_back_as_it_was_committed(world: World) {
+    let (a, b) = (world.gateway(), world.gateway());
+    let name = "\0odd\u{1}/名前";
+    let attributes = [("codec".into(), "av1".into())].into();
+    let metadata = Some(Metadata { content_type: "video/mp4".into(), attributes });
+    let upload = a.upload(name, key("k"), "two").await.with("chunks");
+    let body = Body { sum: upload.sum, layout: upload.layout.clone(), metadata: metadata.clone() };
+
+    let short = Body { layout: Default::default(), ..body.clone() };
+    assert!(matches!(upload.write.commit(short).await, Err(Error::Invalid(_))));
+    assert_eq!(b.version(name).await, None);
+
+    let written = upload.write.commit(body).await.unwrap();
+    let object = b.get(BUCKET, name).await.unwrap().unwrap();
+    assert_eq!((written.size, written.checksum), (9, upload.sum.checksum));
+    assert_eq!((object.info.version, object.info.metadata), (written.version, metadata));
+    assert_eq!(object.layout, upload.layout);
+}
+
+async fn a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read(world: World) {
+    let gateway = world.gateway();
+    let names: Vec<_> = (0..20).map(|n| n.to_string()).collect();
+    join_all(names.iter().map(|name| gateway.version(name))).await;
+    gateway.tap.counts();
+    for name in &names {
+        let upload = gateway.upload(name, new_key(), "bytes").await;
+        upload.write.prepare().await;
+        upload.finish().await.unwrap();
+        assert_eq!(gateway.tap.counts(), Counts { commits: 1, writes: 1, ..Counts::default() });
+        assert_eq!(gateway.version(name).await, Some(1));
+        assert_eq!(gateway.tap.counts(), Counts { reads: 1, ..Counts::default() });
+    }
+}
+
+async fn overwrites_learn_to_read_ahead(world: World) {
+    let gateway = world.gateway();
+    for _ in 0..3 {
+        gateway.put("playlist", new_key(), "old").await.unwrap();
+    }
+    let upload = gateway.upload("playlist", new_key(), "new").await;
+    upload.write.prepare().await;
+    gateway.tap.counts();
+    assert_eq!(upload.finish().await.unwrap().version, 4);
+    assert_eq!(gateway.tap.counts(), Counts { commits: 1, writes: 3, ..Counts::default() });
+}
+
+async fn conditions_decide_at_the_commit(world: World) {
+    let gateway = world.gateway();
+    let cases = [
+        (Test::Present(true), None),
+        (Test::Version(0), None),
+        (Test::Absent(true), Some(1)),
+        (Test::Absent(true), None),
+        (Test::Version(2), None),
+        (Test::Version(1), Some(2)),
+        (Test::NotVersion(2), None),
+        (Test::NotVersion(1), Some(3)),
+        (Test::Present(true), Some(4)),
+    ];
+    for (test, version) in cases {
+        let result = gateway.put_if("a", new_key(), test).await.map(|written| written.version);
+        assert_eq!(result, version.ok_or(Error::ConditionFailed), "{test:?}");
+    }
+    let racers =
+        (0..8).map(|_| async { world.gateway().put_if("a", new_key(), Test::Version(4)).await });
+    assert_eq!(join_all(racers).await.iter().flatten().count(), 1);
+}
+
+async fn a_hot_name_gets_every_version_once(world: World) {
+    let gateways = [(); 4].map(|()| world.gateway());
+    let puts = gateways.iter().cycle().take(400).map(|it| it.put("hot", new_key(), "bytes"));
+    let mut versions: Vec<_> =
+        join_all(puts).await.into_iter().map(|w| w.unwrap().version).collect();
+    versions.sort_unstable();
+    assert_eq!(versions, Vec::from_iter(1..=400));
+    assert_eq!(gateways[0].notes().await.len(), 399);
+    // Each of the four has at most one transaction in each race.
+    let commits: usize = gateways.iter().map(|gateway| gateway.tap.counts().commits).sum();
+    assert!(commits <= 4 * 400, "{commits} commits");
+}
+
+async fn a_refused_copy_stays_refused(world: World) {
+    let gateway = world.gateway();
+    let copy = |key| {
+        let source = Some(Source { bucket: "media", name: "source", condition: None });
+        gateway.start(WriteRequest { source, ..request("copy", key) })
+    };
+    let refused = copy(key("a")).await.write.refuse(Refusal::SourceNotFound).await;
+    assert_eq!(refused, Err(Error::SourceNotFound));
+    assert_eq!(copy(key("a")).await.write.lookup().await, Err(Error::SourceNotFound));
+    assert_eq!(copy(key("a")).await.with("now there").finish().await, Err(Error::SourceNotFound));
+
+    let first = copy(key("b")).await.with("source then").finish().await.unwrap();
+    assert_eq!(copy(key("b")).await.write.lookup().await, Ok(Some(first)));
+    assert_eq!(copy(key("b")).await.with("source now").finish().await, Ok(first));
+    assert_eq!(copy(key("b")).await.write.refuse(Refusal::SourceNotFound).await, Ok(first));
+}
+
+async fn p2_e_a_paused_gateway_cannot_commit_what_was_reported_failed(world: World) {
+    let (sleeper, other) = (world.gateway(), world.gateway());
+    let mut pause = sleeper.tap.pause_after(0);
+    let slow = tokio::spawn(async move { sleeper.put_if("a", key("k"), Test::Absent(true)).await });
+    pause.reached().await;
+
+    other.put("a", new_key(), "in the way").await.unwrap();
+    assert_eq!(other.put_if("a", key("k"), Test::Absent(true)).await, Err(Error::ConditionFailed));
+    other.remove("a", new_key()).await.unwrap();
+    pause.wake();
+    assert_eq!(slow.await.unwrap(), Err(Error::ConditionFailed));
+    assert_eq!(other.version("a").await, None);
+}
+
+async fn p3_a_a_replayed_put_leaves_the_newer_object(world: World) {
+    let (a, b) = (world.gateway(), world.gateway());
+    let first = a.put("a", key("first"), "A").await.unwrap();
+    assert_eq!(b.put("a", key("first"), "A").await, Ok(first));
+    let second = a.put("a", key("second"), "B").await.unwrap();
+    assert_eq!(b.put("a", key("first"), "A").await, Ok(first));
+    assert_eq!(b.version("a").await, Some(second.version));
+}
+
+async fn p3_b_replays_around_a_delete_change_nothing(world: World) {
+    let gateway = world.gateway();
+    assert_eq!(gateway.remove("a", key("of nothing")).await, Ok(None));
+    let first = gateway.put("a", key("A"), "A").await.unwrap();
+    assert_eq!(gateway.remove("a", key("delete")).await, Ok(Some(first.version)));
+    assert_eq!(gateway.put("a", key("A"), "A").await, Ok(first));
+    assert_eq!(gateway.version("a").await, None);
+
+    let second = gateway.put("a", key("B"), "B").await.unwrap();
+    assert!(second.version > first.version);
+    assert_eq!(gateway.remove("a", key("delete")).await, Ok(Some(first.version)));
+    assert_eq!(gateway.remove("a", key("of nothing")).await, Ok(None));
+    assert_eq!(gateway.version("a").await, Some(second.version));
+}
+
+async fn p3_c_racing_attempts_report_one_result(world: World) {
+    let gateways = [(); 3].map(|()| world.gateway());
+    for version in 1..=20 {
+        let key = new_key();
+        let attempts = gateways.iter().cycle().take(6).map(|it| it.put("a", key, "bytes"));
+        let results = join_all(attempts).await;
+        assert!(results.iter().all(|result| *result == results[0]), "{results:?}");
+        assert_eq!(results[0].as_ref().unwrap().version, version);
+    }
+}
+
+async fn p3_e_a_commit_whose_answer_is_lost_is_found_by_its_receipt(world: World) {
+    let gateway = world.gateway();
+    gateway.tap.lose_next_answer();
+    assert_eq!(gateway.put_if("a", new_key(), Test::Absent(true)).await.unwrap().version, 1);
+    gateway.tap.lose_next_answer();
+    assert_eq!(gateway.remove("a", new_key()).await, Ok(Some(1)));
+}
+
+async fn p3_f_a_key_vouches_only_for_its_own_request(world: World) {
+    let gateway = world.gateway();
+    let reused = Err(Error::KeyReused);
+    // First with the receipt in the object's record, then with it on its own.
+    for _ in 0..2 {
+        gateway.put("a", key("k"), "if").await.unwrap();
+        assert_eq!(gateway.put("a", key("k"), "fi").await, reused);
+        assert_eq!(gateway.put_if("a", key("k"), Test::Absent(true)).await, reused);
+        assert_eq!(gateway.remove("a", key("k")).await, Err(Error::KeyReused));
+        let typed = Metadata { content_type: "text/plain".into(), ..Metadata::default() };
+        let typed = WriteRequest { metadata: Some(&typed), ..request("a", key("k")) };
+        assert_eq!(gateway.start(typed).await.with("if").finish().await, reused);
+        gateway.put("a", new_key(), "next").await.unwrap();
+    }
+    assert_eq!(gateway.put("another name", key("k"), "other").await.unwrap().size, 5);
+    let theirs = WriteKey::new(&["other"], &IdempotencyKey { id: "k".into(), issued_ms: 0 });
+    assert_eq!(gateway.put("a", theirs.unwrap(), "if").await.unwrap().version, 4);
+}
+
+async fn p3_g_an_expired_key_is_refused_not_applied_again(world: World) {
+    let gateway = world.gateway();
+    let (put, delete, live) = (new_key(), new_key(), new_key());
+    let kept = gateway.put("kept", live, "bytes").await.unwrap();
+    gateway.put("a", put, "bytes").await.unwrap();
+    gateway.remove("a", delete).await.unwrap();
+    assert_eq!(gateway.purge(now_ms() - 3_600_000).await.unwrap(), Default::default());
+
+    // The bucket's receipt is the third.
+    assert_eq!(world.gateway().purge_all().await.receipts, 3);
+    assert_eq!(gateway.put("a", put, "bytes").await, Err(Error::KeyExpired));
+    gateway.put("a", new_key(), "later").await.unwrap();
+    assert_eq!(gateway.remove("a", delete).await, Err(Error::KeyExpired));
+    assert_eq!(gateway.put("kept", live, "bytes").await, Ok(kept));
+
+    let future = IdempotencyKey { id: "k".into(), issued_ms: now_ms() + 86_400_000 };
+    assert!(matches!(WriteKey::new(&[], &future), Err(Error::Invalid(_))));
+}
+
+async fn p4_c_versions_never_repeat_even_for_a_paused_gateway(world: World) {
+    let (sleeper, other) = (world.gateway(), world.gateway());
+    let mut pause = sleeper.tap.pause_after(0);
+    // Its clock is ahead, so the horizon will not stop it: only the floor can.
+    let mut ahead = request("a", key("slow"));
+    ahead.upload.started_ms += 600_000;
+    let slow = tokio::spawn(sleeper.start(ahead).await.with("bytes").finish());
+    pause.reached().await;
+
+    assert_eq!(other.put("a", new_key(), "bytes").await.unwrap().version, 1);
+    other.remove("a", new_key()).await.unwrap();
+    assert_eq!(other.purge_all().await.tombstones, 1);
+    pause.wake();
+    assert_eq!(slow.await.unwrap().unwrap().version, 2);
+}
+
+async fn p4_d_a_replaced_version_is_readable_until_collected(world: World) {
+    let gateway = world.gateway();
+    gateway.put("a", new_key(), "first").await.unwrap();
+    let first = gateway.get_version(BUCKET, "a", 1).await.unwrap();
+    gateway.put("a", new_key(), "second").await.unwrap();
+    gateway.remove("a", new_key()).await.unwrap();
+    assert_eq!(gateway.get_version(BUCKET, "a", 1).await, Ok(first));
+    assert_eq!(gateway.get_version(BUCKET, "a", 3).await, Err(Error::VersionGone));
+
+    let notes = gateway.notes().await;
+    assert_eq!(notes.iter().map(|note| note.version).collect::<Vec<_>>(), [Some(1), Some(2)]);
+    assert_eq!(gateway.collect(&notes[0], &[]).await, Ok(vec![]));
+    assert_eq!(gateway.get_version(BUCKET, "a", 1).await, Err(Error::VersionGone));
+    assert_eq!(gateway.get_version(BUCKET, "a", 2).await.unwrap().info.size, 6);
+}

@@ -1,0 +1,91 @@
+//! Checkpoints, and attempts that take over from each other.
+
+use std::time::Duration;
+
+use keelhaul_catalog::{Body, Error, Resume, WriteKey};
+
+use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
+
+on_both_engines!(
+    p3_d_an_upload_goes_on_from_its_checkpoint,
+    p3_c_an_overtaken_attempt_reports_its_successors_result,
+    p2_d_an_overtaken_attempt_never_commits,
+    p2_d_an_attempt_that_starts_afresh_leaves_the_checkpoint_alone,
+    p3_g_a_checkpoint_keeps_an_old_key_alive,
+);
+
+pub(crate) async fn resumed(gateway: &Gateway, name: &str, key: WriteKey) -> Upload {
+    let upload = gateway.start(request(name, key)).await;
+    let Ok(Resume::From(saved)) = upload.write.resume().await else { panic!("no checkpoint") };
+    Upload { sum: saved.sum, layout: saved.layout, ..upload }
+}
+
+pub(crate) async fn checkpointed(gateway: &Gateway, name: &str, key: WriteKey) -> Upload {
+    let upload = gateway.upload(name, key, "front").await;
+    assert_eq!(upload.write.checkpoint(upload.progress()).await, Ok(true));
+    upload
+}
+
+async fn p3_d_an_upload_goes_on_from_its_checkpoint(world: World) {
+    let (a, b) = (world.gateway(), world.gateway());
+    assert_eq!(a.start(request("a", key("k"))).await.write.resume().await, Ok(Resume::Afresh));
+    let first = checkpointed(&a, "a", key("k")).await;
+    let further = first.clone().with("middle");
+    assert_eq!(first.write.checkpoint(further.progress()).await, Ok(true));
+    assert_eq!(first.write.checkpoint(first.progress()).await, Ok(true));
+    assert_eq!(b.version("a").await, None);
+
+    b.tap.lose_next_answer();
+    let second = resumed(&b, "a", key("k")).await;
+    assert_eq!(second.progress(), further.progress());
+    let second = second.with("back");
+    let written = second.clone().finish().await.unwrap();
+    assert_eq!(a.references(&second.write.owner()).await, Ok(vec![second.layout]));
+
+    let third = a.start(request("a", key("k"))).await.write;
+    assert_eq!(third.resume().await, Ok(Resume::Committed(written)));
+    assert_eq!(third.commit(Body { sum: second.sum, ..Body::default() }).await, Ok(written));
+    assert_eq!(third.commit(Body::default()).await, Err(Error::KeyReused));
+}
+
+async fn p3_c_an_overtaken_attempt_reports_its_successors_result(world: World) {
+    let (a, b) = (world.gateway(), world.gateway());
+    let original = checkpointed(&a, "a", key("k")).await.with("back");
+    let retry = resumed(&b, "a", key("k")).await.with("back");
+    assert_eq!(original.write.checkpoint(original.progress()).await, Ok(false));
+
+    let waiting = tokio::spawn(original.finish());
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let written = retry.clone().finish().await.unwrap();
+    assert_eq!(waiting.await.unwrap(), Ok(written));
+    assert_eq!(a.get(BUCKET, "a").await.unwrap().unwrap().layout, retry.layout);
+}
+
+async fn p2_d_an_overtaken_attempt_never_commits(world: World) {
+    let (a, b) = (world.gateway_with_patience(Duration::from_secs(3)), world.gateway());
+    let original = checkpointed(&a, "a", key("k")).await.with("back");
+    resumed(&b, "a", key("k")).await;
+    assert!(matches!(original.finish().await, Err(Error::Superseded | Error::Unavailable(_))));
+    assert_eq!(b.version("a").await, None);
+}
+
+async fn p2_d_an_attempt_that_starts_afresh_leaves_the_checkpoint_alone(world: World) {
+    let gateway = world.gateway();
+    let holder = checkpointed(&gateway, "a", key("k")).await;
+    let rival = gateway.upload("a", key("k"), "front").await.with("back");
+    assert_eq!(rival.write.checkpoint(rival.progress()).await, Ok(false));
+    let written = rival.clone().finish().await.unwrap();
+
+    assert_eq!(gateway.notes().await[0].layout, holder.layout);
+    assert_eq!(gateway.references(&rival.write.owner()).await, Ok(vec![rival.layout]));
+    assert_eq!(holder.with("back").finish().await, Ok(written));
+}
+
+async fn p3_g_a_checkpoint_keeps_an_old_key_alive(world: World) {
+    let (gateway, key) = (world.gateway(), new_key());
+    let first = checkpointed(&gateway, "a", key).await;
+    gateway.remove("a", new_key()).await.unwrap();
+    gateway.purge_all().await;
+    assert_eq!(first.finish().await, Err(Error::Superseded));
+    assert_eq!(resumed(&gateway, "a", key).await.with("back").finish().await.unwrap().size, 9);
+}
