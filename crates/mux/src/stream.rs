@@ -77,6 +77,11 @@ impl Stream {
         self.shared.with(|state| state.send(self.id, block))
     }
 
+    /// Queues several blocks at once, so that they can share a write.
+    pub fn send_all(&self, blocks: Vec<Block>) -> Result<(), Error> {
+        self.shared.with(|state| blocks.into_iter().try_for_each(|b| state.send(self.id, b)))
+    }
+
     /// Waits until more blocks could leave soon, and says how many: the lesser of the peer's
     /// credit and this stream's part of the socket, less `promised` blocks that the caller is
     /// already fetching. If credit is what is missing, the peer is asked for it.
@@ -91,6 +96,12 @@ impl Stream {
     /// mind holding `ahead` of them, at least one, while it waits for credit. Never zero.
     pub async fn ready(&self, ahead: u32) -> Result<u32, Error> {
         poll_fn(|cx| self.shared.with(|state| state.poll_room(self.id, cx, 0, ahead.max(1)))).await
+    }
+
+    /// Waits until queued blocks lack credit, which is when [`room`](Self::room) would return
+    /// zero. It does not ask the peer for any.
+    pub async fn stranded(&self) -> Result<(), Error> {
+        poll_fn(|cx| self.shared.with(|state| state.poll_stranded(self.id, cx))).await
     }
 
     /// Drops the last queued blocks, those that there is no credit for. Returns their bytes.

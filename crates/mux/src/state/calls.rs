@@ -162,6 +162,24 @@ impl State {
         Poll::Pending
     }
 
+    pub(crate) fn poll_stranded(
+        &mut self,
+        id: StreamId,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<(), Error>> {
+        let is_stranded = u64::from(self.wire.queued(id)) > self.wire.credit(id);
+        let entry = self.entry(id);
+        entry.check_open()?;
+        if is_stranded {
+            return Poll::Ready(Ok(()));
+        }
+        if !entry.is_awaited(Interest::Write) {
+            entry.low_water = 0;
+        }
+        entry.wait(Interest::Write, cx.waker());
+        Poll::Pending
+    }
+
     pub(crate) fn poll_flushed(
         &mut self,
         id: StreamId,
