@@ -1,0 +1,142 @@
+//! What this process has learned about storage nodes from their answers. It steers requests, and
+//! nothing's safety depends on it, so it is kept in atomics whose races only blur a statistic.
+
+use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::{Duration, Instant};
+
+/// A late answer counts this many strikes, and a timely one forgives one. So strikes pile up only
+/// on a node that is late more than one time in five, and three in a row reach the limit.
+const STRIKES_FOR_LATENESS: u32 = 4;
+const STRIKE_LIMIT: u32 = 12;
+
+/// How long a node is avoided before it gets another chance.
+const AVOID_FOR: Duration = Duration::from_secs(2);
+
+/// How a storage node has been answering. Better is less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// As well as the others.
+    Good,
+    /// Often later than the others. Another node is preferred, if there is one.
+    Slow,
+    /// Unreachable, silent or stuck. It is used only when there is no other way.
+    Down,
+}
+
+/// A node's record with one kind of request. Reads and writes have one each, because a disk that
+/// is full or slow to sync may still read well.
+#[derive(Default)]
+pub(crate) struct Conduct {
+    strikes: AtomicU32,
+    slow: Spell,
+    down: Spell,
+}
+
+impl Conduct {
+    pub(crate) fn health(&self) -> Health {
+        if self.down.holds() {
+            Health::Down
+        } else if self.slow.holds() {
+            Health::Slow
+        } else {
+            Health::Good
+        }
+    }
+
+    pub(crate) fn was_timely(&self) {
+        let _ = self.strikes.fetch_update(Relaxed, Relaxed, |strikes| strikes.checked_sub(1));
+    }
+
+    pub(crate) fn was_late(&self) {
+        let strikes = (self.strikes.load(Relaxed) + STRIKES_FOR_LATENESS).min(STRIKE_LIMIT);
+        self.strikes.store(strikes, Relaxed);
+        if strikes == STRIKE_LIMIT {
+            self.slow.start();
+        }
+    }
+
+    pub(crate) fn failed(&self) {
+        self.down.start();
+    }
+}
+
+/// A state that wears off after [`AVOID_FOR`].
+#[derive(Default)]
+struct Spell {
+    /// 0 when it does not hold, which saves reading the clock.
+    until_ms: AtomicU64,
+}
+
+impl Spell {
+    fn start(&self) {
+        self.until_ms.store(clock_ms() + AVOID_FOR.as_millis() as u64, Relaxed);
+    }
+
+    fn holds(&self) -> bool {
+        let until_ms = self.until_ms.load(Relaxed);
+        if until_ms == 0 {
+            return false;
+        }
+        let holds = clock_ms() < until_ms;
+        if !holds {
+            self.until_ms.store(0, Relaxed);
+        }
+        holds
+    }
+}
+
+fn clock_ms() -> u64 {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed().as_millis() as u64
+}
+
+/// The running mean and deviation of how long a kind of request takes, over all nodes. A figure
+/// for each node would learn to excuse a slow one.
+#[derive(Default)]
+pub(crate) struct Latency {
+    mean_us: AtomicU64,
+    deviation_us: AtomicU64,
+}
+
+impl Latency {
+    pub(crate) fn record(&self, took: Duration) {
+        let (took_us, mean_us) = (took.as_micros() as u64, self.mean_us.load(Relaxed));
+        let blend = |old: u64, new: u64| (old * 31 + new) / 32;
+        self.mean_us.store(blend(mean_us, took_us), Relaxed);
+        let deviation_us = blend(self.deviation_us.load(Relaxed), took_us.abs_diff(mean_us));
+        self.deviation_us.store(deviation_us, Relaxed);
+    }
+
+    /// A time that few healthy requests exceed. It rises with load, so hedging does not add to an
+    /// overload.
+    pub(crate) fn unusually_long(&self) -> Duration {
+        Duration::from_micros(2 * self.mean_us.load(Relaxed) + 6 * self.deviation_us.load(Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_late_now_and_then_stays_good() {
+        let conduct = Conduct::default();
+        for _ in 0..100 {
+            conduct.was_late();
+            (0..5).for_each(|_| conduct.was_timely());
+        }
+        assert_eq!(conduct.health(), Health::Good);
+    }
+
+    #[test]
+    fn a_node_that_is_late_half_the_time_is_slow() {
+        let conduct = Conduct::default();
+        for _ in 0..4 {
+            conduct.was_late();
+            conduct.was_timely();
+        }
+        assert_eq!(conduct.health(), Health::Slow);
+    }
+}

@@ -1,0 +1,188 @@
+//! The client side of the storage nodes.
+//!
+//! A [`Writer`] turns a stream of blocks into replicated chunks as the blocks arrive, and a
+//! [`Reader`] turns a layout back into verified blocks. Both ride through a dead, slow or damaged
+//! replica. Neither keeps anything open on a storage link while it waits for its own caller:
+//! every request is a bounded append or read that runs to its end by itself.
+
+mod chunk;
+mod copies;
+mod health;
+mod layout;
+mod link;
+mod metrics;
+mod node;
+mod read;
+mod reader;
+mod topology;
+mod writer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::chunk::Request;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Budget, Dialer, Open, Stream};
+use parking_lot::RwLock;
+use prometheus_client::registry::Registry;
+use prost::Message;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::timeout;
+
+pub use health::Health;
+pub use link::Lane;
+pub use reader::Reader;
+pub use writer::{Saved, Upload, Writer};
+
+use health::Latency;
+use metrics::Metrics;
+use topology::Topology;
+
+/// How long a storage node that still answers pings may take over one request. It is generous,
+/// because it only applies when no other replica can take that node's place.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The most requests that may outlive their callers, and what each is charged.
+const MAX_ERRANDS: usize = 4096;
+const ERRAND_BYTES: u64 = 4096;
+
+/// How long to wait for a newer map, when a storage node has said that there is one.
+const MAP_PATIENCE: Duration = Duration::from_secs(3);
+
+/// When to give up on a replica, a chunk or a link.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How far a replica may fall behind the write quorum before an upload goes on without it.
+    /// The upload stands still for this long when a node is paused.
+    pub replica_lag: Duration,
+    /// A chunk is sealed when it has been open for this long, however little it holds. This must
+    /// be well below the time for which storage nodes keep open chunks.
+    pub max_chunk_age: Duration,
+    /// A link that has not been used for this long is closed.
+    pub link_idle: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            replica_lag: Duration::from_millis(500),
+            max_chunk_age: Duration::from_secs(60),
+            link_idle: Duration::from_secs(60),
+        }
+    }
+}
+
+/// One process's view of the storage nodes, and its links to them. Cheap to clone.
+#[derive(Clone)]
+pub struct Replicas(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    dialer: Arc<Dialer>,
+    maps: watch::Receiver<Arc<ClusterMap>>,
+    topology: RwLock<Arc<Topology>>,
+    map_doubted: Notify,
+    /// How long reads take, in each lane.
+    read_latency: [Latency; 2],
+    errands: Arc<Semaphore>,
+    metrics: Metrics,
+}
+
+impl Replicas {
+    /// Follows `maps`, and dials storage nodes when they are first needed. `tls` must show this
+    /// node's certificate.
+    pub fn new(
+        tls: Arc<rustls::ClientConfig>,
+        budget: Budget,
+        maps: watch::Receiver<Arc<ClusterMap>>,
+        config: Config,
+    ) -> Self {
+        let dialer = Arc::new(Dialer { tls, budget, config: link::mux_config() });
+        let topology = Topology::new(maps.borrow().clone(), None, &dialer, config.link_idle);
+        Self(Arc::new(Shared {
+            config,
+            dialer,
+            maps,
+            topology: RwLock::new(Arc::new(topology)),
+            map_doubted: Notify::new(),
+            read_latency: Default::default(),
+            errands: Arc::new(Semaphore::new(MAX_ERRANDS)),
+            metrics: Metrics::default(),
+        }))
+    }
+
+    /// Opens a stream to the storage node with this id.
+    pub async fn open(&self, node: u32, lane: Lane, open: Open) -> Result<Stream, Error> {
+        let node = self.topology().node(node)?;
+        timeout(REQUEST_TIMEOUT, node.open(lane, open)).await.map_err(|_| node.timed_out())?
+    }
+
+    /// Sends a request that has no body either way, and waits for the answer.
+    pub async fn call(&self, node: u32, lane: Lane, request: &Request) -> Result<Bytes, Error> {
+        let node = self.topology().node(node)?;
+        let call = node.call(lane, request.encode_to_vec().into(), Vec::new());
+        timeout(REQUEST_TIMEOUT, call).await.map_err(|_| node.timed_out())?
+    }
+
+    /// How the storage node with this id has been answering of late.
+    pub fn health(&self, node: u32) -> Health {
+        self.topology().node(node).map_or(Health::Down, |node| node.read_health())
+    }
+
+    /// Resolves when a storage node's answer suggests that the map is out of date. Whoever feeds
+    /// the map can then fetch it at once, rather than at the next poll.
+    pub async fn map_doubted(&self) {
+        self.0.map_doubted.notified().await;
+    }
+
+    /// Exports the counters of what went wrong with replicas.
+    pub fn register(&self, registry: &mut Registry) {
+        self.0.metrics.register(registry);
+    }
+
+    /// The latest map, joined with what is known of each node.
+    fn topology(&self) -> Arc<Topology> {
+        let map = self.0.maps.borrow();
+        let known = self.0.topology.read().clone();
+        if Arc::ptr_eq(&known.map, &map) {
+            return known;
+        }
+        let mut known = self.0.topology.write();
+        if !Arc::ptr_eq(&known.map, &map) {
+            let idle = self.0.config.link_idle;
+            *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.0.dialer, idle));
+        }
+        known.clone()
+    }
+
+    /// Waits for a map that is newer than `epoch`, but not for long.
+    async fn await_map_after(&self, epoch: u64) {
+        let mut maps = self.0.maps.clone();
+        let _ = timeout(MAP_PATIENCE, maps.wait_for(|map| map.epoch > epoch)).await;
+    }
+
+    /// Runs work that nobody waits for, and that the keeper would make up for: so when there is
+    /// no room or no more time for it, it is dropped.
+    fn run_errand(&self, patience: Duration, errand: impl Future<Output = ()> + Send + 'static) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && let Ok(permit) = self.0.errands.clone().try_acquire_owned()
+            && let Some(charge) = self.0.dialer.budget.try_charge(ERRAND_BYTES)
+        {
+            runtime.spawn(async move {
+                let _ = timeout(patience, errand).await;
+                drop((permit, charge));
+            });
+        }
+    }
+}
+
+/// What a client may be told of a storage node's failure. Its kinds describe one copy, and would
+/// mislead if they were taken to describe the object (O-13).
+fn for_client(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::StorageFull | ErrorKind::Unavailable => error,
+        _ => Error::new(ErrorKind::Unavailable, error.to_string()),
+    }
+}

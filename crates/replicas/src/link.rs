@@ -1,0 +1,201 @@
+//! A connection to a storage node that is dialled when needed, redialled when lost, and closed
+//! when idle.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Connection, Dialer};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+
+/// The largest chunk whose requests take the [`Lane::Small`] link.
+const SMALL_BYTES: u64 = 256 << 10;
+
+/// A node is avoided once a ping has gone unanswered for this long. The link is closed only much
+/// later, because that fails its requests, and a node that is merely busy would still answer them.
+const SUSPECT_AFTER: Duration = Duration::from_millis(500);
+const DEAD_AFTER: Duration = Duration::from_secs(8);
+
+/// How often an open link is checked, and a lost one is dialled when no request needs it.
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+
+/// The least time between two dials, however many requests are waiting.
+const DIAL_SPACING: Duration = Duration::from_millis(20);
+
+/// Which of the two links to a node a request takes.
+///
+/// Small operations have a link to themselves, so they never wait behind bulk for a stream slot,
+/// for credit, or in either end's socket buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// For chunks of up to 256 KiB, and requests with no body.
+    Small,
+    /// For everything else.
+    Bulk,
+}
+
+impl Lane {
+    pub(crate) fn for_size(bytes: u64) -> Self {
+        if bytes <= SMALL_BYTES { Self::Small } else { Self::Bulk }
+    }
+}
+
+pub(crate) fn mux_config() -> keelhaul_mux::Config {
+    keelhaul_mux::Config {
+        max_streams: 1024,
+        ping_after: SUSPECT_AFTER,
+        dead_after: DEAD_AFTER,
+        handshake_timeout: DEAD_AFTER,
+        ..Default::default()
+    }
+}
+
+pub(crate) struct Link {
+    dialer: Arc<Dialer>,
+    name: String,
+    address: String,
+    close_after: Duration,
+    state: watch::Sender<State>,
+    /// A request found no usable connection.
+    needed: Notify,
+    /// A request has come since the last check.
+    used: AtomicBool,
+    /// The last dial failed, or the connection has gone silent.
+    down: AtomicBool,
+}
+
+enum State {
+    /// No task looks after the link.
+    Idle,
+    Dialling,
+    Open(Connection),
+    Failed(Error),
+}
+
+impl Link {
+    pub(crate) fn new(
+        dialer: Arc<Dialer>,
+        name: &str,
+        address: &str,
+        close_after: Duration,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            dialer,
+            name: name.to_owned(),
+            address: address.to_owned(),
+            close_after,
+            state: watch::Sender::new(State::Idle),
+            needed: Notify::new(),
+            used: AtomicBool::new(false),
+            down: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn is_down(&self) -> bool {
+        self.down.load(Relaxed)
+    }
+
+    /// The open connection, or the result of the next dial.
+    pub(crate) async fn connection(self: &Arc<Self>) -> Result<Connection, Error> {
+        self.used.store(true, Relaxed);
+        if let State::Open(connection) = &*self.state.borrow()
+            && connection.is_usable()
+        {
+            return Ok(connection.clone());
+        }
+        Box::pin(self.await_dial()).await
+    }
+
+    async fn await_dial(self: &Arc<Self>) -> Result<Connection, Error> {
+        let mut state = self.state.subscribe();
+        let mut waited = false;
+        loop {
+            match &*state.borrow_and_update() {
+                State::Open(connection) if waited || connection.is_usable() => {
+                    return Ok(connection.clone());
+                }
+                State::Failed(error) if waited => return Err(error.clone()),
+                _ => self.needed.notify_one(),
+            }
+            self.state.send_if_modified(|state| {
+                if matches!(state, State::Idle) {
+                    *state = State::Dialling;
+                    tokio::spawn(self.clone().maintain());
+                }
+                false
+            });
+            // This cannot fail: `self` holds the sender.
+            let _ = state.changed().await;
+            waited = true;
+        }
+    }
+
+    /// Keeps the link open for as long as it is used. A node that is down is found to be back
+    /// here, so no request has to risk its time on finding out.
+    async fn maintain(self: Arc<Self>) {
+        let mut last_used = Instant::now();
+        while !self.is_idle(&mut last_used) {
+            let connection = self.dial().await;
+            sleep(DIAL_SPACING).await;
+            match connection {
+                Some(connection) => self.watch(&connection, &mut last_used).await,
+                None => self.pause().await,
+            }
+        }
+        self.down.store(false, Relaxed);
+        self.state.send_replace(State::Idle);
+    }
+
+    async fn dial(&self) -> Option<Connection> {
+        let server_name = format!("{}.storage.keelhaul", self.name);
+        match self.dialer.dial(&self.address, &server_name, Bytes::new()).await {
+            Ok((connection, _welcome)) => {
+                self.set_down(None);
+                self.state.send_replace(State::Open(connection.clone()));
+                Some(connection)
+            }
+            Err(error) => {
+                let reason = format!("cannot reach {}: {error}", self.name);
+                self.set_down(Some(&reason));
+                self.state.send_replace(State::Failed(Error::new(ErrorKind::Unavailable, reason)));
+                None
+            }
+        }
+    }
+
+    /// Returns when `connection` can take no more requests, or is no longer wanted.
+    async fn watch(&self, connection: &Connection, last_used: &mut Instant) {
+        while connection.is_usable() && !self.is_idle(last_used) {
+            self.set_down((connection.silence() > SUSPECT_AFTER).then_some("no answer to a ping"));
+            tokio::select! {
+                _ = connection.closed() => return,
+                () = self.pause() => {}
+            }
+        }
+    }
+
+    async fn pause(&self) {
+        let _ = tokio::time::timeout(CHECK_EVERY, self.needed.notified()).await;
+    }
+
+    fn is_idle(&self, last_used: &mut Instant) -> bool {
+        if self.used.swap(false, Relaxed) {
+            *last_used = Instant::now();
+        }
+        last_used.elapsed() > self.close_after
+    }
+
+    fn set_down(&self, reason: Option<&str>) {
+        match (self.down.swap(reason.is_some(), Relaxed), reason) {
+            (false, Some(reason)) => {
+                tracing::warn!(node = self.name, reason, "storage link is down")
+            }
+            (true, None) => tracing::info!(node = self.name, "storage link is back"),
+            _ => {}
+        }
+    }
+}

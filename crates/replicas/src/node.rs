@@ -1,0 +1,115 @@
+//! One storage node, as its callers see it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::cluster::StorageNode;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Block, Credit, Dialer, Open, Stream};
+
+use crate::health::{Conduct, Health};
+use crate::link::{Lane, Link};
+
+pub(crate) struct Node {
+    pub(crate) id: u32,
+    pub(crate) name: String,
+    pub(crate) address: String,
+    pub(crate) reads: Conduct,
+    pub(crate) writes: Conduct,
+    /// The keeper cannot reach it. That may be the keeper's trouble, or old news.
+    pub(crate) reported_down: AtomicBool,
+    links: [Arc<Link>; 2],
+    writes_in_flight: AtomicU32,
+}
+
+impl Node {
+    pub(crate) fn new(entry: &StorageNode, dialer: &Arc<Dialer>, link_idle: Duration) -> Self {
+        let link = || Link::new(dialer.clone(), &entry.name, &entry.address, link_idle);
+        Self {
+            id: entry.id,
+            name: entry.name.clone(),
+            address: entry.address.clone(),
+            reads: Conduct::default(),
+            writes: Conduct::default(),
+            reported_down: AtomicBool::new(false),
+            links: [link(), link()],
+            writes_in_flight: AtomicU32::new(0),
+        }
+    }
+
+    pub(crate) fn read_health(&self) -> Health {
+        self.reachability().max(self.reads.health())
+    }
+
+    pub(crate) fn write_health(&self) -> Health {
+        self.reachability().max(self.writes.health())
+    }
+
+    /// How many of this process's appends and seals the node has yet to answer.
+    pub(crate) fn write_load(&self) -> u32 {
+        self.writes_in_flight.load(Relaxed)
+    }
+
+    fn reachability(&self) -> Health {
+        if self.links.iter().any(|link| link.is_down()) {
+            Health::Down
+        } else if self.reported_down.load(Relaxed) {
+            Health::Slow
+        } else {
+            Health::Good
+        }
+    }
+
+    pub(crate) async fn open(&self, lane: Lane, open: Open) -> Result<Stream, Error> {
+        let connection = self.links[lane as usize].connection().await?;
+        connection.open(open).await.map_err(|error| self.error(error))
+    }
+
+    /// Sends a request with its whole body, and waits for the answer. Each block is let go as
+    /// soon as the socket has taken it.
+    pub(crate) async fn call(
+        &self,
+        lane: Lane,
+        request: Bytes,
+        body: Vec<Block>,
+    ) -> Result<Bytes, Error> {
+        let open = Open { request, body, end: Some(Bytes::new()), credit: Credit::None };
+        let stream = self.open(lane, open).await?;
+        stream.answer().await.map_err(|error| self.error(error))
+    }
+
+    /// A [`call`](Self::call) that counts towards the node's load.
+    pub(crate) async fn write(
+        &self,
+        lane: Lane,
+        request: Bytes,
+        body: Vec<Block>,
+    ) -> Result<(), Error> {
+        struct InFlight<'a>(&'a AtomicU32);
+        impl Drop for InFlight<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Relaxed);
+            }
+        }
+
+        self.writes_in_flight.fetch_add(1, Relaxed);
+        let _in_flight = InFlight(&self.writes_in_flight);
+        self.call(lane, request, body).await.map(drop)
+    }
+
+    /// Says what went wrong on a stream to this node, and names the node.
+    pub(crate) fn error(&self, error: keelhaul_mux::Error) -> Error {
+        let error = match error {
+            keelhaul_mux::Error::Closed { code, payload } => Error::decode(code, &payload),
+            lost => Error::new(ErrorKind::Unavailable, lost.to_string()),
+        };
+        Error { reason: format!("{}: {}", self.name, error.reason), ..error }
+    }
+
+    pub(crate) fn timed_out(&self) -> Error {
+        Error::new(ErrorKind::Unavailable, format!("{} did not answer in time", self.name))
+    }
+}

@@ -1,0 +1,186 @@
+//! One bounded read of a chunk, from whichever replica gives good blocks first.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use keelhaul_model::checksum::Position;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{Chunk, Read, Request};
+use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_mux::{Account, Block, Credit, Lease, Open};
+use prost::Message;
+use tokio::time::{Instant, timeout};
+
+use crate::link::Lane;
+use crate::node::Node;
+use crate::{REQUEST_TIMEOUT, Replicas, for_client};
+
+/// The least time that a replica gets before another is asked too, in each lane; and the most.
+const MIN_HEDGE_DELAY: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(30)];
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+
+/// Which blocks are wanted: as many as there is memory for, from `first_block` on.
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    chunk: &'a Chunk,
+    first_block: u32,
+    request_id: u64,
+}
+
+impl Replicas {
+    /// Reads verified blocks of `chunk`: at least one, and at most one for each page of `lease`.
+    ///
+    /// A replica that is slow, lacks the chunk or sends a bad block is passed over, and the pages
+    /// for asking another come from `account`. If none can serve, the error is `Unavailable`:
+    /// only the catalog can say that something does not exist.
+    pub async fn read(
+        &self,
+        chunk: &Chunk,
+        first_block: u32,
+        lease: Lease,
+        account: &Account,
+        request_id: u64,
+    ) -> Result<Vec<Block>, Error> {
+        let wanted = Wanted { chunk, first_block, request_id };
+        let several = lease.pages() > 1;
+        match self.race(wanted, lease, account).await {
+            // The copies may be damaged in different places, and each block still good on one.
+            Err(error) if error.kind == ErrorKind::ChunkDamaged && several => {
+                Box::pin(async { self.race(wanted, account.child().lease(1).await, account).await })
+                    .await
+            }
+            result => result,
+        }
+        .map_err(for_client)
+    }
+
+    /// Like [`read`](Self::read), but asks only the node with this id, and returns its own error.
+    pub async fn read_from(
+        &self,
+        node: u32,
+        chunk: &Chunk,
+        first_block: u32,
+        lease: Lease,
+    ) -> Result<Vec<Block>, Error> {
+        let node = self.topology().node(node)?;
+        let read = Wanted { chunk, first_block, request_id: 0 }.read(&node, lease);
+        timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())?
+    }
+
+    /// Asks the replicas in turn: the next one as soon as one fails, or takes unusually long.
+    async fn race(
+        &self,
+        wanted: Wanted<'_>,
+        lease: Lease,
+        account: &Account,
+    ) -> Result<Vec<Block>, Error> {
+        let nodes = self.topology().readers(wanted.chunk)?;
+        let latency = &self.0.read_latency[wanted.lane() as usize];
+        let hedge_delay = latency
+            .unusually_long()
+            .clamp(MIN_HEDGE_DELAY[wanted.lane() as usize], MAX_HEDGE_DELAY);
+        let pages = lease.pages();
+        let mut lease = Some(lease);
+        let (mut untried, mut attempts) = (nodes.iter(), FuturesUnordered::new());
+        let (mut overdue, mut failure): (Option<&Node>, Option<Box<Error>>) = (None, None);
+        loop {
+            let asked = untried.next();
+            if let Some(node) = asked {
+                attempts.push(wanted.attempt(node, lease.take().ok_or(pages), account));
+            }
+            let patience = if untried.len() > 0 { hedge_delay } else { REQUEST_TIMEOUT };
+            match timeout(patience, attempts.next()).await {
+                Ok(Some((node, took, Ok(blocks)))) => {
+                    latency.record(took);
+                    node.reads.was_timely();
+                    if let Some(beaten) = overdue.filter(|overdue| overdue.id != node.id) {
+                        beaten.reads.was_late();
+                    }
+                    return Ok(blocks);
+                }
+                Ok(Some((_, _, Err(error)))) => {
+                    tracing::debug!(request = wanted.request_id, %error, "a replica failed a read");
+                    self.0.metrics.failed_reads.inc();
+                    if failure.as_ref().is_none_or(|worst| worst.kind != ErrorKind::ChunkDamaged) {
+                        failure = Some(Box::new(error));
+                    }
+                }
+                Err(_) if untried.len() > 0 => {
+                    self.0.metrics.hedges.inc();
+                    overdue = overdue.or(asked.map(|node| &**node));
+                }
+                Ok(None) | Err(_) => break,
+            }
+        }
+        // The chunk may have moved.
+        self.0.map_doubted.notify_one();
+        let silence = || Error::new(ErrorKind::Unavailable, "no replica answered in time");
+        Err(failure.map_or_else(silence, |error| *error))
+    }
+}
+
+impl Wanted<'_> {
+    /// Reads from `node` into a lease, or else into up to so many new pages.
+    async fn attempt<'n>(
+        self,
+        node: &'n Node,
+        memory: Result<Lease, u32>,
+        account: &Account,
+    ) -> (&'n Node, Duration, Result<Vec<Block>, Error>) {
+        let lease = match memory {
+            Ok(lease) => lease,
+            // The stream's later reads may be holding pages until this one ends. A new account
+            // holds none, so it is sure to be given one (P5.g).
+            Err(pages) => Box::pin(async { account.child().lease(pages).await }).await,
+        };
+        let started = Instant::now();
+        let result = self.read(node, lease).await;
+        (node, started.elapsed(), result)
+    }
+
+    /// The node gets credit for the whole answer at once, so it never waits for our client.
+    async fn read(self, node: &Node, lease: Lease) -> Result<Vec<Block>, Error> {
+        let Self { chunk, first_block, request_id } = self;
+        let remaining = chunk.size.div_ceil(BLOCK_SIZE as u32).saturating_sub(first_block);
+        let count = lease.pages().min(remaining).min(MAX_TRANSFER_BLOCKS);
+        if count == 0 {
+            return Err(Error::new(ErrorKind::Internal, "a read of no blocks"));
+        }
+        let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };
+        let request = Request { id: request_id, operation: Some(Operation::Read(read)) };
+        let open = Open {
+            end: Some(Bytes::new()),
+            credit: Credit::Exactly(lease),
+            ..Open::new(request.encode_to_vec())
+        };
+        let stream = node.open(self.lane(), open).await?;
+        stream.answer().await.map_err(|error| node.error(error))?;
+        let mut blocks = Vec::with_capacity(count as usize);
+        stream.recv_many(&mut blocks, count as usize).await.map_err(|error| node.error(error))?;
+        if blocks.len() != count as usize || !self.matches(&blocks) {
+            tracing::warn!(node = node.name, ?chunk, first_block, "a replica sent bad blocks");
+            return Err(Error::new(
+                ErrorKind::ChunkDamaged,
+                format!("{} sent bad blocks", node.name),
+            ));
+        }
+        Ok(blocks)
+    }
+
+    /// Whether each block has the size and the bytes that belong at its place (P4.f, P4.g).
+    fn matches(self, blocks: &[Block]) -> bool {
+        let origin = Position { salt: self.chunk.salt, offset: self.chunk.origin };
+        let offsets = (u64::from(self.first_block)..).map(|index| index * BLOCK_SIZE as u64);
+        blocks.iter().zip(offsets).all(|(block, offset)| {
+            block.len() as u64 == (u64::from(self.chunk.size) - offset).min(BLOCK_SIZE as u64)
+                && origin.advance(offset).checksum(block) == block.checksum()
+        })
+    }
+
+    fn lane(self) -> Lane {
+        Lane::for_size(self.chunk.size.into())
+    }
+}

@@ -1,0 +1,178 @@
+//! Reading a range of an object of any size, a little at a time.
+
+use std::ops::Range;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use keelhaul_model::checksum::Position;
+use keelhaul_model::chunk::{Chunk, Layout};
+use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use keelhaul_model::{BLOCK_SIZE, Error};
+use keelhaul_mux::{Account, Block, Lease};
+
+use crate::Replicas;
+use crate::layout::Seeker;
+
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// Enough reads in flight to hide a storage node's latency from one fast stream.
+const MAX_READS: usize = 4;
+
+/// Fetches an object's blocks from storage nodes, and hands them over verified and in order.
+///
+/// It reads nothing of its own accord. Its owner calls [`fetch`](Self::fetch) when it has somewhere
+/// to put blocks, perhaps [`fetch_ahead`](Self::fetch_ahead), and [`next`](Self::next) for the
+/// results. With nothing [`promised`](Self::promised), it holds no pages and nothing on any link.
+pub struct Reader {
+    replicas: Replicas,
+    account: Account,
+    request_id: u64,
+    seeker: Seeker,
+    /// Of the next block to hand over. Whatever they were bound to when they were stored, blocks
+    /// leave bound to this salt and their offsets in the object.
+    position: Position,
+    /// Where the next read starts.
+    asked_to: u64,
+    end: u64,
+    reads: FuturesOrdered<BoxFuture<'static, Result<Fetched, Error>>>,
+    promised: u32,
+}
+
+/// The result of one read.
+struct Fetched {
+    blocks: Vec<Block>,
+    /// How many were asked for.
+    count: u32,
+    /// What the first is bound to.
+    stored_at: Position,
+}
+
+impl Reader {
+    /// A reader of the blocks that cover `range`, which must be inside the object. Its pages are
+    /// charged to `account`.
+    pub async fn new(
+        replicas: &Replicas,
+        layout: Layout,
+        range: Range<u64>,
+        account: &Account,
+        request_id: u64,
+    ) -> Result<Self, Error> {
+        let mut seeker = Seeker::new(layout)?;
+        let mut position = Position { salt: 0, offset: range.start };
+        if !range.is_empty() {
+            let (start, chunk) = seeker.seek(range.start, replicas, account).await?;
+            position.offset -= (range.start - start) % BLOCK_BYTES;
+            position.salt = chunk.salt;
+        }
+        Ok(Self {
+            replicas: replicas.clone(),
+            account: account.clone(),
+            request_id,
+            seeker,
+            position,
+            asked_to: position.offset,
+            end: range.end,
+            reads: FuturesOrdered::new(),
+            promised: 0,
+        })
+    }
+
+    /// Binds the blocks that are handed over to another salt.
+    pub fn set_salt(&mut self, salt: u64) {
+        self.position.salt = salt;
+    }
+
+    /// Where the next block that is handed over belongs.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Whether every block has been handed over.
+    pub fn is_done(&self) -> bool {
+        self.position.offset >= self.end
+    }
+
+    /// How many blocks are being fetched.
+    pub fn promised(&self) -> u32 {
+        self.promised
+    }
+
+    /// Whether [`fetch_ahead`](Self::fetch_ahead) is worth a try.
+    pub fn can_fetch_ahead(&self) -> bool {
+        self.asked_to < self.end && self.reads.len() < MAX_READS
+    }
+
+    /// Starts to read up to `max_blocks`, waiting for memory if it must. Call it only when there
+    /// is more to read and nothing is promised. Cancel-safe.
+    pub async fn fetch(&mut self, max_blocks: u32) -> Result<(), Error> {
+        let (start, chunk) = self.seeker.seek(self.asked_to, &self.replicas, &self.account).await?;
+        let lease = self.account.lease(self.blocks_left(start, &chunk).min(max_blocks)).await;
+        self.start_read(start, chunk, lease);
+        Ok(())
+    }
+
+    /// Starts to read up to `max_blocks` more, if there is memory to spare. Returns whether it did.
+    pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
+        if self.can_fetch_ahead()
+            && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
+            && let Some(lease) =
+                self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
+        {
+            self.start_read(start, chunk, lease);
+            return true;
+        }
+        false
+    }
+
+    /// The blocks of the oldest read; none if nothing is promised. Only the last may be short.
+    /// Cancel-safe.
+    pub async fn next(&mut self) -> Result<Vec<Block>, Error> {
+        let Some(fetched) = self.reads.next().await else { return Ok(Vec::new()) };
+        let Fetched { mut blocks, count, mut stored_at } = fetched?;
+        self.promised -= count;
+        for block in &mut blocks {
+            if stored_at != self.position {
+                let checksum = stored_at.rebind(block.checksum(), self.position);
+                *block = block.clone().with_checksum(checksum);
+            }
+            stored_at = stored_at.advance(block.len() as u64);
+            self.position = self.position.advance(block.len() as u64);
+        }
+        if blocks.len() < count as usize {
+            // The later reads would leave a gap.
+            self.rewind(0);
+        }
+        Ok(blocks)
+    }
+
+    /// Gives up the reads in flight, and goes back over the last `bytes` that were handed over,
+    /// which must be whole blocks.
+    pub fn rewind(&mut self, bytes: u64) {
+        self.reads = FuturesOrdered::new();
+        self.promised = 0;
+        self.position.offset -= bytes;
+        self.asked_to = self.position.offset;
+    }
+
+    /// The most blocks that one read can usefully ask of `chunk`, which begins at `start`.
+    fn blocks_left(&self, start: u64, chunk: &Chunk) -> u32 {
+        let end = self.end.min(start + u64::from(chunk.size));
+        ((end - self.asked_to).div_ceil(BLOCK_BYTES) as u32).min(MAX_TRANSFER_BLOCKS)
+    }
+
+    fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease) {
+        let (count, within) = (lease.pages(), self.asked_to - start);
+        self.promised += count;
+        self.asked_to = start + (within + u64::from(count) * BLOCK_BYTES).min(chunk.size.into());
+
+        let stored_at = Position { salt: chunk.salt, offset: chunk.origin }.advance(within);
+        let first_block = (within / BLOCK_BYTES) as u32;
+        let (replicas, account, id) =
+            (self.replicas.clone(), self.account.clone(), self.request_id);
+        self.reads.push_back(Box::pin(async move {
+            let blocks = replicas.read(&chunk, first_block, lease, &account, id).await?;
+            Ok(Fetched { blocks, count, stored_at })
+        }));
+    }
+}

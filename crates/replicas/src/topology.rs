@@ -1,0 +1,141 @@
+//! One cluster map, joined with what is known of each node: where to write, and whom to read from.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use keelhaul_model::chunk::Chunk;
+use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::Dialer;
+use rustc_hash::FxHashMap;
+
+use crate::health::Health;
+use crate::node::Node;
+
+/// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
+/// are unhealthy once in four billion times.
+const MAX_DRAWS: usize = 32;
+
+pub(crate) struct Topology {
+    pub(crate) map: Arc<ClusterMap>,
+    nodes: FxHashMap<u32, Arc<Node>>,
+}
+
+impl Topology {
+    /// Nodes that were in `former` keep their links and their records.
+    pub(crate) fn new(
+        map: Arc<ClusterMap>,
+        former: Option<&Self>,
+        dialer: &Arc<Dialer>,
+        link_idle: Duration,
+    ) -> Self {
+        let mut nodes = FxHashMap::default();
+        for entry in &map.storage_nodes {
+            let node = former
+                .and_then(|former| former.nodes.get(&entry.id))
+                .filter(|node| node.address == entry.address)
+                .map_or_else(|| Arc::new(Node::new(entry, dialer, link_idle)), Arc::clone);
+            node.reported_down.store(entry.down, Relaxed);
+            nodes.insert(entry.id, node);
+        }
+        Self { map, nodes }
+    }
+
+    pub(crate) fn node(&self, id: u32) -> Result<Arc<Node>, Error> {
+        self.nodes.get(&id).cloned().ok_or_else(|| not_in_map(format!("storage node {id}")))
+    }
+
+    pub(crate) fn group(&self, number: u32) -> Result<&Group, Error> {
+        self.map.groups.get(number as usize).ok_or_else(|| not_in_map(format!("group {number}")))
+    }
+
+    pub(crate) fn quorum(&self) -> u32 {
+        self.map.write_quorum.max(1)
+    }
+
+    /// Picks the group for a new chunk: the less loaded of two healthy ones, drawn at random.
+    ///
+    /// Chance keeps the spread even and keeps gateways from herding; the comparison steers writes
+    /// away from a node as soon as they start to queue there.
+    pub(crate) fn choose_group(&self) -> Result<u32, Error> {
+        if self.map.groups.is_empty() {
+            return Err(not_in_map("a placement group".to_owned()));
+        }
+        let draw = || {
+            let number = rand::random_range(0..self.map.groups.len());
+            (Cost::of(self.nodes(&self.map.groups[number].members)), number as u32)
+        };
+        let mut best = draw();
+        let mut healthy = usize::from(best.0.is_healthy());
+        for _ in 1..MAX_DRAWS {
+            let next = draw();
+            healthy += usize::from(next.0.is_healthy());
+            if next.0 < best.0 {
+                best = next;
+            }
+            if healthy == 2 {
+                break;
+            }
+        }
+        Ok(best.1)
+    }
+
+    /// The members of `group` to write to. Those that are down are left to repair, unless the
+    /// quorum needs them.
+    pub(crate) fn writers(&self, group: &Group) -> Vec<Arc<Node>> {
+        let members = || self.nodes(&group.members).cloned();
+        let up: Vec<_> = members().filter(|node| node.write_health() < Health::Down).collect();
+        if up.len() >= self.quorum() as usize { up } else { members().collect() }
+    }
+
+    /// The nodes that may hold `chunk`, in the order in which to ask them.
+    ///
+    /// While all are healthy, every gateway asks the same one first, so a hot chunk fills one
+    /// page cache and not three.
+    pub(crate) fn readers(&self, chunk: &Chunk) -> Result<Vec<Arc<Node>>, Error> {
+        let group = self.group(chunk.group)?;
+        let mut nodes: Vec<_> = self.nodes(&group.members).cloned().collect();
+        let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
+        nodes.rotate_left(first as usize);
+        nodes.extend(self.nodes(&group.leavers).cloned());
+        if nodes.iter().any(|node| node.read_health() != Health::Good) {
+            nodes.sort_by_cached_key(|node| node.read_health());
+        }
+        Ok(nodes)
+    }
+
+    fn nodes<'a>(&'a self, ids: &'a [u32]) -> impl Iterator<Item = &'a Arc<Node>> {
+        ids.iter().filter_map(|id| self.nodes.get(id))
+    }
+}
+
+/// What counts against writing to a group, weightiest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    down: u32,
+    slow: u32,
+    /// Of the busiest member, since a write waits for all of them.
+    load: u32,
+}
+
+impl Cost {
+    fn of<'a>(members: impl Iterator<Item = &'a Arc<Node>>) -> Self {
+        members.fold(Self::default(), |cost, node| {
+            let health = node.write_health();
+            Self {
+                down: cost.down + u32::from(health == Health::Down),
+                slow: cost.slow + u32::from(health == Health::Slow),
+                load: cost.load.max(node.write_load()),
+            }
+        })
+    }
+
+    fn is_healthy(self) -> bool {
+        self.down + self.slow == 0
+    }
+}
+
+fn not_in_map(what: String) -> Error {
+    Error::new(ErrorKind::Unavailable, format!("the cluster map lacks {what}"))
+}
