@@ -1,9 +1,12 @@
 //! What every Keelhaul server shares: config, certificates, tokens, metrics and shutdown.
 
 pub mod config;
+mod endpoint;
 mod error;
 pub mod files;
 pub mod machine;
+mod metrics;
+mod node;
 pub mod pki;
 pub mod process;
 mod role;
@@ -11,6 +14,7 @@ pub mod token;
 
 pub use config::{CatalogConfig, Config, ConfigPath};
 pub use error::Error;
+pub use node::Node;
 pub use pki::Pem;
 pub use process::Shutdown;
 pub use role::{Peer, Role};

@@ -131,7 +131,9 @@ impl FromStr for Grant {
                 "manage" => &[Verb::Manage],
                 "all" => &Verb::ALL,
                 _ => {
-                    return Err(format!("{name:?} is not read, write, delete, list, manage or all"));
+                    return Err(format!(
+                        "{name:?} is not read, write, delete, list, manage or all"
+                    ));
                 }
             });
         }

@@ -1,0 +1,92 @@
+//! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz` and `/readyz`.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+/// Anyone may connect, so connections are few, small and short.
+const MAX_CONNECTIONS: usize = 32;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const TEXT: &str = "text/plain; charset=utf-8";
+
+/// What the endpoint shows.
+#[derive(Default)]
+pub(crate) struct Exhibit {
+    pub(crate) registry: Mutex<Registry>,
+    pub(crate) ready: AtomicBool,
+}
+
+/// Serves until it is dropped.
+pub(crate) async fn serve(listener: TcpListener, exhibit: Arc<Exhibit>) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                Ok((socket, _)) => drop(connections.spawn(answer(socket, exhibit.clone()))),
+                // Most likely out of file descriptors, which only time can mend.
+                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    }
+}
+
+async fn answer(socket: TcpStream, exhibit: Arc<Exhibit>) {
+    let service = service_fn(|request: Request<_>| {
+        std::future::ready(Ok::<_, Infallible>(exhibit.page(request.uri().path())))
+    });
+    let connection = http1::Builder::new()
+        .keep_alive(false)
+        .max_buf_size(MAX_REQUEST_BYTES)
+        .serve_connection(TokioIo::new(socket), service);
+    if let Ok(Err(error)) = tokio::time::timeout(CONNECTION_LIFETIME, connection).await {
+        tracing::debug!(%error, "a monitoring request failed");
+    }
+}
+
+impl Exhibit {
+    fn page(&self, path: &str) -> Response<Full<Bytes>> {
+        match path {
+            "/metrics" => {
+                let mut text = String::new();
+                match prometheus_client::encoding::text::encode(&mut text, &self.registry.lock()) {
+                    Ok(()) => response(StatusCode::OK, OPEN_METRICS, text),
+                    Err(_) => response(StatusCode::INTERNAL_SERVER_ERROR, TEXT, "bad metric\n"),
+                }
+            }
+            "/healthz" => response(StatusCode::OK, TEXT, "alive\n"),
+            "/readyz" if self.ready.load(Ordering::Relaxed) => {
+                response(StatusCode::OK, TEXT, "ready\n")
+            }
+            "/readyz" => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
+            _ => response(StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n"),
+        }
+    }
+}
+
+fn response(
+    status: StatusCode,
+    content_type: &'static str,
+    body: impl Into<Bytes>,
+) -> Response<Full<Bytes>> {
+    let mut response = Response::new(Full::new(body.into()));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}

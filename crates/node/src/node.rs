@@ -1,0 +1,160 @@
+//! A running node's identity, memory and monitoring.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use keelhaul_model::units::Size;
+use keelhaul_mux::{Budget, Dialer, tls};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::endpoint::{self, Exhibit};
+use crate::metrics::Basics;
+use crate::{Config, Error, Peer, Pem, Role, machine};
+
+/// Deep enough for every client of a dead neighbour to arrive at once. The kernel caps it at
+/// `net.core.somaxconn`.
+const BACKLOG: u32 = 8192;
+
+/// A running node's identity, memory and monitoring. Clones share them.
+#[derive(Clone)]
+pub struct Node(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    pem: Pem,
+    server_tls: Arc<rustls::ServerConfig>,
+    client_tls: Arc<rustls::ClientConfig>,
+    budget: Budget,
+    exhibit: Arc<Exhibit>,
+    _endpoint: Option<AbortOnDropHandle<()>>,
+}
+
+impl Node {
+    /// Loads the node's credentials, makes its budget, and serves its monitoring endpoint until
+    /// the last clone is dropped.
+    pub async fn start(config: &Config, role: Role) -> Result<Self, Error> {
+        let pem = Pem::load(config)?;
+        let holder = pem.holder()?;
+        if holder != (Peer { role, name: config.name.clone() }) {
+            return Err(Error::Credentials(format!(
+                "{} is for the {} node {}, not for the {role} node {}",
+                config.certificate.display(),
+                holder.role,
+                holder.name,
+                config.name,
+            )));
+        }
+        let trust = tls::Trust::from_pem(pem.ca.as_bytes()).map_err(Error::credentials)?;
+        let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes())
+            .map_err(Error::credentials)?;
+        // A gateway's callers show tokens. Everyone else is called only by nodes.
+        let callers = (role != Role::Gateway).then_some(&trust);
+        let server_tls = tls::server_config(&identity, callers).map_err(Error::credentials)?;
+        let client_tls = tls::client_config(&trust, Some(&identity)).map_err(Error::credentials)?;
+
+        let memory = config.memory.unwrap_or_else(machine::default_budget);
+        let budget = Budget::new(memory.max(Size::mib(1)).0);
+        let version = env!("CARGO_PKG_VERSION");
+        let labels = [("role", role.as_str()), ("name", &config.name), ("version", version)];
+        let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
+        let exhibit = Arc::new(Exhibit::default());
+        exhibit.registry.lock().register("keelhaul_node", "Which node this is", info);
+        exhibit.registry.lock().register_collector(Box::new(Basics::new(budget.clone())));
+        let endpoint = config.metrics.map(listen).transpose()?.map(|listener| {
+            AbortOnDropHandle::new(tokio::spawn(endpoint::serve(listener, exhibit.clone())))
+        });
+
+        tracing::info!(%role, name = config.name, listen = %config.listen, %memory, version, "starting");
+        let config = config.clone();
+        let shared =
+            Shared { config, pem, server_tls, client_tls, budget, exhibit, _endpoint: endpoint };
+        Ok(Self(Arc::new(shared)))
+    }
+
+    /// The node's name.
+    pub fn name(&self) -> &str {
+        &self.0.config.name
+    }
+
+    /// The cluster that it belongs to.
+    pub fn cluster_id(&self) -> &str {
+        &self.0.config.cluster_id
+    }
+
+    /// Its memory for streams and connections.
+    pub fn budget(&self) -> &Budget {
+        &self.0.budget
+    }
+
+    /// Its credentials.
+    pub fn pem(&self) -> &Pem {
+        &self.0.pem
+    }
+
+    /// Binds the address that it serves on.
+    pub fn listen(&self) -> Result<TcpListener, Error> {
+        listen(self.0.config.listen)
+    }
+
+    /// For its listener. Unless it is a gateway, callers must show a certificate of the cluster.
+    pub fn server_tls(&self) -> Arc<rustls::ServerConfig> {
+        self.0.server_tls.clone()
+    }
+
+    /// For calling other nodes.
+    pub fn client_tls(&self) -> Arc<rustls::ClientConfig> {
+        self.0.client_tls.clone()
+    }
+
+    /// Dials other nodes with this one's certificate and budget.
+    pub fn dialer(&self, config: keelhaul_mux::Config) -> Dialer {
+        Dialer { tls: self.client_tls(), budget: self.budget().clone(), config }
+    }
+
+    /// Adds metrics. Their names get the prefix `keelhaul_`.
+    pub fn register<T>(&self, add: impl FnOnce(&mut Registry) -> T) -> T {
+        add(self.0.exhibit.registry.lock().sub_registry_with_prefix("keelhaul"))
+    }
+
+    /// Tells `/readyz`, and systemd, whether the node serves.
+    pub fn set_ready(&self, ready: bool) {
+        let was_ready = self.0.exhibit.ready.swap(ready, Ordering::Relaxed);
+        if ready && !was_ready {
+            tracing::info!(name = self.name(), "ready");
+            sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // The last process's connections linger, and must not delay a restart.
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().map_err(|cause| Error::Listen { address, cause })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pki::Authority;
+
+    #[tokio::test]
+    async fn a_node_refuses_another_nodes_certificate() {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::generate("c").unwrap();
+        let listen = "127.0.0.1:0".parse().unwrap();
+        let config = authority.provision(dir.path(), Role::Storage, "one", listen).unwrap();
+        assert!(Node::start(&config, Role::Storage).await.is_ok());
+        assert!(Node::start(&config, Role::Keeper).await.is_err());
+        let renamed = Config { name: "two".into(), ..config };
+        assert!(Node::start(&renamed, Role::Storage).await.is_err());
+    }
+}
