@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -10,12 +11,18 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"keelhaul/catalog-node/internal/config"
 	"keelhaul/catalog-node/internal/datadir"
 	"keelhaul/catalog-node/internal/member"
 )
+
+// A second thread keeps heartbeats and reads from queueing behind a long apply.
+// Further ones raise the peak, but cost more CPU for each operation; the figures
+// are in journal/catalog-node-tuning.md.
+const defaultThreads = 2
 
 func main() {
 	path := flag.String("config", "", "the member's TOML `file`")
@@ -41,7 +48,7 @@ func run(path string, create bool) error {
 	}
 
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", cfg.Name))
-	tuneRuntime(cfg.Threads)
+	runtime.GOMAXPROCS(cmp.Or(cfg.Threads, min(defaultThreads, runtime.GOMAXPROCS(0))))
 	// etcd's dialer would send the shard's own traffic through a web proxy.
 	os.Unsetenv("HTTPS_PROXY")
 	os.Unsetenv("https_proxy")

@@ -17,7 +17,11 @@ import (
 
 // These measure fixed stretches of time; run them with -benchtime 1x.
 
-var objects = flag.Int("objects", 500_000, "how many objects BenchmarkRejoin stores")
+var (
+	objects    = flag.Int("objects", 500_000, "how many objects BenchmarkRejoin stores")
+	valueBytes = flag.Int("value-bytes", 300, "the size of each object's record")
+	settings   = flag.String("settings", "", "further lines for each member's config")
+)
 
 func (s *shard) cpuSeconds() (sum float64) {
 	for _, n := range s.members {
@@ -89,6 +93,7 @@ func BenchmarkCost(b *testing.B) {
 				b.ReportMetric(done/2, "op/s")
 				b.ReportMetric((s.cpuSeconds()-before)/done*1e6, "cpu-us/op")
 				b.ReportMetric(p99(waits), "p99-ms")
+				b.ReportMetric(leader.metric("etcd_server_leader_changes_seen_total"), "elections")
 			})
 		}
 	}
@@ -100,7 +105,7 @@ func BenchmarkFailover(b *testing.B) {
 		b.Run(strings.Fields(signal.String())[0], func(b *testing.B) {
 			s := startShard(b)
 			var gaps []time.Duration
-			for range 15 {
+			for range 40 {
 				leader, follower, _ := s.roles()
 				leader.signal(signal)
 				start := time.Now()

@@ -144,7 +144,7 @@ func commits(prefix string, count, writesEach int) *pb.TxnRequest {
 		key := fmt.Sprintf("%s/%d", prefix, i)
 		commit := &pb.TxnRequest{Compare: []*pb.Compare{absent("guard"), absent(key + "/0")}}
 		for j := range writesEach {
-			put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%d", key, j), Value: make([]byte, 300)}
+			put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%d", key, j), Value: make([]byte, *valueBytes)}
 			commit.Success = append(commit.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
 		}
 		batch.Success = append(batch.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: commit}})

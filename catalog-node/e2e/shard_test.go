@@ -49,7 +49,7 @@ func newShard(t testing.TB) *shard {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
-	s := &shard{t: t, ca: newAuthority(), program: program}
+	s := &shard{t: t, ca: newAuthority(), program: program, settings: *settings}
 	for _, name := range []string{"a", "b", "c"} {
 		s.members = append(s.members, s.newNode(name))
 	}

@@ -50,7 +50,7 @@ type Member struct {
 
 // Load reads the file at path. Relative paths in it are relative to the file.
 func Load(path string) (*Config, error) {
-	cfg := &Config{Path: path, HeartbeatMs: 50, ElectionMs: 500, QuotaBytes: 16 << 30, HistorySeconds: 60}
+	cfg := &Config{Path: path, HeartbeatMs: 100, ElectionMs: 500, QuotaBytes: 16 << 30, HistorySeconds: 60}
 	if err := cfg.read(); err != nil {
 		return nil, fmt.Errorf("config %s: %w", path, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keelhaul/catalog-node/internal/rejoin"
@@ -40,7 +41,7 @@ func (e *Engine) Connect(ctx context.Context, gate *rejoin.Gate) (http.Handler, 
 	if err := e.node.Step(ctx, raise); err != nil {
 		return nil, err
 	}
-	e.links.Raft = gated{e.server, gate}
+	e.links.Raft = gated{e.server, e.node, gate}
 	return etcdhttp.NewPeerHandler(e.server.Logger(), e.server), nil
 }
 
@@ -64,6 +65,7 @@ func memberIDs(cfg etcdconfig.ServerConfig) map[string]types.ID {
 
 type gated struct {
 	*etcdserver.EtcdServer
+	node raft.Node
 	gate *rejoin.Gate
 }
 
@@ -71,7 +73,21 @@ func (g gated) Process(ctx context.Context, m *raftpb.Message) error {
 	if !g.gate.Admit(m) {
 		return nil
 	}
-	return g.EtcdServer.Process(ctx, m)
+	err := g.EtcdServer.Process(ctx, m)
+	if err == nil && m.GetType() == raftpb.MsgVote {
+		return g.breakTie(ctx, m)
+	}
+	return err
+}
+
+// breakTie has the lower id stand again at once when two stand in one term. With
+// the third member dead, both would otherwise wait out another election timeout.
+func (g gated) breakTie(ctx context.Context, rival *raftpb.Message) error {
+	own := g.node.Status()
+	if own.RaftState == raft.StateCandidate && own.GetTerm() == rival.GetTerm() && own.ID < rival.GetFrom() {
+		return g.node.Campaign(ctx)
+	}
+	return nil
 }
 
 // links is etcd's transport, with the choice of peers taken away from etcd.

@@ -20,9 +20,9 @@ const (
 // Upkeep compacts old revisions while this member leads, until ctx ends.
 func (e *Engine) Upkeep(ctx context.Context) {
 	history := time.Duration(e.cfg.HistorySeconds) * time.Second
-	var smallest int64 // the database's least size since the last compaction
+	var smallest int64 // the database's least size since the last compacted revision
 	for rounds := 1; ; rounds++ {
-		revision := e.server.KV().Rev()
+		revision, sizeThen := e.server.KV().Rev(), e.server.Backend().SizeInUse()
 		select {
 		case <-ctx.Done():
 			return
@@ -44,7 +44,7 @@ func (e *Engine) Upkeep(ctx context.Context) {
 			slog.Warn("compaction failed, and will be tried again", "error", err)
 			continue
 		}
-		smallest, rounds = e.server.Backend().SizeInUse(), 0
+		smallest, rounds = sizeThen, 0
 	}
 }
 
