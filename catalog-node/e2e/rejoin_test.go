@@ -72,6 +72,31 @@ func TestP1b_TheSameSequenceLosesNothingWithoutTheDefect(t *testing.T) {
 	}, "old", "empty")
 }
 
+// The forgetful member hears from the holder, which then dies. An override lets
+// the lagging one stand for election, so that only the gate is in its way.
+func TestP1c_NoVoteGoesToALogThatLacksWhatADeadWitnessHad(t *testing.T) {
+	forDisks(t, func(t *testing.T, spoil func(*node)) {
+		s := newShard(t)
+		writes, holder, lagging, forgetful := losingSequence(s, spoil)
+		lagging.kill()
+		forgetful.kill()
+		holder.launch()
+		forgetful.launch()
+		s.eventually("only the lagging member is missed", func() bool {
+			reason := forgetful.readiness().Reason
+			return strings.Contains(reason, "from "+lagging.name+" (") && !strings.Contains(reason, " and ")
+		})
+		holder.kill()
+		lagging.launch()
+		lagging.awaitReason("without hearing from " + holder.name)
+		forgetful.awaitReason("elect a leader that has")
+		lagging.override()
+		s.staysSilent("waiting for", lagging, forgetful)
+		s.start(holder)
+		writes.verify(s.members...)
+	}, "old", "empty")
+}
+
 // staysSilent checks that the members give that reason and answer no client,
 // for several election timeouts.
 func (s *shard) staysSilent(reason string, nodes ...*node) {

@@ -30,18 +30,18 @@ func TestP4h_APausedMemberGivesNoStaleAnswer(t *testing.T) {
 		s.eventually("the other two save a write", func() bool { return awake.put(key, nil) == nil })
 
 		// These are the first things that it sees on waking.
-		stale := make(chan bool)
+		staleRead, staleComparison := make(chan bool), make(chan bool)
 		go func() {
 			found, err := sleeper.scan(key, "")
-			stale <- err == nil && !found[key]
+			staleRead <- err == nil && !found[key]
 		}()
 		go func() {
 			answer, err := sleeper.kv.Txn(t.Context(), &pb.TxnRequest{Compare: []*pb.Compare{absent(key)}})
-			stale <- err == nil && answer.Succeeded
+			staleComparison <- err == nil && answer.Succeeded
 		}()
 		time.Sleep(50 * time.Millisecond)
 		sleeper.signal(syscall.SIGCONT)
-		if read, comparison := <-stale, <-stale; read || comparison {
+		if read, comparison := <-staleRead, <-staleComparison; read || comparison {
 			t.Fatalf("%s woke and answered from old state (read: %v, comparison: %v)", sleeper.name, read, comparison)
 		}
 		s.await(s.members...)
@@ -242,5 +242,8 @@ func TestAWrongStartIsRefusedWithItsReason(t *testing.T) {
 
 	a.launch()
 	a.awaitReason("without hearing from")
+	if health := must(web.Get("http://" + a.metrics + "/healthz")); health.StatusCode != http.StatusOK {
+		t.Errorf("/healthz of a waiting member answered %s", health.Status)
+	}
 	refused(`"data"`, folderOfA, "in use by another process")
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"syscall"
 )
 
@@ -43,8 +44,10 @@ const (
 	Created State = "created"
 	// Kept folders have lost nothing, as far as they can tell.
 	Kept State = "kept"
-	// Lost folders were found empty or damaged, and have not caught up yet.
-	Lost State = "lost"
+	// Emptied folders were found empty or damaged, and have no log yet.
+	Emptied State = "emptied"
+	// Refilling folders were Emptied, and have not caught up yet.
+	Refilling State = "refilling"
 )
 
 type label struct {
@@ -53,12 +56,12 @@ type label struct {
 	State  State `json:"state"`
 }
 
+// Lost reports whether the folder knows that it lacks what it once held.
+func (s State) Lost() bool { return s == Emptied || s == Refilling }
+
 // Dir is a data folder, locked until the process ends.
 type Dir struct {
-	Path string
-	// HadLog says whether Open found a Raft log to start from.
-	HadLog bool
-
+	Path  string
 	lock  *os.File
 	label label
 }
@@ -76,7 +79,7 @@ func Create(path string, owner Owner) error {
 	return dir.mark(Created)
 }
 
-// Open locks the folder for its owner. A missing or empty one is Lost.
+// Open locks the folder for its owner. A missing or empty one is Emptied.
 func Open(path string, owner Owner) (*Dir, error) {
 	dir, err := claim(path, owner)
 	if err != nil {
@@ -86,15 +89,15 @@ func Open(path string, owner Owner) (*Dir, error) {
 
 	logs, _ := fs.Glob(os.DirFS(path), etcdFolder+"/wal/*.wal")
 	switch {
-	case dir.State() == Created:
-		// Whatever is here is a first start that was cut short.
+	case !dir.Founded() && dir.State() != "":
+		// Whatever is here is a first start that was cut short. It may name
+		// only some of the members, and one member alone is its own majority.
 		err = os.RemoveAll(filepath.Join(path, etcdFolder))
 	case len(logs) == 0:
-		if err = dir.mark(Lost); err == nil {
-			err = dir.SetAside()
+		if err = dir.SetAside(); err == nil {
+			err = dir.mark(Emptied)
 		}
 	default:
-		dir.HadLog = true
 		// After a crash the log's tail may be in the page cache only, and we
 		// are about to tell the others that we hold it.
 		err = syncPath(filepath.Join(path, logs[len(logs)-1]))
@@ -105,6 +108,17 @@ func Open(path string, owner Owner) (*Dir, error) {
 // State returns the folder's state.
 func (d *Dir) State() State { return d.label.State }
 
+// Founded reports whether the folder has a log that names all the members.
+func (d *Dir) Founded() bool { return d.State() == Kept || d.State() == Refilling }
+
+// MarkFounded records that etcd has written that log.
+func (d *Dir) MarkFounded() error {
+	if d.State() == Created {
+		return d.mark(Kept)
+	}
+	return d.mark(Refilling)
+}
+
 // MarkKept records that the folder holds all that it should.
 func (d *Dir) MarkKept() error {
 	if d.State() == Kept {
@@ -113,7 +127,7 @@ func (d *Dir) MarkKept() error {
 	return d.mark(Kept)
 }
 
-// SetAside moves etcd's files out of its way. The next Open finds the folder Lost.
+// SetAside moves etcd's files out of its way. The next Open finds the folder Emptied.
 func (d *Dir) SetAside() error {
 	from, to := filepath.Join(d.Path, etcdFolder), filepath.Join(d.Path, damagedAside)
 	if _, err := os.Stat(from); errors.Is(err, fs.ErrNotExist) {
@@ -178,7 +192,7 @@ func (d *Dir) readLabel() error {
 		return fmt.Errorf("has format %d, and this program reads %d", found.Format, labelFormat)
 	case !reflect.DeepEqual(found.Owner, d.label.Owner):
 		return fmt.Errorf("belongs to %v, not to %v", found.Owner, d.label.Owner)
-	case found.State != Created && found.State != Kept && found.State != Lost:
+	case !slices.Contains([]State{Created, Kept, Emptied, Refilling}, found.State):
 		return fmt.Errorf("is in the unknown state %q", found.State)
 	}
 	d.label = found

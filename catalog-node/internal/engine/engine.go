@@ -45,7 +45,13 @@ func Load(cfg *config.Config, run string, peerClient http.RoundTripper) (*Engine
 }
 
 // Founded reports whether the entries that name the members are on disk.
-func (e *Engine) Founded() bool { return e.Log().Index >= config.ShardSize }
+func (e *Engine) Founded() bool {
+	if min(e.Log().Index, e.server.AppliedIndex()) < config.ShardSize {
+		return false
+	}
+	e.server.Backend().ForceCommit()
+	return true
+}
 
 // Log returns the end of the durable log.
 func (e *Engine) Log() rejoin.Position {

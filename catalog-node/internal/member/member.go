@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	m := &member{cfg: cfg, dir: dir, peers: peers.New(cfg, tls)}
-	m.lost.Store(dir.State() == datadir.Lost)
+	m.lost.Store(dir.State().Lost())
 	m.waiting.because("loading the data folder")
 	slog.Info("starting", "shard", cfg.Shard, "disk", dir.State())
 

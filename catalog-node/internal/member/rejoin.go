@@ -35,17 +35,17 @@ func (m *member) load(ctx context.Context) (*engine.Engine, error) {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	case err := <-loaded:
-		if err != nil && m.dir.HadLog && engine.IsDamage(err) {
+		if err != nil && m.dir.Founded() && engine.IsDamage(err) {
 			return nil, m.discardDamaged(ctx, err)
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	if m.dir.State() == datadir.Created {
+	if !m.dir.Founded() {
 		if err := until(ctx, etcd.Founded); err != nil {
 			return nil, err
 		}
-		if err := m.dir.MarkKept(); err != nil {
+		if err := m.dir.MarkFounded(); err != nil {
 			return nil, err
 		}
 	}
