@@ -1,0 +1,119 @@
+//! Records in the catalog how much of a long upload is durable (O-26 to O-29).
+//!
+//! A checkpoint lets the upload go on through another gateway, and tells the collector that its
+//! chunks are not orphans. An upload that ends within its first chunk never makes one.
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use keelhaul_catalog::{Checkpoint, Error as CatalogError, Write};
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::object::Progress;
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
+use keelhaul_replicas::Writer;
+use tokio::time::{Instant, sleep_until};
+
+use crate::service::{Call, encode};
+
+/// The keeper expires a checkpoint that has not been written for some minutes, so a stalled
+/// upload writes its last one again this often.
+const REFRESH_EVERY: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub(crate) struct Checkpoints<'a> {
+    call: Call<'a>,
+    write: &'a Write,
+    /// The longest durable prefix, and when it should next be recorded.
+    latest: Option<(Checkpoint, Instant)>,
+    recording: Option<BoxFuture<'a, Result<Option<BodySum>, CatalogError>>>,
+    /// The client cannot let go of its bytes until a checkpoint covers this many.
+    wanted: u64,
+    /// The catalog has been asked whether this write is already decided.
+    looked_up: bool,
+}
+
+impl<'a> Checkpoints<'a> {
+    pub(crate) fn new(call: Call<'a>, write: &'a Write) -> Self {
+        Self { call, write, latest: None, recording: None, wanted: 0, looked_up: false }
+    }
+
+    pub(crate) fn want(&mut self, size: u64) {
+        self.wanted = size;
+    }
+
+    /// Takes note of what `writer` has saved, and hurries it if the client is waiting.
+    pub(crate) fn follow(&mut self, writer: &mut Writer) {
+        let (saved, position) = (writer.saved(), writer.position());
+        let known = self.latest.as_ref().map_or(0, |(checkpoint, _)| checkpoint.sum.size);
+        // A body cannot go on after a short block.
+        if saved.sum.size > known && saved.sum.size.is_multiple_of(BLOCK_SIZE as u64) {
+            let layout = saved.layout.clone();
+            let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
+            self.latest = Some((checkpoint, Instant::now()));
+        }
+        if position.offset >= self.wanted {
+            writer.flush(self.wanted);
+        }
+    }
+
+    /// Records the next checkpoint when it is due, and tells the client. Cancel-safe. An error
+    /// means that the upload cannot succeed.
+    pub(crate) async fn keep(&mut self) -> Result<(), Error> {
+        let Some((latest, due)) = &mut self.latest else { return pending().await };
+        let recording = match &mut self.recording {
+            Some(recording) => recording,
+            idle => {
+                if *due > Instant::now() {
+                    sleep_until(*due).await;
+                }
+                *due = Instant::now() + REFRESH_EVERY;
+                idle.insert(Box::pin(record(self.write, latest.clone(), !self.looked_up)))
+            }
+        };
+        let result = recording.await;
+        self.recording = None;
+        self.looked_up |= result.is_ok();
+        match result {
+            Ok(Some(BodySum { size, checksum })) => {
+                self.call.gateway.metrics.checkpoints.inc();
+                self.call.stream.send_note(encode(&Progress { size, checksum }));
+            }
+            Ok(None) if self.wanted == 0 => {}
+            Ok(None) => {
+                let reason = "another attempt holds the checkpoint: resume it";
+                return Err(Error::new(ErrorKind::Superseded, reason));
+            }
+            Err(error) => {
+                let error = Error::from(error);
+                if error.outcome() == Outcome::Failed || error.kind == ErrorKind::Superseded {
+                    return Err(error);
+                }
+                tracing::debug!(request = self.call.id, %error, "could not record a checkpoint");
+                *due = Instant::now() + RETRY_AFTER;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a checkpoint that is being recorded, so that it does not race with the commit.
+    pub(crate) async fn settle(&mut self) {
+        if let Some(recording) = self.recording.take() {
+            let _ = recording.await;
+        }
+    }
+}
+
+/// Returns the checkpoint's sum, or `None` if another attempt holds the checkpoint or has
+/// committed. With `look_up`, a write that is bound to fail does so now, and not a terabyte later.
+async fn record(
+    write: &Write,
+    checkpoint: Checkpoint,
+    look_up: bool,
+) -> Result<Option<BodySum>, CatalogError> {
+    if look_up && write.lookup().await?.is_some() {
+        return Ok(None);
+    }
+    let sum = checkpoint.sum;
+    Ok(write.checkpoint(checkpoint).await?.then_some(sum))
+}

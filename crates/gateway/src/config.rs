@@ -1,0 +1,87 @@
+//! The gateway's config file.
+
+use keelhaul_model::units::Time;
+use keelhaul_node::{CatalogConfig, ConfigPath};
+use serde::Deserialize;
+
+/// What a gateway needs to know. Its memory budget is `node.memory`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Its name, address, certificates and memory.
+    pub node: keelhaul_node::Config,
+    /// Where the root catalog shard is.
+    #[serde(default)]
+    pub catalog: CatalogConfig,
+    /// The public keys whose tokens are accepted.
+    pub token_keys: Vec<ConfigPath>,
+    /// How many streams one connection may have open.
+    #[serde(default = "max_streams")]
+    pub max_streams: u32,
+    /// How far a replica may fall behind the other two before an upload goes on without it.
+    #[serde(default = "replica_lag")]
+    pub replica_lag: Time,
+    /// How long a slow upload's bytes may wait before they are sealed and checkpointed.
+    #[serde(default = "max_chunk_age")]
+    pub max_chunk_age: Time,
+    /// How long open streams get to end after a request to shut down.
+    #[serde(default = "drain_timeout")]
+    pub drain_timeout: Time,
+}
+
+impl Config {
+    /// A config with every default, and no catalog endpoints.
+    pub fn new(node: keelhaul_node::Config, token_keys: Vec<ConfigPath>) -> Self {
+        Self {
+            node,
+            catalog: CatalogConfig::default(),
+            token_keys,
+            max_streams: max_streams(),
+            replica_lag: replica_lag(),
+            max_chunk_age: max_chunk_age(),
+            drain_timeout: drain_timeout(),
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
+        if self.token_keys.is_empty() {
+            return Err("token_keys is empty, so no client could connect");
+        }
+        if self.max_streams == 0 {
+            return Err("max_streams is 0");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn mux(&self) -> keelhaul_mux::Config {
+        keelhaul_mux::Config {
+            max_streams: self.max_streams,
+            drain_timeout: self.drain_timeout.0,
+            ..Default::default()
+        }
+    }
+
+    pub(crate) fn replicas(&self) -> keelhaul_replicas::Config {
+        keelhaul_replicas::Config {
+            replica_lag: self.replica_lag.0,
+            max_chunk_age: self.max_chunk_age.0,
+            ..Default::default()
+        }
+    }
+}
+
+fn max_streams() -> u32 {
+    keelhaul_mux::Config::default().max_streams
+}
+
+fn replica_lag() -> Time {
+    Time(keelhaul_replicas::Config::default().replica_lag)
+}
+
+fn max_chunk_age() -> Time {
+    Time(keelhaul_replicas::Config::default().max_chunk_age)
+}
+
+fn drain_timeout() -> Time {
+    Time::secs(10)
+}

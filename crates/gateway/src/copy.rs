@@ -1,0 +1,113 @@
+//! A copy: a download and an upload joined inside the gateway. The bytes are rewritten, so every
+//! chunk keeps exactly one owner (O-44).
+
+use std::pin::pin;
+
+use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds};
+use keelhaul_model::Error;
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::object::Copy;
+use keelhaul_mux::Block;
+use keelhaul_node::token::Verb;
+use keelhaul_replicas::{Reader, Saved, Upload, Writer};
+
+use crate::checkpoints::Checkpoints;
+use crate::put::new_upload_id;
+use crate::service::{Answer, Call, encode, gone};
+use crate::validate;
+
+pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
+    let Call { gateway, session, .. } = call;
+    validate::metadata(copy.metadata.as_ref())?;
+    let source_bucket = session.object(Verb::Read, &copy.source_bucket, &copy.source_name)?;
+    let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
+    let id = new_upload_id();
+    let request = WriteRequest {
+        bucket: session.object(Verb::Write, &copy.bucket, &copy.name)?,
+        name: &copy.name,
+        key: session.key(copy.key.as_ref())?,
+        condition: copy.condition,
+        metadata: copy.metadata.as_ref(),
+        source: Some(Source { bucket: &copy.source_bucket, name, condition }),
+        upload: id,
+    };
+    let write = gateway.catalog.begin(request).await?;
+    // A replay gets the original result, whatever has become of the source since.
+    if let Some(written) = write.lookup().await? {
+        return Ok(encode(&written));
+    }
+    let written = match gateway.catalog.get(source_bucket, name).await? {
+        None => write.refuse(Refusal::SourceNotFound).await?,
+        Some(source) if !holds(condition.as_ref(), Some(source.info.version)) => {
+            write.refuse(Refusal::ConditionFailed).await?
+        }
+        Some(Object { info, layout }) => {
+            let sum = BodySum { size: info.size, checksum: info.checksum };
+            let layout = rewrite(call, &write, id, layout, sum).await?;
+            write.commit(Body { sum, layout, metadata: copy.metadata.or(info.metadata) }).await?
+        }
+    };
+    Ok(encode(&written))
+}
+
+/// Writes the bytes of `source`, which must come to `sum`, into new chunks.
+async fn rewrite(
+    call: Call<'_>,
+    write: &Write,
+    id: UploadId,
+    source: Layout,
+    sum: BodySum,
+) -> Result<Layout, Error> {
+    let (replicas, salt) = (&call.gateway.replicas, rand::random());
+    let mut reader =
+        Reader::new(replicas, source, 0..sum.size, call.stream.account(), call.id).await?;
+    reader.set_salt(salt);
+    let upload =
+        Upload { id, owner: write.owner(), salt, size: Some(sum.size), request_id: call.id };
+    let mut writer = Writer::new(replicas, upload, Saved::default());
+    let mut checkpoints = Checkpoints::new(call, write);
+
+    let mut last = Vec::new();
+    while !reader.is_done() {
+        let blocks = read(call, &mut reader, &mut writer, &mut checkpoints).await?;
+        if reader.is_done() {
+            last = blocks;
+        } else {
+            writer.write(blocks)?;
+        }
+    }
+    tokio::join!(writer.finish(last, sum), checkpoints.settle()).0
+}
+
+/// Reads as many blocks as `writer` has room for, and keeps it and `checkpoints` going meanwhile.
+async fn read(
+    call: Call<'_>,
+    reader: &mut Reader,
+    writer: &mut Writer,
+    checkpoints: &mut Checkpoints<'_>,
+) -> Result<Vec<Block>, Error> {
+    loop {
+        checkpoints.follow(writer);
+        let room = writer.room();
+        let idle = reader.promised() == 0;
+        let step = pin!(async {
+            if idle {
+                reader.fetch(room).await.map(|()| None)
+            } else {
+                reader.next().await.map(Some)
+            }
+        });
+        tokio::select! {
+            biased;
+            result = writer.progress() => result?,
+            result = checkpoints.keep() => result?,
+            error = call.stream.closed() => return Err(gone(error)),
+            blocks = step, if room > 0 || !idle => {
+                if let Some(blocks) = blocks? {
+                    return Ok(blocks);
+                }
+            }
+        }
+    }
+}

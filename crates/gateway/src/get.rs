@@ -1,0 +1,187 @@
+//! A download: look the name up once, then read from storage only what can be sent.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use keelhaul_catalog::{Object, holds};
+use keelhaul_model::object::range::{Bounded, Kind};
+use keelhaul_model::object::{Condition, Get, GetStart};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::Block;
+use keelhaul_node::token::Verb;
+use keelhaul_replicas::Reader;
+
+use crate::service::{Answer, Call, encode, gone};
+
+/// While one read is in flight, another is worth its request only for this many blocks.
+const MIN_READ_AHEAD: u32 = 16;
+
+/// A body of up to this size leaves in one write with its CLOSE.
+const SMALL_BYTES: u64 = 256 << 10;
+
+pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
+    let mut download = Box::pin(Download::start(call, get)).await?;
+    download.run().await?;
+    Ok(Bytes::new())
+}
+
+/// The object that a read means, if it exists and meets the read's condition (O-34, O-35).
+pub(crate) async fn find(
+    call: Call<'_>,
+    (bucket, name): (&str, &str),
+    version: Option<u64>,
+    condition: Option<Condition>,
+) -> Result<Object, Error> {
+    let bucket = call.session.object(Verb::Read, bucket, name)?;
+    let catalog = &call.gateway.catalog;
+    let object = match version {
+        Some(version) => catalog.get_version(bucket, name, version).await?,
+        None => catalog.get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
+    };
+    if !holds(condition.as_ref(), Some(object.info.version)) {
+        let reason = format!("the object has version {}", object.info.version);
+        return Err(Error::new(ErrorKind::ConditionFailed, reason));
+    }
+    Ok(object)
+}
+
+/// The bytes that `range` selects from an object of `size` bytes (O-36).
+fn select(range: Option<Kind>, size: u64) -> Result<Range<u64>, Error> {
+    let (start, end) = match range {
+        None => return Ok(0..size),
+        Some(Kind::Suffix(length)) => return Ok(size.saturating_sub(length)..size),
+        Some(Kind::From(start)) => (start, size),
+        Some(Kind::Bounded(Bounded { start, end })) => (start, end.min(size)),
+    };
+    if start >= end {
+        return Err(Error::new(ErrorKind::BadRange, format!("the object has {size} bytes")));
+    }
+    Ok(start..end)
+}
+
+struct Download<'a> {
+    call: Call<'a>,
+    reader: Reader,
+    /// The HEAD, while it waits to share a write with the first blocks.
+    head: Option<Bytes>,
+    is_small: bool,
+}
+
+impl<'a> Download<'a> {
+    async fn start(call: Call<'a>, get: Get) -> Result<Self, Error> {
+        let Object { info, layout } =
+            find(call, (&get.bucket, &get.name), get.version, get.condition).await?;
+        let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
+        let (replicas, account) = (&call.gateway.replicas, call.stream.account());
+        let reader = Reader::new(replicas, layout, start..end, account, call.id).await?;
+        let first = reader.position();
+        let head = GetStart {
+            object: Some(info),
+            start,
+            end,
+            first_block_offset: first.offset,
+            salt: first.salt,
+        };
+        Ok(Self { call, reader, head: Some(encode(&head)), is_small: end - start <= SMALL_BYTES })
+    }
+
+    /// Returns when the body has been sent, or is sure to follow the CLOSE's turn.
+    async fn run(&mut self) -> Result<(), Error> {
+        let stream = self.call.stream;
+        // A client that has given no credit may be waiting to see the head first (O-38).
+        if self.reader.is_done() || stream.room(0).now_or_never().is_none() {
+            self.send_head();
+        }
+        loop {
+            while !self.reader.is_done() {
+                match self.reader.promised() {
+                    0 => self.fetch().await?,
+                    _ => self.forward().await?,
+                }
+            }
+            // After the CLOSE, blocks that lose their credit could no longer be dropped.
+            tokio::select! {
+                biased;
+                stranded = stream.stranded() => stranded.map_err(gone)?,
+                () = async {}, if self.is_small => return Ok(()),
+                flushed = stream.flushed() => return flushed.map_err(gone),
+            }
+            self.drop_read_ahead();
+        }
+    }
+
+    /// Starts a read for the least of the client's credit, the room in its socket, and this
+    /// stream's share of memory (P5.a). A slow or stalled download is parked here, holding nothing.
+    async fn fetch(&mut self) -> Result<(), Error> {
+        let stream = self.call.stream;
+        let room = stream.room(0).await.map_err(gone)?;
+        if room > 0 {
+            tokio::select! {
+                biased;
+                started = self.reader.fetch(room) => return started,
+                stranded = stream.stranded() => stranded.map_err(gone)?,
+            }
+        }
+        self.drop_read_ahead();
+        Ok(())
+    }
+
+    /// Sends the oldest read's blocks when they come, and meanwhile starts more reads if there is
+    /// room and memory to spare.
+    async fn forward(&mut self) -> Result<(), Error> {
+        let mut may_read_ahead = true;
+        loop {
+            let spoken_for = self.reader.promised() + MIN_READ_AHEAD - 1;
+            may_read_ahead &= self.reader.can_fetch_ahead();
+            let room = tokio::select! {
+                biased;
+                blocks = self.reader.next() => return self.send(blocks?),
+                room = self.call.stream.room(spoken_for), if may_read_ahead => room.map_err(gone)?,
+            };
+            if room == 0 {
+                self.drop_read_ahead();
+                return Ok(());
+            }
+            may_read_ahead = self.reader.fetch_ahead(room + MIN_READ_AHEAD - 1);
+        }
+    }
+
+    fn send(&mut self, blocks: Vec<Block>) -> Result<(), Error> {
+        self.send_head();
+        let bytes = blocks.iter().map(|block| block.len() as u64).sum();
+        self.call.gateway.metrics.downloaded.inc_by(bytes);
+        self.call.stream.send_all(blocks).map_err(gone)
+    }
+
+    fn send_head(&mut self) {
+        if let Some(head) = self.head.take() {
+            self.call.stream.send_head(head);
+        }
+    }
+
+    /// The client has taken its credit back. What was read against it can be read again.
+    fn drop_read_ahead(&mut self) {
+        let bytes = self.call.stream.retract();
+        self.call.gateway.metrics.dropped_read_ahead.inc_by(bytes);
+        self.reader.rewind(bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ends_are_clamped_and_starts_are_not() {
+        let bounded = |start, end| Some(Kind::Bounded(Bounded { start, end }));
+        let selected = |range, size| select(range, size).map_err(|error| error.kind);
+        assert_eq!(selected(None, 0), Ok(0..0));
+        assert_eq!(selected(bounded(9, u64::MAX), 10), Ok(9..10));
+        assert_eq!(selected(Some(Kind::Suffix(11)), 10), Ok(0..10));
+        assert_eq!(selected(Some(Kind::Suffix(3)), 0), Ok(0..0));
+        for range in [bounded(10, 11), bounded(4, 4), bounded(5, 4), Some(Kind::From(10))] {
+            assert_eq!(selected(range, 10), Err(ErrorKind::BadRange));
+        }
+    }
+}

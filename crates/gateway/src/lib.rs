@@ -1,0 +1,108 @@
+//! The gateway: the node that clients talk to.
+//!
+//! It keeps no state. Each stream is one request, served by one task that moves blocks between
+//! the client and the storage nodes as credit allows, and asks the catalog what a name means. A
+//! stream that is waiting for its client holds no pages, and nothing behind the gateway.
+//!
+//! To follow a request, start in `service`, then read `put` or `get`. Marks such as O-12 cite
+//! `docs/operations.md`, and marks such as P2.c cite the promises.
+
+mod admin;
+mod body;
+mod checkpoints;
+mod config;
+mod copy;
+mod get;
+mod metrics;
+mod names;
+mod put;
+mod service;
+mod session;
+mod validate;
+
+use std::sync::Arc;
+
+use keelhaul_catalog::Catalog;
+use keelhaul_mux::Server;
+use keelhaul_node::token::Verifier;
+use keelhaul_node::{Node, Role, Shutdown};
+use keelhaul_replicas::Replicas;
+
+pub use config::Config;
+
+use metrics::Metrics;
+use service::Gateway;
+
+/// Why a gateway could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its certificates, token keys or address would not do.
+    #[error(transparent)]
+    Node(#[from] keelhaul_node::Error),
+    /// Its config makes no sense.
+    #[error("bad config: {0}")]
+    Config(&'static str),
+    /// It was pointed at the wrong catalog.
+    #[error("this gateway belongs to cluster {ours}, but its catalog to cluster {theirs}")]
+    WrongCluster {
+        /// The cluster id in the config.
+        ours: String,
+        /// The cluster id in the map.
+        theirs: String,
+    },
+}
+
+/// Runs a gateway until `shutdown`, and then lets its streams drain.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    if config.catalog.endpoints.is_empty() {
+        return Err(Error::Config("catalog.endpoints is empty"));
+    }
+    let node = Node::start(&config.node, Role::Gateway).await?;
+    let catalog = Catalog::etcd(config.catalog.endpoints.clone(), &node.client_tls());
+    serve(config, node, catalog, shutdown).await
+}
+
+/// Like [`run`], on a catalog that is already open.
+pub async fn run_on(config: Config, catalog: Catalog, shutdown: Shutdown) -> Result<(), Error> {
+    let node = Node::start(&config.node, Role::Gateway).await?;
+    serve(config, node, catalog, shutdown).await
+}
+
+async fn serve(
+    config: Config,
+    node: Node,
+    catalog: Catalog,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
+    config.check().map_err(Error::Config)?;
+    let verifier = Verifier::load(&config.token_keys)?;
+    let Some(maps) = shutdown.run_until_cancelled(catalog.watch_map()).await else { return Ok(()) };
+    let theirs = maps.borrow().cluster_id.clone();
+    if theirs != node.cluster_id() {
+        return Err(Error::WrongCluster { ours: node.cluster_id().to_owned(), theirs });
+    }
+
+    let budget = node.budget().clone();
+    let replicas =
+        Replicas::new(node.client_tls(), budget.clone(), maps.clone(), config.replicas());
+    let metrics = Metrics::default();
+    node.register(|registry| {
+        metrics.register(registry);
+        replicas.register(registry);
+    });
+    let listener = node.listen()?;
+    let server = Server { tls: node.server_tls(), budget, config: config.mux() };
+    let gateway = Arc::new(Gateway { node, verifier, catalog, maps, replicas, metrics });
+
+    gateway.node.set_ready(true);
+    tracing::info!(address = %config.node.listen, "the gateway is serving");
+    let stop = async {
+        shutdown.cancelled().await;
+        gateway.node.set_ready(false);
+    };
+    tokio::select! {
+        _ = server.serve(listener, gateway.clone(), stop) => {}
+        () = gateway.refresh_map_when_doubted() => {}
+    }
+    Ok(())
+}

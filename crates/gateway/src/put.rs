@@ -1,0 +1,196 @@
+//! An upload: verify blocks and pass them on as they come, then commit after the end mark.
+//!
+//! Nothing is visible before the commit, and the commit is the last step. So an error from any
+//! earlier step truthfully says "no effect", and only the catalog's can say "unknown" (O-12).
+
+use std::mem;
+use std::time::Duration;
+
+use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
+use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_mux::Block;
+use keelhaul_node::token::Verb;
+use keelhaul_replicas::{Saved, Upload, Writer};
+use prost::Message;
+use tokio::time::timeout;
+
+use crate::checkpoints::Checkpoints;
+use crate::service::{Answer, Call, encode, gone, now_ms};
+use crate::validate;
+
+/// How long a body's last blocks wait for the end mark, so that they can travel with the seal.
+const END_MARK_LINGER: Duration = Duration::from_millis(10);
+
+pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
+    let id = new_upload_id();
+    let write = Box::pin(begin(call, &put, id)).await?;
+    let (mut salt, mut saved) = (put.salt, Saved::default());
+    if put.resume {
+        match Box::pin(write.resume()).await? {
+            Resume::Afresh => {}
+            Resume::From(checkpoint) => {
+                salt = checkpoint.salt;
+                saved = Saved { sum: checkpoint.sum, layout: checkpoint.layout };
+            }
+            Resume::Committed(written) => {
+                let sum = BodySum { size: written.size, checksum: written.checksum };
+                return Box::pin(replay(call, put, write, sum)).await;
+            }
+        }
+        send_start(call, saved.sum, salt);
+    }
+
+    let upload = Upload { id, owner: write.owner(), salt, size: put.size, request_id: call.id };
+    let mut writer = Writer::new(&call.gateway.replicas, upload, saved);
+    let mut checkpoints = Checkpoints::new(call, &write);
+    let mut intake =
+        Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
+    let sum = intake.forward(&mut writer, &mut checkpoints).await?;
+
+    Box::pin(async {
+        let finish = writer.finish(intake.blocks, sum);
+        let (layout, (), ()) = tokio::join!(finish, checkpoints.settle(), write.prepare());
+        Ok(encode(&write.commit(Body { sum, layout: layout?, metadata: put.metadata }).await?))
+    })
+    .await
+}
+
+pub(crate) fn new_upload_id() -> UploadId {
+    UploadId { started_ms: now_ms(), random: rand::random() }
+}
+
+async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Error> {
+    validate::metadata(put.metadata.as_ref())?;
+    validate::object_size(put.size.unwrap_or(0))?;
+    let request = WriteRequest {
+        bucket: call.session.object(Verb::Write, &put.bucket, &put.name)?,
+        name: &put.name,
+        key: call.session.key(put.key.as_ref())?,
+        condition: put.condition,
+        metadata: put.metadata.as_ref(),
+        source: None,
+        upload,
+    };
+    Ok(call.gateway.catalog.begin(request).await?)
+}
+
+/// Resumes a write that has been committed already. The client sends no blocks, but its end mark
+/// must still match the receipt (O-31).
+async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> Answer {
+    send_start(call, committed, put.salt);
+    if call.stream.recv().await.map_err(gone)?.is_some() {
+        return Err(Error::new(ErrorKind::KeyReused, "the body is longer than the one committed"));
+    }
+    let body =
+        Body { sum: end_mark(call, put.size)?, layout: Layout::default(), metadata: put.metadata };
+    if body.sum != committed {
+        return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
+    }
+    Ok(encode(&write.commit(body).await?))
+}
+
+fn send_start(call: Call<'_>, saved: BodySum, salt: u64) {
+    let saved = Some(Progress { size: saved.size, checksum: saved.checksum });
+    call.stream.send_head(encode(&PutStart { saved, salt }));
+}
+
+/// What the client says that the whole body comes to (O-21).
+fn end_mark(call: Call<'_>, declared: Option<u64>) -> Result<BodySum, Error> {
+    let trailer = call.stream.trailer().ok_or(ErrorKind::Cancelled)?;
+    let PutEnd { size, checksum } = PutEnd::decode(trailer).map_err(validate::undecodable)?;
+    match declared {
+        Some(declared) if declared != size => {
+            Err(Error::new(ErrorKind::SizeMismatch, format!("{size} bytes, of {declared}")))
+        }
+        _ => Ok(BodySum { size, checksum }),
+    }
+}
+
+/// The client's side of an upload.
+struct Intake<'a> {
+    call: Call<'a>,
+    declared: Option<u64>,
+    /// Where the next block belongs.
+    next: Position,
+    /// Taken from the client, and not yet given to the writer.
+    blocks: Vec<Block>,
+}
+
+impl Intake<'_> {
+    /// Moves the body to `writer`, and returns the end mark. The blocks that came with that are
+    /// left in `self.blocks`, so that a small object is one request to each replica.
+    ///
+    /// Blocks are taken only when storage has room for them, and the client's credit is renewed
+    /// only when every replica's socket has taken them. That is all the backpressure there is.
+    async fn forward(
+        &mut self,
+        writer: &mut Writer,
+        checkpoints: &mut Checkpoints<'_>,
+    ) -> Result<BodySum, Error> {
+        let stream = self.call.stream;
+        loop {
+            checkpoints.follow(writer);
+            let room = writer.room() as usize;
+            tokio::select! {
+                biased;
+                result = writer.progress() => result?,
+                result = checkpoints.keep() => result?,
+                note = stream.note() => {
+                    let wanted = CheckpointWanted::decode(note.map_err(gone)?);
+                    checkpoints.want(wanted.map_err(validate::undecodable)?.size);
+                }
+                received = stream.recv_many(&mut self.blocks, room), if room > 0 => {
+                    received.map_err(gone)?;
+                    self.verify(0)?;
+                    if self.has_ended().await? {
+                        return end_mark(self.call, self.declared);
+                    }
+                    writer.write(mem::take(&mut self.blocks))?;
+                }
+            }
+        }
+    }
+
+    /// Whether the end mark has come. If no more blocks can, it is given a moment.
+    async fn has_ended(&mut self) -> Result<bool, Error> {
+        let stream = self.call.stream;
+        let complete = self.declared == Some(self.next.offset) || !self.is_aligned();
+        if complete && stream.trailer().is_none() {
+            let verified = self.blocks.len();
+            let more = timeout(END_MARK_LINGER, stream.recv_many(&mut self.blocks, 1));
+            if let Ok(received) = Box::pin(more).await {
+                received.map_err(gone)?;
+                self.verify(verified)?;
+            }
+        }
+        Ok(stream.trailer().is_some())
+    }
+
+    /// Checks the blocks from index `from` on (O-19, O-20).
+    fn verify(&mut self, from: usize) -> Result<(), Error> {
+        let start = self.next.offset;
+        for block in &self.blocks[from..] {
+            let end = self.next.offset + block.len() as u64;
+            if let Some(declared) = self.declared.filter(|declared| end > *declared) {
+                return Err(Error::new(ErrorKind::SizeMismatch, format!("over {declared} bytes")));
+            }
+            if !self.is_aligned() {
+                return Err(validate::invalid("only a body's last block may be short"));
+            }
+            if self.next.checksum(block) != block.checksum() {
+                let reason = format!("in the block at offset {}", self.next.offset);
+                return Err(Error::new(ErrorKind::ChecksumMismatch, reason));
+            }
+            self.next.offset = end;
+        }
+        self.call.gateway.metrics.uploaded.inc_by(self.next.offset - start);
+        validate::object_size(self.next.offset)
+    }
+
+    fn is_aligned(&self) -> bool {
+        self.next.offset.is_multiple_of(BLOCK_SIZE as u64)
+    }
+}

@@ -1,0 +1,67 @@
+//! Who is at the other end of a connection, and what they may do.
+
+use keelhaul_catalog::{BucketName, WriteKey};
+use keelhaul_model::object::{Hello, IdempotencyKey};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_node::token::{Claims, Rejected, Verb, Verifier};
+use prost::Message;
+
+use crate::validate;
+
+const MAX_LABEL_BYTES: usize = 256;
+
+pub(crate) struct Session {
+    pub(crate) claims: Claims,
+    label: String,
+}
+
+impl Session {
+    /// Checks the payload of HELLO (O-1).
+    pub(crate) fn authenticate(hello: &[u8], verifier: &Verifier) -> Result<Self, Error> {
+        let Hello { token, label } = Hello::decode(hello).map_err(validate::undecodable)?;
+        let claims = verifier.verify(&token).map_err(unauthenticated)?;
+        validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
+        Ok(Self { claims, label })
+    }
+
+    /// A connection can outlive its token (O-3).
+    pub(crate) fn check_expiry(&self) -> Result<(), Error> {
+        if self.claims.is_expired() { Err(unauthenticated(Rejected::Expired)) } else { Ok(()) }
+    }
+
+    /// The bucket, if `verb` may be done in it to names that begin with `prefix`.
+    pub(crate) fn bucket<'a>(
+        &'a self,
+        verb: Verb,
+        bucket: &'a str,
+        prefix: &str,
+    ) -> Result<BucketName<'a>, Error> {
+        validate::bucket_name(bucket)?;
+        if !self.claims.allows(verb, bucket, prefix) {
+            let reason = format!("the token does not grant {verb:?} on {bucket}/{prefix}");
+            return Err(Error::new(ErrorKind::Forbidden, reason));
+        }
+        Ok(BucketName { tenant: &self.claims.tenant, name: bucket })
+    }
+
+    /// The bucket, if `name` is a valid object name and `verb` may be done to it.
+    pub(crate) fn object<'a>(
+        &'a self,
+        verb: Verb,
+        bucket: &'a str,
+        name: &str,
+    ) -> Result<BucketName<'a>, Error> {
+        validate::object_name(name)?;
+        self.bucket(verb, bucket, name)
+    }
+
+    /// A write's idempotency key, scoped to this identity (P3.f).
+    pub(crate) fn key(&self, key: Option<&IdempotencyKey>) -> Result<WriteKey, Error> {
+        let key = key.ok_or_else(|| validate::invalid("a write needs an idempotency key"))?;
+        Ok(WriteKey::new(&[&self.claims.tenant, &self.claims.subject, &self.label], key)?)
+    }
+}
+
+fn unauthenticated(why: Rejected) -> Error {
+    Error::new(ErrorKind::Unauthenticated, why.to_string())
+}

@@ -1,0 +1,49 @@
+//! The limits on what a request may say (O-5 to O-8).
+
+use keelhaul_model::limits::{MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES};
+use keelhaul_model::object::Metadata;
+use keelhaul_model::{Error, ErrorKind};
+use prost::Message;
+
+const MAX_BUCKET_BYTES: usize = 63;
+
+pub(crate) fn bucket_name(name: &str) -> Result<(), Error> {
+    let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+    if name.len() <= MAX_BUCKET_BYTES
+        && name.starts_with(plain)
+        && name.chars().all(|c| plain(c) || "._-".contains(c))
+    {
+        return Ok(());
+    }
+    Err(invalid("a bucket's name is 1 to 63 of a-z 0-9 . _ - and starts with a letter or digit"))
+}
+
+pub(crate) fn object_name(name: &str) -> Result<(), Error> {
+    if name.is_empty() {
+        return Err(invalid("the object's name is empty"));
+    }
+    at_most("the object's name", name.len(), MAX_NAME_BYTES)
+}
+
+pub(crate) fn object_size(size: u64) -> Result<(), Error> {
+    if size > MAX_OBJECT_BYTES { Err(invalid("an object may not exceed 1 TiB")) } else { Ok(()) }
+}
+
+pub(crate) fn metadata(metadata: Option<&Metadata>) -> Result<(), Error> {
+    at_most("the metadata", metadata.map_or(0, Message::encoded_len), MAX_METADATA_BYTES)
+}
+
+pub(crate) fn at_most(what: &str, bytes: usize, limit: usize) -> Result<(), Error> {
+    if bytes > limit {
+        return Err(invalid(format!("{what} has {bytes} bytes, and the limit is {limit}")));
+    }
+    Ok(())
+}
+
+pub(crate) fn undecodable(error: prost::DecodeError) -> Error {
+    invalid(error.to_string())
+}
+
+pub(crate) fn invalid(reason: impl Into<String>) -> Error {
+    Error::new(ErrorKind::Invalid, reason)
+}
