@@ -168,6 +168,14 @@ impl Connection {
         !self.shared().slots.is_closed()
     }
 
+    /// Waits until it is no longer [usable](Self::is_usable).
+    pub async fn unusable(&self) {
+        let changed = self.shared().on_loss.notified();
+        if self.is_usable() {
+            changed.await;
+        }
+    }
+
     /// How long a ping has gone unanswered with nothing else heard.
     pub fn silence(&self) -> Duration {
         self.shared().with(|state| state.silence())

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use keelhaul_wire::{Code, StreamId};
@@ -44,10 +45,14 @@ impl Stream {
 
     /// The next block, or `None` after the last of a body that is whole.
     pub async fn recv(&self) -> Result<Option<Block>, Error> {
+        poll_fn(|cx| self.poll_recv(cx)).await
+    }
+
+    /// [`recv`](Self::recv), for a caller that cannot keep a future.
+    pub fn poll_recv(&self, cx: &mut Context<'_>) -> Poll<Result<Option<Block>, Error>> {
         let mut next = None;
-        poll_fn(|cx| self.shared.with(|state| state.poll_recv(self.id, cx, 1, |b| next = Some(b))))
-            .await?;
-        Ok(next)
+        let polled = self.shared.with(|state| state.poll_recv(self.id, cx, 1, |b| next = Some(b)));
+        polled.map_ok(|_| next)
     }
 
     /// Waits for a block, and adds up to `most` that have arrived to `blocks`. Returns how many,

@@ -76,6 +76,12 @@ pub fn client_config(
     Ok(Arc::new(config))
 }
 
+/// Whether a dial failed because the peer's certificate was not to be trusted.
+pub fn is_untrusted(error: &std::io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
+}
+
 /// Settings for listening. With a `client_ca`, every peer must show a certificate from it.
 pub fn server_config(
     identity: &Identity,

@@ -39,7 +39,8 @@ pub(crate) struct Shared {
     pub(crate) account: Account,
     /// A client's unused slots. Callers wait here in order.
     pub(crate) slots: Arc<Semaphore>,
-    pub(crate) on_loss: Notify,
+    /// Signalled when the connection is lost, and when a client gets GOAWAY.
+    pub(crate) on_loss: Arc<Notify>,
 }
 
 #[derive(Debug)]
@@ -69,7 +70,7 @@ pub(crate) struct State {
 
 #[derive(Debug)]
 enum Role {
-    Client { slots: Arc<Semaphore>, callers: u32, is_leaving: bool },
+    Client { slots: Arc<Semaphore>, on_loss: Arc<Notify>, callers: u32, is_leaving: bool },
     Server { slots: Slots, allowance: Allowance },
 }
 
@@ -93,9 +94,14 @@ impl Shortage {
 
 impl Shared {
     pub(crate) fn new(side: Side, account: Account, config: Config) -> Arc<Self> {
-        let slots = Arc::new(Semaphore::new(0));
+        let (slots, on_loss) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
         let role = match side {
-            Side::Client => Role::Client { slots: slots.clone(), callers: 0, is_leaving: false },
+            Side::Client => Role::Client {
+                slots: slots.clone(),
+                on_loss: on_loss.clone(),
+                callers: 0,
+                is_leaving: false,
+            },
             Side::Server => Role::Server {
                 slots: Slots::new(account.budget().clone(), &config),
                 allowance: Allowance::new(&account, &config),
@@ -121,7 +127,7 @@ impl Shared {
         };
         // Measures the round trip while the connection is still quiet.
         state.ping(now);
-        Arc::new(Self { state: Mutex::new(state), account, slots, on_loss: Notify::new() })
+        Arc::new(Self { state: Mutex::new(state), account, slots, on_loss })
     }
 
     /// Runs `action` under the lock, and then wakes whoever it has news for.

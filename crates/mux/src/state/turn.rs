@@ -78,8 +78,9 @@ impl State {
                 }
             }
             (Event::GoAway { code, payload }, role) => {
-                if let Role::Client { slots, .. } = role {
+                if let Role::Client { slots, on_loss, .. } = role {
                     slots.close();
+                    on_loss.notify_waiters();
                 }
                 self.farewell = Some(Loss::WentAway { code, payload });
             }
