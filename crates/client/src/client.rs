@@ -1,0 +1,178 @@
+//! The client, its views, and what they share.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelhaul_model::ErrorKind;
+use keelhaul_mux::{Account, Budget};
+use tokio::task::JoinSet;
+
+use crate::download::Downloads;
+use crate::pool::Pool;
+use crate::retry::{Limits, Retry, RetryBudget};
+use crate::{Config, Error, Key, Observer, Result};
+
+/// A handle to a pool of connections to one cluster.
+///
+/// Cloning it is cheap. Clones and views (`with_timeout` and the like) share the pool, which
+/// closes when the last of them, and the last of their operations, is dropped.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) limits: Limits,
+    pub(crate) place: Option<usize>,
+    pub(crate) observer: Option<Arc<dyn Observer>>,
+}
+
+pub(crate) struct Shared {
+    pool: Arc<Pool>,
+    budget: Budget,
+    /// The parent of each replayable upload's account.
+    pub(crate) uploads: Account,
+    pub(crate) downloads: Arc<Downloads>,
+    pub(crate) retry_budget: RetryBudget,
+    /// Stops the background work when it is dropped.
+    _tasks: JoinSet<()>,
+}
+
+/// Makes a [`Client`] with more than a [`Config`] can say.
+pub struct Builder {
+    config: Config,
+    budget: Option<Budget>,
+    observer: Option<Arc<dyn Observer>>,
+}
+
+impl Builder {
+    /// Draws memory from `budget`, which other clients may share, in place of one of its own.
+    #[must_use]
+    pub fn budget(self, budget: Budget) -> Self {
+        Self { budget: Some(budget), ..self }
+    }
+
+    /// Tells `observer` of every connection, stream and attempt.
+    #[must_use]
+    pub fn observer(self, observer: Arc<dyn Observer>) -> Self {
+        Self { observer: Some(observer), ..self }
+    }
+
+    /// Makes the client, which starts to connect in the background.
+    ///
+    /// # Panics
+    ///
+    /// Outside a tokio runtime.
+    pub fn build(self) -> Result<Client> {
+        let Self { config, budget, observer } = self;
+        config.check()?;
+        let budget = budget.unwrap_or_else(|| Budget::new(config.memory));
+        let least = MEMORY_PER_CONNECTION * config.connections as u64;
+        if budget.usage().limit < least {
+            let reason = format!("`memory` must be at least {} MiB, one a connection", least >> 20);
+            return Err(Error::new(ErrorKind::Invalid, reason));
+        }
+
+        let mut tasks = JoinSet::new();
+        let pool = Pool::start(&config, budget.clone(), observer.clone(), &mut tasks)?;
+        let downloads = Arc::new(Downloads::default());
+        tasks.spawn(downloads.clone().relieve(budget.clone()));
+        let shared = Shared {
+            pool,
+            uploads: budget.account(""),
+            budget,
+            downloads,
+            retry_budget: RetryBudget::new(),
+            _tasks: tasks,
+        };
+        let limits = Limits { timeout: config.timeout, deadline: None };
+        Ok(Client { shared: Arc::new(shared), limits, place: None, observer })
+    }
+}
+
+/// With less, a connection's buffers would leave nothing for its streams.
+const MEMORY_PER_CONNECTION: u64 = 1 << 20;
+
+impl Client {
+    /// Makes a client, which starts to connect in the background.
+    ///
+    /// # Panics
+    ///
+    /// Outside a tokio runtime.
+    pub fn new(config: Config) -> Result<Self> {
+        Self::builder(config).build()
+    }
+
+    /// Starts to make a client with a shared budget or an observer.
+    pub fn builder(config: Config) -> Builder {
+        Builder { config, budget: None, observer: None }
+    }
+
+    /// Waits until every connection is up. Operations need no such wait: they start on the first.
+    pub async fn ready(&self) -> Result<()> {
+        self.pool().connected(self.connections(), Retry::new(self.limits).limit()).await.map(drop)
+    }
+
+    /// A view whose operations give up after `timeout` without progress.
+    ///
+    /// That covers waiting for a slot, retrying, and a request that goes unanswered. Time spent
+    /// in an upload's source, or between reads of a download, never counts, and nor does the
+    /// time that a live gateway spends on a copy.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { limits: Limits { timeout, ..self.limits }, ..self.clone() }
+    }
+
+    /// A view whose operations wait for nothing beyond `deadline`.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { limits: Limits { deadline: Some(deadline.into()), ..self.limits }, ..self.clone() }
+    }
+
+    /// A view whose attempts and streams go to `observer`, in place of the builder's.
+    #[must_use]
+    pub fn with_observer(&self, observer: Arc<dyn Observer>) -> Self {
+        Self { observer: Some(observer), ..self.clone() }
+    }
+
+    /// A view whose operations use one place in the pool, counted modulo its size, and wait for a
+    /// slot there. Only a retry of what that place's gateway turned down goes elsewhere.
+    #[must_use]
+    pub fn on_connection(&self, index: usize) -> Self {
+        Self { place: Some(index % self.connections()), ..self.clone() }
+    }
+
+    /// How many connections the pool keeps.
+    pub fn connections(&self) -> usize {
+        self.pool().size()
+    }
+
+    /// Drops every connection with no goodbye, as a failing network would. The pool dials again
+    /// at once, and operations carry on.
+    pub fn drop_connections(&self) {
+        self.pool().abort_all();
+    }
+
+    /// The memory that this client's streams draw on.
+    pub fn budget(&self) -> &Budget {
+        &self.shared.budget
+    }
+
+    /// A fresh idempotency key, for a write that the application may want to send again.
+    ///
+    /// It is dated by a gateway's clock. So if it is sent again after the cluster has forgotten
+    /// it, it is refused, and not applied twice.
+    pub async fn new_key(&self) -> Result<Key> {
+        let any = self.pool().connected(1, Retry::new(self.limits).limit()).await?;
+        let link = self.place.and_then(|place| self.pool().link(place)).unwrap_or(any);
+        Ok(Key::dated(rand::random(), link.time_ms(Instant::now())))
+    }
+
+    pub(crate) fn pool(&self) -> &Pool {
+        &self.shared.pool
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Client").field("connections", &self.connections()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,173 @@
+//! How a client finds its cluster, and what it may use.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use keelhaul_model::ErrorKind;
+use keelhaul_model::units::{Size, Time};
+use serde::{Deserialize, Deserializer};
+
+use crate::{Error, Result};
+
+/// A client's settings: the contents of `client.toml`.
+///
+/// ```toml
+/// gateways = ["gateways.example.com:7300"]
+/// ca = "ca.pem"
+/// token = "eyJ..."
+///
+/// # The rest is optional. These are the defaults.
+/// label = ""
+/// connections = 4
+/// memory = "256MiB"
+/// timeout = "30s"
+/// discover = true
+/// ```
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Some of the cluster's gateways, as `host:port`. A DNS name may stand for several.
+    pub gateways: Vec<String>,
+    /// The cluster's CA certificate, in PEM. In a file, the path is relative to that file.
+    pub ca: PathBuf,
+    /// The signed token that gives this client its rights.
+    pub token: String,
+    /// Tells apart clients that share a token. Clients with different labels do not see each
+    /// other's idempotency keys.
+    #[serde(default)]
+    pub label: String,
+    /// How many connections to keep. Each carries up to 128 operations at a time.
+    #[serde(default = "default_connections")]
+    pub connections: usize,
+    /// The most bytes to hold for all streams together, unless the client is given a
+    /// [budget](crate::Builder::budget) to share.
+    #[serde(default = "default_memory", deserialize_with = "size")]
+    pub memory: u64,
+    /// How long an operation may go without progress. See [`Client::with_timeout`].
+    ///
+    /// [`Client::with_timeout`]: crate::Client::with_timeout
+    #[serde(default = "default_timeout", deserialize_with = "time")]
+    pub timeout: Duration,
+    /// Whether to use the other gateways that these ones tell of. Turn it off behind a proxy.
+    #[serde(default = "default_discover")]
+    pub discover: bool,
+}
+
+impl Config {
+    /// The defaults, for this cluster.
+    pub fn new(gateways: Vec<String>, ca: impl Into<PathBuf>, token: impl Into<String>) -> Self {
+        Self {
+            gateways,
+            ca: ca.into(),
+            token: token.into(),
+            label: String::new(),
+            connections: default_connections(),
+            memory: default_memory(),
+            timeout: default_timeout(),
+            discover: default_discover(),
+        }
+    }
+
+    /// Reads a `client.toml`. An unknown field is an error.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path).map_err(|error| invalid_file(path, error))?;
+        // Only the message: the whole error quotes the line, which may hold the token.
+        let mut config: Self =
+            toml::from_str(&text).map_err(|error| invalid_file(path, error.message()))?;
+        config.ca = path.parent().unwrap_or(Path::new("")).join(&config.ca);
+        Ok(config)
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        let has_port = |address: &&String| {
+            address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
+        let problem = if self.gateways.is_empty() {
+            "`gateways` is empty".to_owned()
+        } else if let Some(address) = self.gateways.iter().find(|address| !has_port(address)) {
+            format!("the gateway `{address}` is not of the form host:port")
+        } else if !(1..=MAX_CONNECTIONS).contains(&self.connections) {
+            format!("`connections` must be from 1 to {MAX_CONNECTIONS}")
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(ErrorKind::Invalid, problem))
+    }
+}
+
+impl fmt::Debug for Config {
+    /// Leaves out the token.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Config")
+            .field("gateways", &self.gateways)
+            .field("label", &self.label)
+            .field("connections", &self.connections)
+            .finish_non_exhaustive()
+    }
+}
+
+const MAX_CONNECTIONS: usize = 1024;
+
+pub(crate) fn invalid_file(path: &Path, problem: impl fmt::Display) -> Error {
+    Error::new(ErrorKind::Invalid, format!("{}: {problem}", path.display()))
+}
+
+fn default_connections() -> usize {
+    4
+}
+
+fn default_memory() -> u64 {
+    Size::mib(256).0
+}
+
+fn default_timeout() -> Duration {
+    Duration::from_secs(30)
+}
+
+fn default_discover() -> bool {
+    true
+}
+
+fn size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Size::deserialize(deserializer).map(|size| size.0)
+}
+
+fn time<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    Time::deserialize(deserializer).map(|time| time.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(extra: &str) -> Result<(Config, PathBuf)> {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("client.toml");
+        let base = "gateways = ['a:1']\nca = 'ca.pem'\ntoken = 'secret'\n";
+        std::fs::write(&path, format!("{base}{extra}")).unwrap();
+        Ok((Config::load(path)?, folder.path().to_owned()))
+    }
+
+    #[test]
+    fn reads_units_and_finds_the_ca_beside_the_file() {
+        let (config, folder) = load("memory = '8MiB'\ntimeout = '250ms'").unwrap();
+        assert_eq!(config.ca, folder.join("ca.pem"));
+        assert_eq!((config.memory, config.timeout), (8 << 20, Duration::from_millis(250)));
+        assert!(!format!("{config:?}").contains("secret"));
+    }
+
+    #[test]
+    fn a_mistyped_field_is_named() {
+        let error = load("conections = 2").unwrap_err();
+        assert!(error.to_string().contains("conections"), "{error}");
+    }
+
+    #[test]
+    fn a_gateway_needs_a_port() {
+        assert!(Config::new(vec!["[::1]:7300".into()], "ca.pem", "").check().is_ok());
+        assert!(Config::new(vec!["gateway".into()], "ca.pem", "").check().is_err());
+        assert!(Config::new(vec![], "ca.pem", "").check().is_err());
+    }
+}

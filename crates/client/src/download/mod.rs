@@ -1,0 +1,263 @@
+//! Downloads: a stream of verified bytes that outlives any one connection.
+
+mod cursor;
+mod relief;
+
+use std::future::poll_fn;
+use std::ops::{self, Deref};
+use std::sync::Arc;
+use std::task::Poll;
+use std::{fmt, io};
+
+use bytes::{Bytes, BytesMut};
+use futures::{FutureExt, Stream, TryStreamExt, stream};
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::object::{Get, GetStart, request};
+use keelhaul_mux::Block;
+use prost::Message;
+use tokio::io::AsyncBufRead;
+use tokio_util::io::StreamReader;
+
+use self::cursor::Cursor;
+use self::relief::Berth;
+pub(crate) use self::relief::Downloads;
+use crate::error::Fault;
+use crate::exchange::Exchange;
+use crate::operation::{Opening, Operation};
+use crate::{Client, Condition, Error, GetOptions, ObjectInfo, Range, Result};
+
+/// How much [`Download::into_stream`] gathers into one piece, if it has arrived.
+const PIECE_BYTES: usize = 8 * BLOCK_SIZE;
+
+/// The most that [`Download::bytes`] sets aside before it has arrived.
+const MAX_RESERVE_BYTES: u64 = 64 << 20;
+
+impl Client {
+    /// Starts to read an object, and returns once its description has come.
+    pub async fn get(&self, bucket: &str, name: &str, options: GetOptions) -> Result<Download> {
+        let (bucket, name) = (bucket.into(), name.into());
+        let mut fetcher = Fetcher { operation: Operation::read(self), bucket, name };
+        let accept = |start| Cursor::new(start, &options);
+        let (exchange, cursor) = fetcher.open(&options, accept).await?;
+        let berth = self.shared.downloads.moor(exchange);
+        let mut download = Download { fetcher, cursor, berth, error: None };
+        download.close_if_done();
+        Ok(download)
+    }
+}
+
+/// An object, or a range of one, on its way.
+///
+/// All its bytes are of one version, and each is verified before it is handed over. It can be
+/// read as slowly as the application likes, and dropping it cancels it. If the object is replaced
+/// or deleted meanwhile, it has the cluster's grace time to finish, then fails.
+pub struct Download {
+    fetcher: Fetcher,
+    cursor: Cursor,
+    berth: Arc<Berth>,
+    /// Once there has been an error, there is never anything else.
+    error: Option<Error>,
+}
+
+impl Download {
+    /// The object that is being read.
+    pub fn info(&self) -> &ObjectInfo {
+        &self.cursor.object
+    }
+
+    /// Which of its bytes.
+    pub fn range(&self) -> ops::Range<u64> {
+        self.cursor.range.clone()
+    }
+
+    /// The next bytes, with no copy, or `None` after the last. A download that is cut short ends
+    /// with an error, never with `None`.
+    ///
+    /// If the future is dropped before it completes, no bytes are lost.
+    #[allow(clippy::should_implement_trait)]
+    pub async fn next(&mut self) -> Result<Option<Chunk>> {
+        if let Some(error) = &self.error {
+            return Err(error.clone());
+        }
+        self.fetcher.operation.retry.restart_clock();
+        while !self.cursor.rest().is_empty() {
+            let fault = match self.receive().await {
+                Ok(Some(chunk)) if chunk.is_empty() => continue,
+                Ok(Some(chunk)) => {
+                    self.fetcher.operation.retry.forget_failures();
+                    self.close_if_done();
+                    return Ok(Some(chunk));
+                }
+                Ok(None) => None,
+                Err(fault) => Some(fault),
+            };
+            // Boxed, so that the many downloads that never resume do not carry room for it.
+            if let Err(error) = Box::pin(self.resume(fault)).await {
+                return Err(self.error.insert(error).clone());
+            }
+        }
+        Ok(None)
+    }
+
+    /// All the remaining bytes, in memory that is not part of the budget.
+    pub async fn bytes(mut self) -> Result<Bytes> {
+        let mut bytes = Vec::with_capacity(self.remaining().min(MAX_RESERVE_BYTES) as usize);
+        while let Some(chunk) = self.next().await? {
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes.into())
+    }
+
+    /// The remaining bytes as a stream. They are copies, so they can be kept for any time.
+    pub fn into_stream(self) -> impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static {
+        Box::pin(stream::try_unfold(self, |mut download| async {
+            let Some(first) = download.next().await? else { return Ok(None) };
+            let capacity = (first.len() as u64 + download.remaining()).min(PIECE_BYTES as u64);
+            let mut piece = BytesMut::with_capacity(capacity as usize);
+            piece.extend_from_slice(&first);
+            while piece.len() + BLOCK_SIZE <= PIECE_BYTES
+                && let Some(chunk) = download.try_next()
+            {
+                piece.extend_from_slice(&chunk);
+            }
+            Ok(Some((piece.freeze(), download)))
+        }))
+    }
+
+    /// The remaining bytes as a reader.
+    pub fn into_reader(self) -> impl AsyncBufRead + Send + Unpin + 'static {
+        StreamReader::new(self.into_stream().map_err(io::Error::from))
+    }
+
+    /// The next bytes, if they have arrived already. Errors are left for [`next`](Self::next).
+    pub fn try_next(&mut self) -> Option<Chunk> {
+        let has_arrived = self.berth.lock().exchange.as_ref()?.stream.unread() > 0;
+        has_arrived.then(|| self.next().now_or_never()?.ok()?)?
+    }
+
+    fn remaining(&self) -> u64 {
+        let rest = self.cursor.rest();
+        rest.end.saturating_sub(rest.start)
+    }
+
+    /// The next block's bytes, or `None` if the download has no stream.
+    async fn receive(&mut self) -> Result<Option<Chunk>, Fault> {
+        // The lock is held only during each poll, so the sweep can take the stream even from a
+        // reader that has walked away from this future.
+        let block = poll_fn(|cx| {
+            let mut moored = self.berth.lock();
+            moored.unread_since = None;
+            let Some(exchange) = &moored.exchange else { return Poll::Ready(Ok(None)) };
+            exchange.stream.poll_recv(cx).map(|block| {
+                block?.ok_or(Fault::Garbled("the gateway ended the body early")).map(Some)
+            })
+        });
+        let Some(block) = self.fetcher.operation.wait("the next bytes", block).await? else {
+            return Ok(None);
+        };
+        let wanted = self.cursor.take(&block, block.checksum())?;
+        Ok(Some(Chunk { block, wanted }))
+    }
+
+    /// Opens a new stream for the rest, after a `fault` or after the sweep has taken the old one.
+    async fn resume(&mut self, fault: Option<Fault>) -> Result<()> {
+        let exchange = self.berth.lock().exchange.take();
+        match (exchange, fault) {
+            (Some(exchange), Some(fault)) => {
+                self.fetcher.operation.recover(exchange, fault).await?
+            }
+            (None, Some(Fault::Fatal(error))) => return Err(error),
+            _ => {}
+        }
+        let options = GetOptions {
+            range: Some(Range::Bounded(self.cursor.rest())),
+            condition: None,
+            version: Some(self.cursor.object.version),
+        };
+        let (exchange, ()) =
+            self.fetcher.open(&options, |start| self.cursor.resume(&start)).await?;
+        self.berth.lock().exchange = Some(exchange);
+        Ok(())
+    }
+
+    /// Once every byte is verified, the gateway's last word could add nothing.
+    fn close_if_done(&mut self) {
+        if self.cursor.rest().is_empty() {
+            let exchange = self.berth.lock().exchange.take();
+            exchange.into_iter().for_each(|exchange| self.fetcher.operation.succeed(exchange));
+        }
+    }
+}
+
+impl fmt::Debug for Download {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Download")
+            .field("name", &self.fetcher.name)
+            .field("rest", &self.cursor.rest())
+            .finish_non_exhaustive()
+    }
+}
+
+/// Opens streams for one object.
+struct Fetcher {
+    operation: Operation,
+    bucket: Box<str>,
+    name: Box<str>,
+}
+
+impl Fetcher {
+    /// Makes attempts until one brings a head that `accept` takes.
+    async fn open<T>(
+        &mut self,
+        options: &GetOptions,
+        mut accept: impl FnMut(GetStart) -> Result<T, Fault>,
+    ) -> Result<(Exchange, T)> {
+        let Self { operation, bucket, name } = self;
+        let request = |_| {
+            request::Operation::Get(Get {
+                bucket: bucket.to_string(),
+                name: name.to_string(),
+                range: options.range.as_ref().map(Range::to_wire),
+                condition: options.condition.map(Condition::to_wire),
+                version: options.version,
+            })
+        };
+        loop {
+            let mut exchange = operation.open(request, Opening::without_body(true)).await?;
+            let head = operation.wait("an answer", exchange.stream.head()).await;
+            let accepted = head.and_then(|head| {
+                let start =
+                    GetStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?;
+                exchange.set_version(start.object.as_ref().map(|object| object.version));
+                accept(start)
+            });
+            match accepted {
+                Ok(accepted) => return Ok((exchange, accepted)),
+                Err(fault) => operation.recover(exchange, fault).await?,
+            }
+        }
+    }
+}
+
+/// Up to 16 KiB of a download, verified, still in the page that it arrived in.
+///
+/// Until it is dropped, it counts against the budget and against its download's credit. So use
+/// it and drop it: a reader that hoards chunks will find that no more come.
+pub struct Chunk {
+    block: Block,
+    wanted: ops::Range<usize>,
+}
+
+impl Deref for Chunk {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.block[self.wanted.clone()]
+    }
+}
+
+impl fmt::Debug for Chunk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Chunk({} bytes)", self.len())
+    }
+}

@@ -1,0 +1,88 @@
+//! Takes memory back from downloads that the application has stopped reading.
+//!
+//! Credit can be taken back, but bytes that have arrived cannot. So when memory is short, a
+//! stalled download loses its stream, and fetches the same bytes again if it is ever read (P5.d).
+//! Nobody is polling such a download, which is why this takes a task: one for each client.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use keelhaul_mux::Budget;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::exchange::Exchange;
+
+/// The time between looks, while memory is short.
+const SWEEP_EVERY: Duration = Duration::from_millis(100);
+
+/// So many unread blocks are worth taking back as soon as their reader pauses.
+const MANY_BLOCKS: u32 = 64;
+
+/// For fewer, it must have stopped for this long, or a reader that is only slow would be made to
+/// fetch every block twice.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// A download's stream, kept where both its reader and the sweep can reach it.
+pub(super) type Berth = Mutex<Moored>;
+
+#[derive(Default)]
+pub(super) struct Moored {
+    pub(super) exchange: Option<Exchange>,
+    /// Set by the sweep and cleared by each read, so that reading needs no clock.
+    pub(super) unread_since: Option<Instant>,
+}
+
+/// A client's downloads.
+#[derive(Default)]
+pub(crate) struct Downloads(Mutex<Vec<Weak<Berth>>>);
+
+impl Downloads {
+    pub(super) fn moor(&self, exchange: Exchange) -> Arc<Berth> {
+        let berth = Arc::new(Mutex::new(Moored { exchange: Some(exchange), unread_since: None }));
+        let mut berths = self.0.lock();
+        if berths.len() == berths.capacity() {
+            berths.retain(|berth| berth.strong_count() > 0);
+            // As much room again, so that this is rare.
+            let live = berths.len();
+            berths.reserve(live);
+        }
+        berths.push(Arc::downgrade(&berth));
+        berth
+    }
+
+    /// Runs for as long as the client does.
+    pub(crate) async fn relieve(self: Arc<Self>, budget: Budget) {
+        loop {
+            budget.pressure().await;
+            // A fast stream that has reached its own share is refused too, with memory to spare.
+            let usage = budget.usage();
+            if usage.overhead + usage.granted + usage.held >= usage.limit / 4 {
+                self.sweep();
+            }
+            sleep(SWEEP_EVERY).await;
+        }
+    }
+
+    fn sweep(&self) {
+        let berths: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
+        let now = Instant::now();
+        for berth in berths {
+            // Dropped outside the lock, since that calls the observer.
+            let stalled = berth.lock().take_if_stalled(now);
+            drop(stalled);
+        }
+    }
+}
+
+impl Moored {
+    fn take_if_stalled(&mut self, now: Instant) -> Option<Exchange> {
+        let unread = self.exchange.as_ref()?.stream.unread();
+        if unread == 0 {
+            return None;
+        }
+        let idle = now - *self.unread_since.get_or_insert(now);
+        let patience = if unread >= MANY_BLOCKS { SWEEP_EVERY } else { STALLED_AFTER };
+        self.exchange.take_if(|_| idle >= patience)
+    }
+}

@@ -1,0 +1,145 @@
+//! The errors that an application sees, and the faults that lie behind them.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use keelhaul_model::{self as model, ErrorKind};
+use keelhaul_mux as mux;
+
+/// A result whose error is, by default, this library's.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an operation ended without success, after whatever retries could help.
+#[derive(Clone, Debug)]
+pub struct Error {
+    kind: ErrorKind,
+    reason: String,
+    cause: Option<Arc<io::Error>>,
+}
+
+impl Error {
+    pub(crate) fn new(kind: ErrorKind, reason: impl Into<String>) -> Self {
+        Self { kind, reason: reason.into(), cause: None }
+    }
+
+    pub(crate) fn source_failed(cause: io::Error) -> Self {
+        let error = Self::new(ErrorKind::Cancelled, "the upload's source failed");
+        Self { cause: Some(Arc::new(cause)), ..error }
+    }
+
+    /// This error, for a write that may have taken effect all the same.
+    pub(crate) fn in_doubt(self) -> Self {
+        if self.is_outcome_unknown() {
+            return self;
+        }
+        Self { kind: ErrorKind::OutcomeUnknown, reason: self.to_string(), cause: self.cause }
+    }
+
+    /// Whether another attempt would end the same way.
+    pub(crate) fn is_lasting(&self) -> bool {
+        self.kind.code().outcome() == model::Outcome::Failed
+    }
+
+    /// What went wrong. The kinds that a caller most often acts on are `NotFound`,
+    /// `ConditionFailed` and `KeyReused`. After `Busy`, `Unavailable` or `TimedOut`, the same
+    /// request may succeed later.
+    pub fn kind(&self) -> ErrorKind {
+        self.kind
+    }
+
+    /// Whether the write may have taken effect, or may yet. To find out, send it again with the
+    /// same [`Key`](crate::Key). If this is false, the write had no effect and never will.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.kind == ErrorKind::OutcomeUnknown
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.reason.as_str() {
+            "" => write!(f, "{}", self.kind),
+            reason => write!(f, "{}: {reason}", self.kind),
+        }
+    }
+}
+
+impl std::error::Error for Error {
+    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
+        self.cause.as_deref().map(|cause| cause as _)
+    }
+}
+
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        let kind = match error.kind {
+            ErrorKind::NotFound | ErrorKind::BucketNotFound | ErrorKind::VersionGone => {
+                io::ErrorKind::NotFound
+            }
+            ErrorKind::Unauthenticated | ErrorKind::Forbidden => io::ErrorKind::PermissionDenied,
+            ErrorKind::Invalid | ErrorKind::BadRange => io::ErrorKind::InvalidInput,
+            ErrorKind::ChecksumMismatch | ErrorKind::SizeMismatch => io::ErrorKind::InvalidData,
+            ErrorKind::BucketExists => io::ErrorKind::AlreadyExists,
+            ErrorKind::StorageFull => io::ErrorKind::StorageFull,
+            ErrorKind::TimedOut => io::ErrorKind::TimedOut,
+            _ => io::ErrorKind::Other,
+        };
+        Self::new(kind, error)
+    }
+}
+
+/// Why one attempt ended without success. [`Retry`](crate::retry::Retry) decides what follows.
+#[derive(Debug)]
+pub(crate) enum Fault {
+    /// The gateway said no.
+    Answered(model::Error),
+    /// The connection was lost.
+    Lost(String),
+    /// What the gateway sent was wrong.
+    Garbled(&'static str),
+    /// The operation cannot go on, whatever the gateway would say.
+    Fatal(Error),
+}
+
+impl Fault {
+    pub(crate) fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Answered(error) => error.kind,
+            Self::Lost(_) => ErrorKind::Unavailable,
+            Self::Garbled(_) => ErrorKind::ChecksumMismatch,
+            Self::Fatal(error) => error.kind,
+        }
+    }
+
+    pub(crate) fn into_error(self) -> Error {
+        let kind = self.kind();
+        match self {
+            Self::Answered(error) => Error::new(kind, error.reason),
+            Self::Lost(reason) => Error::new(kind, reason),
+            Self::Garbled(reason) => Error::new(kind, reason),
+            Self::Fatal(error) => error,
+        }
+    }
+}
+
+impl From<mux::Error> for Fault {
+    fn from(error: mux::Error) -> Self {
+        match error {
+            mux::Error::Closed { code, payload } => {
+                Self::Answered(model::Error::decode(code, &payload))
+            }
+            error => Self::Lost(error.to_string()),
+        }
+    }
+}
+
+impl From<prost::DecodeError> for Fault {
+    fn from(_: prost::DecodeError) -> Self {
+        Self::Garbled("the gateway's answer cannot be decoded")
+    }
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Fatal(error)
+    }
+}

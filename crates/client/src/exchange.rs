@@ -1,0 +1,117 @@
+//! One attempt's stream, and the account of it that an observer gets.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use keelhaul_model::{ErrorKind, Outcome};
+use keelhaul_mux::{Block, Stream};
+
+use crate::error::Fault;
+use crate::pool::Link;
+use crate::{Attempt, AttemptOutcome, Key, Observer};
+
+/// An open stream. Dropping it cancels the attempt.
+pub(crate) struct Exchange {
+    pub(crate) stream: Stream,
+    pub(crate) gateway: Arc<str>,
+    /// This is a write, and its end mark has been handed to the connection.
+    ended_write: bool,
+    trace: Option<Box<Trace>>,
+}
+
+/// Reports to the observer when it is dropped, so that no way out of an attempt goes unrecorded.
+struct Trace {
+    observer: Arc<dyn Observer>,
+    attempt: Attempt,
+}
+
+impl Exchange {
+    pub(crate) fn new(stream: Stream, link: &Link) -> Self {
+        Self { stream, gateway: link.gateway.clone(), ended_write: false, trace: None }
+    }
+
+    pub(crate) fn trace(
+        &mut self,
+        observer: Arc<dyn Observer>,
+        link: &Link,
+        request_id: u64,
+        key: Option<Key>,
+        started: Instant,
+    ) {
+        observer.stream_opened();
+        let attempt = Attempt {
+            request_id,
+            connection: link.place,
+            gateway: link.gateway.clone(),
+            key,
+            started,
+            last_byte_sent: None,
+            end_sent: None,
+            ended: started,
+            bytes_sent: 0,
+            outcome: AttemptOutcome::Failed(ErrorKind::Cancelled),
+            version: None,
+        };
+        self.trace = Some(Box::new(Trace { observer, attempt }));
+    }
+
+    pub(crate) fn send(&mut self, blocks: Vec<Block>) -> Result<(), Fault> {
+        self.count_sent(&blocks);
+        Ok(self.stream.send_all(blocks)?)
+    }
+
+    pub(crate) fn count_sent(&mut self, blocks: &[Block]) {
+        self.record(|attempt| {
+            attempt.bytes_sent += blocks.iter().map(|b| b.len() as u64).sum::<u64>()
+        });
+    }
+
+    /// Sends a write's end mark. From here on, the write may take effect.
+    pub(crate) fn end(&mut self, trailer: Bytes) {
+        self.mark_ended(Instant::now());
+        self.stream.end(trailer);
+    }
+
+    pub(crate) fn mark_ended(&mut self, at: Instant) {
+        self.ended_write = true;
+        self.record(|attempt| {
+            attempt.last_byte_sent = Some(at);
+            attempt.end_sent = Some(at);
+            attempt.outcome = AttemptOutcome::Unknown(ErrorKind::Cancelled);
+        });
+    }
+
+    pub(crate) fn set_version(&mut self, version: Option<u64>) {
+        self.record(|attempt| attempt.version = version);
+    }
+
+    pub(crate) fn succeed(mut self) {
+        self.record(|attempt| attempt.outcome = AttemptOutcome::Success);
+    }
+
+    /// Ends the attempt, and says whether it may have taken effect all the same.
+    pub(crate) fn fail(mut self, fault: &Fault) -> bool {
+        // An end mark that is still queued must not leave after we have looked.
+        self.stream.cancel();
+        let is_definite = matches!(fault, Fault::Answered(error) if matches!(error.outcome(), Outcome::Refused | Outcome::Failed));
+        let unknown = self.ended_write && !is_definite && self.stream.end_sent();
+        let outcome = if unknown { AttemptOutcome::Unknown } else { AttemptOutcome::Failed };
+        self.record(|attempt| attempt.outcome = outcome(fault.kind()));
+        unknown
+    }
+
+    fn record(&mut self, change: impl FnOnce(&mut Attempt)) {
+        if let Some(trace) = &mut self.trace {
+            change(&mut trace.attempt);
+        }
+    }
+}
+
+impl Drop for Trace {
+    fn drop(&mut self) {
+        self.attempt.ended = Instant::now();
+        self.observer.stream_closed();
+        self.observer.attempt_ended(&self.attempt);
+    }
+}

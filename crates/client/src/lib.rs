@@ -1,0 +1,63 @@
+//! The Rust client for Keelhaul object storage.
+//!
+//! A [`Client`] carries any number of operations over a few TLS connections, inside a fixed
+//! memory budget. A stream that is slow or stalled holds back no other.
+//!
+//! ```no_run
+//! use keelhaul_client::{Client, Config, FileSource, GetOptions, PutOptions};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(Config::load("client.toml")?)?;
+//!
+//! let master = FileSource::open("master.mov").await?;
+//! let written = client.put("videos", "master.mov", master, PutOptions::default()).await?;
+//!
+//! let header = GetOptions {
+//!     range: Some((0..4096).into()),
+//!     version: Some(written.version),
+//!     ..GetOptions::default()
+//! };
+//! let bytes = client.get("videos", "master.mov", header).await?.bytes().await?;
+//! # Ok(()) }
+//! ```
+//!
+//! # What it does when things fail
+//!
+//! - When a gateway dies or goes silent, its work moves to another. A download goes on from its
+//!   offset in the same version, and an upload from its last checkpoint.
+//! - Every write has an idempotency [`Key`], which retries keep, so it takes effect at most once.
+//! - An [`Error`] from a write means that it had no effect, unless
+//!   [`is_outcome_unknown`](Error::is_outcome_unknown) says otherwise.
+//! - No byte is handed over before its checksum has been verified.
+//! - Dropping an operation cancels it. An upload that had not reached its end is never saved.
+
+mod client;
+mod config;
+mod download;
+mod error;
+mod exchange;
+mod key;
+mod observer;
+mod operation;
+mod options;
+mod pool;
+mod requests;
+mod retry;
+mod source;
+mod upload;
+
+pub use client::{Builder, Client};
+pub use config::Config;
+pub use download::{Chunk, Download};
+pub use error::{Error, Result};
+pub use keelhaul_model::object::list_page::Entry;
+pub use keelhaul_model::object::{BucketInfo, ListPage, Metadata, ObjectInfo, Written};
+pub use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+pub use keelhaul_mux::Budget;
+pub use key::Key;
+pub use observer::{Attempt, AttemptOutcome, Observer};
+pub use options::{
+    Condition, CopyOptions, DeleteOptions, GetOptions, ListOptions, PutOptions, Range,
+};
+pub use source::{FileSource, Pages, ReaderSource, Source};
+pub use upload::Upload;

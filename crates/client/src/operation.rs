@@ -1,0 +1,171 @@
+//! What every operation does around its attempts: open a stream, and recover from a fault.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use keelhaul_model::ErrorKind;
+use keelhaul_model::object::{IdempotencyKey, Request, request};
+use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open};
+use prost::Message;
+use tokio::time::timeout_at;
+
+use crate::error::{Error, Fault, Result};
+use crate::exchange::Exchange;
+use crate::pool::{Link, Route};
+use crate::retry::Retry;
+use crate::{Client, Key};
+
+/// An operation's identity and history, which outlast its attempts.
+pub(crate) struct Operation {
+    pub(crate) client: Client,
+    pub(crate) retry: Retry,
+    id: u64,
+    effect: Effect,
+    /// The gateway that turned the last attempt down.
+    avoid: Option<Arc<str>>,
+}
+
+enum Effect {
+    Read,
+    /// A write whose key will be dated by the gateway that takes its first attempt. A date from
+    /// another gateway could lie in that one's future.
+    Undated([u8; 16]),
+    Write(Key),
+}
+
+/// What goes out with a request, in the same round trip.
+#[derive(Default)]
+pub(crate) struct Opening {
+    pub(crate) body: Vec<Block>,
+    pub(crate) end: Option<Bytes>,
+    /// The answer has a body, for which the request carries credit.
+    pub(crate) expects_body: bool,
+}
+
+impl Opening {
+    pub(crate) fn without_body(expects_body: bool) -> Self {
+        Self { body: Vec::new(), end: Some(Bytes::new()), expects_body }
+    }
+}
+
+impl Operation {
+    pub(crate) fn read(client: &Client) -> Self {
+        Self::new(client, Effect::Read)
+    }
+
+    pub(crate) fn write(client: &Client, key: Option<Key>) -> Self {
+        Self::new(client, key.map_or_else(|| Effect::Undated(rand::random()), Effect::Write))
+    }
+
+    fn new(client: &Client, effect: Effect) -> Self {
+        let retry = Retry::new(client.limits);
+        Self { client: client.clone(), retry, id: rand::random(), effect, avoid: None }
+    }
+
+    /// Starts an attempt, once a connection has a slot for it.
+    pub(crate) async fn open(
+        &mut self,
+        request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
+        opening: Opening,
+    ) -> Result<Exchange> {
+        let started = Instant::now();
+        let open = |link: &Link| {
+            let key = self.key_for(link, started).map(|key| key.to_wire());
+            let request = Request { id: self.id, operation: Some(request(key)) };
+            if request.encoded_len() > MAX_MESSAGE {
+                let reason = "the name, key or metadata is too long";
+                return Err(Error::new(ErrorKind::Invalid, reason));
+            }
+            Ok(Open {
+                request: request.encode_to_vec().into(),
+                body: opening.body.clone(),
+                end: opening.end.clone(),
+                credit: if opening.expects_body { Credit::Window } else { Credit::None },
+            })
+        };
+        let route = Route { place: self.client.place, avoid: self.avoid.as_deref() };
+        let (stream, link) = match self.client.pool().open(route, open, self.retry.limit()).await {
+            Ok(opened) => opened,
+            Err(error) => return Err(self.give_up(error)),
+        };
+
+        let key = self.key_for(&link, started);
+        let mut exchange = Exchange::new(stream, &link);
+        if let Some(observer) = self.client.observer.clone() {
+            exchange.trace(observer, &link, self.id, key.clone(), started);
+        }
+        if let Some(key) = key {
+            self.effect = Effect::Write(key);
+            exchange.count_sent(&opening.body);
+            if opening.end.is_some() {
+                exchange.mark_ended(started);
+            }
+        }
+        Ok(exchange)
+    }
+
+    fn key_for(&self, link: &Link, now: Instant) -> Option<Key> {
+        match &self.effect {
+            Effect::Read => None,
+            Effect::Undated(id) => Some(Key::dated(*id, link.time_ms(now))),
+            Effect::Write(key) => Some(key.clone()),
+        }
+    }
+
+    /// Waits for something that the gateway owes us, for as long as the operation may.
+    pub(crate) async fn wait<T, E: Into<Fault>>(
+        &self,
+        what: &'static str,
+        future: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Fault> {
+        match timeout_at(self.retry.limit(), future).await {
+            Ok(result) => result.map_err(Into::into),
+            Err(_) => Err(timed_out(what).into()),
+        }
+    }
+
+    /// Waits for something that may rightly take any time, so that only a deadline cuts it short.
+    pub(crate) async fn wait_patiently<T, E: Into<Fault>>(
+        &mut self,
+        what: &'static str,
+        future: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Fault> {
+        let result = match self.retry.deadline() {
+            Some(deadline) => timeout_at(deadline, future).await.map_err(|_| timed_out(what))?,
+            None => future.await,
+        };
+        self.retry.restart_clock();
+        result.map_err(Into::into)
+    }
+
+    pub(crate) fn succeed(&self, exchange: Exchange) {
+        self.client.shared.retry_budget.earn();
+        exchange.succeed();
+    }
+
+    /// Ends a failed attempt. Returns when it is time for the next, or with the operation's error.
+    pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
+        let gateway = exchange.gateway.clone();
+        tracing::debug!(request = self.id, %gateway, ?fault, "an attempt failed");
+        if exchange.fail(&fault) {
+            self.retry.doubt();
+        }
+        // A lost connection is replaced by the pool, which knows better where to go.
+        self.avoid = (!matches!(fault, Fault::Lost(_))).then_some(gateway);
+        let delay = self.retry.after(fault, &self.client.shared.retry_budget)?;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        Ok(())
+    }
+
+    /// The error for an operation that cannot start another attempt.
+    pub(crate) fn give_up(&self, error: Error) -> Error {
+        if self.retry.is_in_doubt() { error.in_doubt() } else { error }
+    }
+}
+
+fn timed_out(what: &str) -> Error {
+    Error::new(ErrorKind::TimedOut, format!("waiting for {what}"))
+}

@@ -1,0 +1,144 @@
+//! What can be asked of each operation.
+
+use std::ops;
+
+use bytes::Bytes;
+use keelhaul_model::object::{self, condition, range};
+
+use crate::{Key, Metadata};
+
+/// Options for [`Client::put`](crate::Client::put) and [`Client::upload`](crate::Client::upload).
+#[derive(Clone, Debug, Default)]
+pub struct PutOptions {
+    /// In place of the one that the library would make.
+    pub key: Option<Key>,
+    /// What must be true of the object that is there now.
+    pub condition: Option<Condition>,
+    /// The content type and attributes to store with the bytes.
+    pub metadata: Metadata,
+    /// Ask first how much an earlier process saved under `key`, and send only the rest. It costs
+    /// a round trip. The saved part is compared with the source; if they differ, a replayable
+    /// source starts over and any other fails.
+    pub resume: bool,
+}
+
+/// Options for [`Client::get`](crate::Client::get).
+#[derive(Clone, Debug, Default)]
+pub struct GetOptions {
+    /// Only these bytes.
+    pub range: Option<Range>,
+    /// What must be true of the object.
+    pub condition: Option<Condition>,
+    /// Read this version, which stays readable for a grace time after it is replaced or deleted.
+    /// Use it so that several ranges come from one version.
+    pub version: Option<u64>,
+}
+
+/// Options for [`Client::delete`](crate::Client::delete).
+#[derive(Clone, Debug, Default)]
+pub struct DeleteOptions {
+    /// In place of the one that the library would make.
+    pub key: Option<Key>,
+    /// What must be true of the object.
+    pub condition: Option<Condition>,
+}
+
+/// Options for [`Client::copy`](crate::Client::copy).
+#[derive(Clone, Debug, Default)]
+pub struct CopyOptions {
+    /// In place of the one that the library would make.
+    pub key: Option<Key>,
+    /// What must be true of the object that would be replaced.
+    pub condition: Option<Condition>,
+    /// What must be true of the source.
+    pub source_condition: Option<Condition>,
+    /// In place of the source's.
+    pub metadata: Option<Metadata>,
+}
+
+/// Options for [`Client::list`](crate::Client::list) and
+/// [`Client::list_page`](crate::Client::list_page).
+#[derive(Clone, Debug, Default)]
+pub struct ListOptions {
+    /// Only names that start with this.
+    pub prefix: String,
+    /// Names that have this after the prefix are rolled up into one entry that ends with it.
+    pub delimiter: String,
+    /// Only names after this one.
+    pub start_after: String,
+    /// The most entries in a page. 0, or more than 1,000, means 1,000.
+    pub limit: u32,
+    /// The `next` of the page before.
+    pub cursor: Bytes,
+}
+
+/// What must be true of an object for a request to go ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// There is no such object.
+    Absent,
+    /// There is such an object.
+    Present,
+    /// The object exists and has this version.
+    Version(u64),
+    /// The object does not exist, or has another version.
+    NotVersion(u64),
+}
+
+impl Condition {
+    pub(crate) fn to_wire(self) -> object::Condition {
+        let test = match self {
+            Self::Absent => condition::Test::Absent(true),
+            Self::Present => condition::Test::Present(true),
+            Self::Version(version) => condition::Test::Version(version),
+            Self::NotVersion(version) => condition::Test::NotVersion(version),
+        };
+        object::Condition { test: Some(test) }
+    }
+}
+
+/// Some of an object's bytes. A range that runs past the end stops there; one that starts past
+/// the end is an error.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Range {
+    /// From `start` up to, but not including, `end`.
+    Bounded(ops::Range<u64>),
+    /// From this offset to the end.
+    From(u64),
+    /// This many bytes at the end.
+    Suffix(u64),
+}
+
+impl Range {
+    /// The bytes that this range selects from an object of `size` bytes.
+    pub(crate) fn within(&self, size: u64) -> ops::Range<u64> {
+        match *self {
+            Self::Bounded(ops::Range { start, end }) => start.min(size)..end.min(size),
+            Self::From(start) => start.min(size)..size,
+            Self::Suffix(length) => size.saturating_sub(length)..size,
+        }
+    }
+
+    pub(crate) fn to_wire(&self) -> object::Range {
+        let kind = match *self {
+            Self::Bounded(ops::Range { start, end }) => {
+                range::Kind::Bounded(range::Bounded { start, end })
+            }
+            Self::From(start) => range::Kind::From(start),
+            Self::Suffix(length) => range::Kind::Suffix(length),
+        };
+        object::Range { kind: Some(kind) }
+    }
+}
+
+impl From<ops::Range<u64>> for Range {
+    fn from(range: ops::Range<u64>) -> Self {
+        Self::Bounded(range)
+    }
+}
+
+impl From<ops::RangeFrom<u64>> for Range {
+    fn from(range: ops::RangeFrom<u64>) -> Self {
+        Self::From(range.start)
+    }
+}

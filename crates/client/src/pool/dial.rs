@@ -1,0 +1,142 @@
+//! Finding gateways and shaking hands with them.
+
+use std::net::SocketAddr;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::object::{Hello, Welcome};
+use keelhaul_model::{self as model, ErrorKind};
+use keelhaul_mux::Error::Unsent;
+use keelhaul_mux::{self as mux, Budget, Dialer, Loss, tls};
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::time::{Instant, timeout};
+
+use super::Link;
+use super::gateways::{Address, Gateways};
+use crate::config::invalid_file;
+use crate::error::Fault;
+use crate::{Config, Error, Result};
+
+/// The name in every gateway's certificate.
+const GATEWAY_NAME: &str = "gateway.keelhaul";
+
+/// How long a connection may be quiet before it is pinged. It is the first part of the time that
+/// it takes to notice a silent gateway.
+const PING_AFTER: Duration = Duration::from_millis(250);
+
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The next position round the list of gateways. It starts at random, and clients in one process
+/// take turns from there, as the connections of one larger pool would.
+static NEXT_POSITION: LazyLock<AtomicUsize> =
+    LazyLock::new(|| AtomicUsize::new(rand::random::<u16>().into()));
+
+pub(super) struct Directory {
+    pub(super) gateways: Mutex<Gateways>,
+    /// The configured gateways that are DNS names.
+    names: Vec<String>,
+    discover: bool,
+    dialer: Dialer,
+    hello: Bytes,
+}
+
+/// Why a dial failed.
+pub(super) struct Refusal {
+    pub(super) error: Error,
+    pub(super) retry_after: Duration,
+}
+
+impl Directory {
+    pub(super) fn new(config: &Config, budget: Budget) -> Result<Self> {
+        let pem = std::fs::read(&config.ca).map_err(|error| invalid_file(&config.ca, error))?;
+        let tls = tls::Trust::from_pem(&pem)
+            .and_then(|trust| tls::client_config(&trust, None))
+            .map_err(|error| invalid_file(&config.ca, error))?;
+        let mux_config = mux::Config { ping_after: PING_AFTER, ..mux::Config::default() };
+        let hello = Hello { token: config.token.clone(), label: config.label.clone() };
+
+        let (addresses, names): (Vec<_>, _) =
+            config.gateways.iter().cloned().partition(|text| text.parse::<SocketAddr>().is_ok());
+        let first = NEXT_POSITION.fetch_add(config.connections, Relaxed);
+        let mut gateways = Gateways::new(config.connections, first);
+        gateways.configure(addresses);
+        Ok(Self {
+            gateways: Mutex::new(gateways),
+            names,
+            discover: config.discover,
+            dialer: Dialer { tls, budget, config: mux_config },
+            hello: hello.encode_to_vec().into(),
+        })
+    }
+
+    /// Adds the addresses that the configured DNS names stand for now.
+    pub(super) async fn look_up_names(&self) {
+        let look_up = async |name: &String| {
+            let found = timeout(LOOKUP_TIMEOUT, tokio::net::lookup_host(name.clone())).await;
+            let addresses = match found {
+                Ok(Ok(addresses)) => addresses.map(|address| address.to_string()).collect(),
+                // Dialling the name itself will report the error, or find it mended.
+                _ => vec![name.clone()],
+            };
+            self.gateways.lock().configure(addresses);
+        };
+        futures::future::join_all(self.names.iter().map(look_up)).await;
+    }
+
+    /// Connects to one gateway, and records how it went.
+    pub(super) async fn dial(&self, place: usize, address: Address) -> Result<Link, Refusal> {
+        // Boxed, so that a connection's task does not keep room for a handshake all its life.
+        let dialled = Box::pin(self.dialer.dial(&address, GATEWAY_NAME, self.hello.clone())).await;
+        let welcomed = dialled
+            .map_err(dial_fault)
+            .and_then(|(connection, welcome)| Ok((connection, Welcome::decode(welcome)?)));
+        let mut gateways = self.gateways.lock();
+        match welcomed {
+            Ok((connection, welcome)) => {
+                gateways.answered(&address);
+                if self.discover {
+                    gateways.learn(&address, welcome.gateways);
+                }
+                let (gateway, welcomed_ms) = (welcome.gateway.into(), welcome.time_ms);
+                let welcomed_at = Instant::now();
+                Ok(Link { connection, address, place, gateway, welcomed_at, welcomed_ms })
+            }
+            Err(fault) => {
+                gateways.failed(&address);
+                tracing::debug!(%address, ?fault, "a dial failed");
+                Err(Refusal::new(&address, fault))
+            }
+        }
+    }
+}
+
+fn dial_fault(error: mux::Error) -> Fault {
+    match error {
+        Unsent(Loss::Io(error)) if tls::is_untrusted(&error) => {
+            Fault::Answered(model::Error::new(ErrorKind::Unauthenticated, error.to_string()))
+        }
+        Unsent(loss) => Fault::Lost(loss.to_string()),
+        error => error.into(),
+    }
+}
+
+impl Refusal {
+    /// The sum of two: the longer wait, and the error that says more.
+    pub(super) fn and(self, later: Self) -> Self {
+        let error = if self.error.is_lasting() { self.error } else { later.error };
+        Self { error, retry_after: self.retry_after.max(later.retry_after) }
+    }
+
+    fn new(address: &str, fault: Fault) -> Self {
+        let (kind, reason, retry_after) = match fault {
+            Fault::Answered(error) => (error.kind, error.reason, error.retry_after),
+            Fault::Lost(reason) => (ErrorKind::Unavailable, reason, Duration::ZERO),
+            Fault::Garbled(reason) => (ErrorKind::Unavailable, reason.to_owned(), Duration::ZERO),
+            Fault::Fatal(error) => return Self { error, retry_after: Duration::ZERO },
+        };
+        Self { error: Error::new(kind, format!("connecting to {address}: {reason}")), retry_after }
+    }
+}

@@ -1,0 +1,256 @@
+//! Which gateways there are, and which one each place in the pool should dial. No I/O.
+//!
+//! Each place has a *home*. Homes are dealt round the list of gateways, so connections spread
+//! evenly. A place whose home is down stays elsewhere and keeps trying to return, which is how a
+//! gateway gets its share back (P6.c) without anything ever moving for another reason.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use tokio::time::Instant;
+
+/// More than any cluster has. It bounds what a gateway can make us remember.
+const MAX_GATEWAYS: usize = 2048;
+
+/// How long a failure counts against a gateway.
+const SHUN_FOR: Duration = Duration::from_secs(2);
+
+/// A gateway that has failed for this long has probably left the cluster.
+const RETIRE_AFTER: Duration = Duration::from_secs(600);
+
+/// A gateway's `host:port`.
+pub(super) type Address = Arc<str>;
+
+pub(super) struct Gateways {
+    /// In order of address, so that all clients deal from the same list.
+    known: Vec<Gateway>,
+    places: Vec<Place>,
+    /// Where this client starts to deal.
+    first: usize,
+    has_learned: bool,
+}
+
+struct Gateway {
+    address: Address,
+    /// Whether it is dealt as a home. One that is not is still dialled as a last resort: it is
+    /// another name for a gateway that is, or it has been down for long.
+    is_member: bool,
+    is_configured: bool,
+    /// The first and the last of an unbroken run of failures.
+    failing: Option<(Instant, Instant)>,
+}
+
+#[derive(Clone, Default)]
+struct Place {
+    home: Option<Address>,
+    /// Where it is connected, or dialling.
+    at: Option<Address>,
+}
+
+impl Gateways {
+    pub(super) fn new(places: usize, first: usize) -> Self {
+        let places = vec![Place::default(); places];
+        Self { known: Vec::new(), places, first, has_learned: false }
+    }
+
+    /// Adds addresses from the config, or from the DNS names in it.
+    pub(super) fn configure(&mut self, addresses: impl IntoIterator<Item = String>) {
+        let added = self.insert(addresses, true);
+        self.share_out(&added, !self.has_learned);
+    }
+
+    /// Takes in the list that the gateway at `from` sent with its welcome.
+    pub(super) fn learn(&mut self, from: &str, addresses: Vec<String>) {
+        if addresses.is_empty() {
+            return;
+        }
+        let is_alias = !addresses.iter().any(|address| address == from);
+        let added = self.insert(addresses, false);
+        if let Some(gateway) = self.find(from).filter(|gateway| gateway.is_configured) {
+            gateway.is_member = !is_alias;
+        }
+        let is_first = !std::mem::replace(&mut self.has_learned, true);
+        self.share_out(&added, is_first);
+    }
+
+    /// Returns the addresses that have become members.
+    fn insert(
+        &mut self,
+        addresses: impl IntoIterator<Item = String>,
+        is_configured: bool,
+    ) -> Vec<Address> {
+        let mut added = Vec::new();
+        for address in addresses {
+            match self.position(&address) {
+                Ok(index) => {
+                    let gateway = &mut self.known[index];
+                    if !is_configured && !std::mem::replace(&mut gateway.is_member, true) {
+                        added.push(gateway.address.clone());
+                    }
+                }
+                Err(index) if self.known.len() < MAX_GATEWAYS => {
+                    let address = Address::from(address);
+                    added.push(address.clone());
+                    let gateway =
+                        Gateway { address, is_member: true, is_configured, failing: None };
+                    self.known.insert(index, gateway);
+                }
+                Err(_) => {}
+            }
+        }
+        added
+    }
+
+    /// Gives every place a home among the members. Unless it deals `afresh`, it moves only as
+    /// many as the `added` gateways should have.
+    fn share_out(&mut self, added: &[Address], afresh: bool) {
+        let members = self.known.iter().filter(|gateway| gateway.is_member);
+        let members: Vec<_> = members.map(|gateway| &gateway.address).collect();
+        if members.is_empty() {
+            return;
+        }
+        for (index, place) in self.places.iter_mut().enumerate() {
+            if afresh || place.home.as_ref().is_none_or(|home| !members.contains(&home)) {
+                place.home = Some(members[(self.first + index) % members.len()].clone());
+            } else if let Some(new) = added.get(rand::random_range(..members.len())) {
+                place.home = Some(new.clone());
+            }
+        }
+    }
+
+    /// The best gateway for `place` to dial, apart from those in `except`.
+    pub(super) fn choose(&mut self, place: usize, except: &[Address]) -> Option<Address> {
+        let now = Instant::now();
+        self.places[place].at = None;
+        let rank = |gateway: &Gateway| {
+            let is = |address: &Option<Address>| address.as_ref() == Some(&gateway.address);
+            let is_shunned = gateway.failing.is_some_and(|(_, last)| now < last + SHUN_FOR);
+            let load = self.places.iter().filter(|other| is(&other.at)).count();
+            let is_away = !is(&self.places[place].home);
+            (is_shunned, is_away, gateway.failing.is_some(), !gateway.is_member, load)
+        };
+        let candidates = self.known.iter().filter(|gateway| !except.contains(&gateway.address));
+        let ranked: Vec<_> = candidates.map(|gateway| (rank(gateway), &gateway.address)).collect();
+        let best = ranked.iter().map(|(rank, _)| *rank).min()?;
+        let equals: Vec<_> = ranked.iter().filter(|(rank, _)| *rank == best).collect();
+        let chosen = equals.choose(&mut rand::rng())?.1.clone();
+        self.places[place].at = Some(chosen.clone());
+        Some(chosen)
+    }
+
+    pub(super) fn home(&self, place: usize) -> Option<Address> {
+        self.places[place].home.clone()
+    }
+
+    pub(super) fn settle(&mut self, place: usize, address: Address) {
+        self.places[place].at = Some(address);
+    }
+
+    pub(super) fn answered(&mut self, address: &str) {
+        if let Some(gateway) = self.find(address) {
+            gateway.failing = None;
+        }
+    }
+
+    pub(super) fn failed(&mut self, address: &str) {
+        let now = Instant::now();
+        let Some(gateway) = self.find(address) else { return };
+        let since = gateway.failing.map_or(now, |(since, _)| since);
+        gateway.failing = Some((since, now));
+        if gateway.is_member && now >= since + RETIRE_AFTER {
+            gateway.is_member = false;
+            self.share_out(&[], false);
+        }
+    }
+
+    fn find(&mut self, address: &str) -> Option<&mut Gateway> {
+        self.position(address).ok().map(|index| &mut self.known[index])
+    }
+
+    fn position(&self, address: &str) -> Result<usize, usize> {
+        self.known.binary_search_by(|gateway| (*gateway.address).cmp(address))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    fn cluster(count: usize) -> Vec<String> {
+        (0..count).map(|index| format!("gateway-{index:02}:7300")).collect()
+    }
+
+    /// Six hundred clients that have learned of `count` gateways from one.
+    fn farm(count: usize) -> Vec<Gateways> {
+        let client = |index: usize| {
+            let mut gateways = Gateways::new(4, index * 4);
+            gateways.configure(cluster(1));
+            gateways.learn(&cluster(1)[0], cluster(count));
+            gateways
+        };
+        (0..600).map(client).collect()
+    }
+
+    fn dial_all(farm: &mut [Gateways]) -> Vec<Address> {
+        let dial = |client: &mut Gateways| [0, 1, 2, 3].map(|p| client.choose(p, &[]).unwrap());
+        farm.iter_mut().flat_map(dial).collect()
+    }
+
+    fn tally(addresses: &[Address]) -> BTreeMap<&str, usize> {
+        let mut tally = BTreeMap::new();
+        addresses.iter().for_each(|address| *tally.entry(&**address).or_default() += 1);
+        tally
+    }
+
+    #[test]
+    fn connections_spread_over_gateways_that_were_only_learned_of() {
+        let dialled = dial_all(&mut farm(40));
+        assert_eq!(tally(&dialled).into_values().collect::<Vec<_>>(), [60; 40]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p6_c_a_dead_gateways_share_scatters_and_comes_back() {
+        let (mut farm, dead) = (farm(4), &cluster(4)[2]);
+        let before = dial_all(&mut farm);
+        farm.iter_mut().for_each(|client| client.failed(dead));
+        let during = dial_all(&mut farm);
+        assert!(tally(&during).values().all(|count| (700..900).contains(count)));
+
+        tokio::time::advance(SHUN_FOR).await;
+        assert_eq!(dial_all(&mut farm), before);
+    }
+
+    #[test]
+    fn a_new_gateway_gets_its_share_and_nothing_else_moves() {
+        let mut farm = farm(4);
+        let before = dial_all(&mut farm);
+        farm.iter_mut().for_each(|client| client.learn(&cluster(1)[0], cluster(5)));
+        let after = dial_all(&mut farm);
+        let moved: Vec<_> = after.iter().zip(&before).filter(|(new, old)| new != old).collect();
+        assert!((350..610).contains(&moved.len()), "{} of 2400 moved", moved.len());
+        assert!(moved.iter().all(|(new, _)| ***new == cluster(5)[4]));
+    }
+
+    #[test]
+    fn another_name_for_a_gateway_is_only_a_last_resort() {
+        let mut gateways = Gateways::new(4, 0);
+        gateways.configure(["balancer:7300".to_owned()]);
+        gateways.learn("balancer:7300", cluster(2));
+        assert!((0..4).all(|place| gateways.choose(place, &[]).unwrap().starts_with("gateway")));
+        cluster(2).iter().for_each(|address| gateways.failed(address));
+        assert_eq!(gateways.choose(0, &[]).as_deref(), Some("balancer:7300"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_stays_down_stops_being_a_home() {
+        let (mut gateways, dead) = (farm(4).remove(0), &cluster(4)[0]);
+        gateways.failed(dead);
+        assert_eq!(gateways.home(0).as_deref(), Some(&**dead));
+        tokio::time::advance(RETIRE_AFTER).await;
+        gateways.failed(dead);
+        assert_ne!(gateways.home(0).as_deref(), Some(&**dead));
+    }
+}

@@ -1,0 +1,241 @@
+//! The pool of connections, and how an attempt finds a slot in it.
+
+mod dial;
+mod gateways;
+mod place;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::stream::{FuturesUnordered, StreamExt};
+use keelhaul_model::ErrorKind;
+use keelhaul_mux::{Budget, Connection, Open, Stream};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use self::dial::Directory;
+use self::gateways::Address;
+use crate::{Config, Error, Observer, Result};
+
+/// New work keeps off a connection that has been silent for this long, if it has a choice.
+const DOUBTFUL_AFTER: Duration = Duration::from_millis(200);
+
+pub(crate) struct Pool {
+    places: Box<[Place]>,
+    directory: Directory,
+    observer: Option<Arc<dyn Observer>>,
+    /// Wakes waiters when a place gets a connection, or fails to.
+    changed: Notify,
+    /// Why the last round of dials failed, unless a dial has succeeded since.
+    dial_error: Mutex<Option<Error>>,
+    /// Held by the first of the attempts that wait for any free slot. It is fair, so the rest
+    /// keep their order.
+    turn: tokio::sync::Mutex<()>,
+    waiting: AtomicUsize,
+}
+
+/// A place in the pool, which a task keeps supplied with a connection.
+#[derive(Default)]
+struct Place {
+    link: Mutex<Option<Arc<Link>>>,
+    /// Earlier connections, which take no new streams but are finishing those they have.
+    retiring: Mutex<Vec<Connection>>,
+}
+
+/// A connection that a gateway has welcomed.
+pub(crate) struct Link {
+    connection: Connection,
+    address: Address,
+    pub(crate) place: usize,
+    /// The gateway's name.
+    pub(crate) gateway: Arc<str>,
+    welcomed_at: Instant,
+    /// The gateway's clock at that time, in Unix milliseconds.
+    welcomed_ms: u64,
+}
+
+impl Link {
+    /// What the gateway's clock shows at `now`, or a little less.
+    pub(crate) fn time_ms(&self, now: std::time::Instant) -> u64 {
+        let since = now.saturating_duration_since(self.welcomed_at.into_std());
+        self.welcomed_ms.saturating_add(since.as_millis() as u64)
+    }
+}
+
+/// Where an attempt may go.
+#[derive(Clone, Copy)]
+pub(crate) struct Route<'a> {
+    /// Only to this place, unless its gateway is to be avoided.
+    pub(crate) place: Option<usize>,
+    /// To this gateway only if no other has a free slot.
+    pub(crate) avoid: Option<&'a str>,
+}
+
+impl Pool {
+    pub(crate) fn start(
+        config: &Config,
+        budget: Budget,
+        observer: Option<Arc<dyn Observer>>,
+        tasks: &mut JoinSet<()>,
+    ) -> Result<Arc<Self>> {
+        let pool = Arc::new(Self {
+            places: (0..config.connections).map(|_| Place::default()).collect(),
+            directory: Directory::new(config, budget)?,
+            observer,
+            changed: Notify::new(),
+            dial_error: Mutex::new(None),
+            turn: tokio::sync::Mutex::new(()),
+            waiting: AtomicUsize::new(0),
+        });
+        for place in 0..pool.size() {
+            tasks.spawn(place::keep_connected(pool.clone(), place));
+        }
+        Ok(pool)
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.places.len()
+    }
+
+    /// The connection at `place`, if it takes new streams.
+    pub(crate) fn link(&self, place: usize) -> Option<Arc<Link>> {
+        let link = self.places[place].link.lock().clone();
+        link.filter(|link| link.connection.is_usable())
+    }
+
+    /// The connections that take new streams, from a random one on so that ties spread.
+    fn links(&self) -> impl Iterator<Item = Arc<Link>> {
+        let first = rand::random_range(..self.size());
+        (first..self.size()).chain(0..first).filter_map(|place| self.link(place))
+    }
+
+    pub(crate) fn abort_all(&self) {
+        for place in &self.places {
+            place.link.lock().iter().for_each(|link| link.connection.abort());
+            place.retiring.lock().drain(..).for_each(|connection| connection.abort());
+        }
+    }
+
+    /// Waits until `count` places have a connection, and returns one of them.
+    pub(crate) async fn connected(&self, count: usize, limit: Instant) -> Result<Arc<Link>> {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(link) = self.links().nth(count - 1) {
+                return Ok(link);
+            }
+            self.check_welcome()?;
+            timeout_at(limit, changed).await.map_err(|_| self.unreachable())?;
+        }
+    }
+
+    /// Opens a stream with the frame that `open` makes. An error means that nothing was sent.
+    pub(crate) async fn open(
+        &self,
+        route: Route<'_>,
+        open: impl Fn(&Link) -> Result<Open>,
+        limit: Instant,
+    ) -> Result<(Stream, Arc<Link>)> {
+        if Instant::now() >= limit {
+            return Err(Error::new(ErrorKind::TimedOut, "before the request was sent"));
+        }
+        if let Some(link) = self.best_link(route)
+            && let Some(Ok(stream)) = link.connection.open(open(&link)?).now_or_never()
+        {
+            return Ok((stream, link));
+        }
+        // Boxed, so that the many streams that never wait do not carry room for waiting.
+        let opened = Box::pin(timeout_at(limit, self.wait_and_open(route.place, open))).await;
+        opened.unwrap_or_else(|_| Err(self.why_no_slot(route.place)))
+    }
+
+    /// The connection to try without waiting, if that would pass nobody in the queue.
+    fn best_link(&self, route: Route<'_>) -> Option<Arc<Link>> {
+        let is_avoided = |link: &Link| route.avoid == Some(&link.gateway);
+        let pinned = match route.place.map(|place| self.link(place)) {
+            Some(Some(link)) if is_avoided(&link) => Some(link),
+            Some(pinned) => return pinned,
+            None if self.waiting.load(Relaxed) > 0 => return None,
+            None => None,
+        };
+        let best = self.links().min_by_key(|link| {
+            let connection = &link.connection;
+            let is_doubtful = connection.silence() >= DOUBTFUL_AFTER;
+            (is_doubtful, is_avoided(link), connection.free_slots() == 0, connection.open_streams())
+        });
+        best.filter(|link| pinned.is_none() || !is_avoided(link)).or(pinned)
+    }
+
+    async fn wait_and_open(
+        &self,
+        place: Option<usize>,
+        open: impl Fn(&Link) -> Result<Open>,
+    ) -> Result<(Stream, Arc<Link>)> {
+        // An attempt that is pinned waits in its connection's own queue.
+        let _waiting = place.is_none().then(|| Waiting::join(&self.waiting));
+        let _turn = if place.is_none() { Some(self.turn.lock().await) } else { None };
+        loop {
+            let changed = self.changed.notified();
+            let links: Vec<_> = match place {
+                Some(place) => self.link(place).into_iter().collect(),
+                None => self.links().collect(),
+            };
+            if links.is_empty() {
+                self.check_welcome()?;
+            }
+            // Stalled streams may hold one connection's slots for ever, so wait on them all.
+            // Only the future that completes has sent anything.
+            let mut opens = FuturesUnordered::new();
+            for link in links {
+                let open = open(&link)?;
+                opens.push(async move { (link.connection.open(open).await, link) });
+            }
+            tokio::select! {
+                biased;
+                Some((opened, link)) = opens.next() => if let Ok(stream) = opened {
+                    return Ok((stream, link));
+                },
+                () = changed => {}
+            }
+        }
+    }
+
+    /// Fails if the cluster has turned this client away, so that waiting would not help.
+    fn check_welcome(&self) -> Result<()> {
+        match self.dial_error.lock().as_ref() {
+            Some(error) if error.is_lasting() => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    fn why_no_slot(&self, place: Option<usize>) -> Error {
+        match place.map_or_else(|| self.links().next(), |place| self.link(place)) {
+            Some(_) => Error::new(ErrorKind::Busy, "timed out while every stream slot was taken"),
+            None => self.unreachable(),
+        }
+    }
+
+    fn unreachable(&self) -> Error {
+        let error = self.dial_error.lock().clone();
+        error.unwrap_or_else(|| Error::new(ErrorKind::Unavailable, "no gateway answered in time"))
+    }
+}
+
+/// Counts an attempt as waiting for as long as it lives.
+struct Waiting<'a>(&'a AtomicUsize);
+
+impl<'a> Waiting<'a> {
+    fn join(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,226 @@
+//! The task that keeps one place in the pool connected: it redials when the connection is lost,
+//! leaves a gateway that has gone silent, and goes home when it can.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use keelhaul_mux::Connection;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::dial::Refusal;
+use super::gateways::Address;
+use super::{Link, Pool};
+use crate::retry::{at_least, backoff};
+
+/// How long a ping goes unanswered before we look for another gateway.
+const SUSPECT_AFTER: Duration = Duration::from_millis(600);
+
+/// How often a suspect connection is checked for signs of life.
+const RECHECK_EVERY: Duration = Duration::from_millis(50);
+
+/// A paused gateway's kernel still accepts connections. After this long (and up to twice it)
+/// without a welcome, a second gateway is dialled beside the first. Any sooner, and a reconnect
+/// storm would double its own handshakes.
+const HEDGE_AFTER: Duration = Duration::from_millis(1500);
+
+/// How often (and up to twice it) a place that is away from home tries to return.
+const RETURN_EVERY: Duration = Duration::from_secs(2);
+
+/// A connection is replaced at this age (and up to twice it), since only a welcome tells of
+/// gateways that have joined.
+const RENEW_AFTER: Duration = Duration::from_secs(600);
+
+/// A connection that ends sooner than this counts as a failed dial.
+const SHORT_LIVED: Duration = Duration::from_millis(500);
+
+pub(super) async fn keep_connected(pool: Arc<Pool>, index: usize) {
+    let keeper = Keeper { pool: &pool, index };
+    tokio::join!(keeper.supply(), keeper.see_off_retired());
+}
+
+#[derive(Clone, Copy)]
+struct Keeper<'a> {
+    pool: &'a Pool,
+    index: usize,
+}
+
+impl Keeper<'_> {
+    async fn supply(self) {
+        self.pool.directory.look_up_names().await;
+        let mut next = self.connect(None).await;
+        let mut short_lives = 0;
+        loop {
+            let link = self.publish(next);
+            let replacement = tokio::select! {
+                () = link.connection.unusable() => None,
+                other = self.escape(&link) => {
+                    tracing::info!(from = %link.gateway, to = %other.gateway, "left a silent gateway");
+                    link.connection.abort();
+                    Some(other)
+                }
+                home = self.go_home(&link) => Some(home),
+            };
+            let is_short_lived = link.welcomed_at.elapsed() < SHORT_LIVED;
+            short_lives = if is_short_lived { short_lives + 1 } else { 0 };
+            self.retire(link);
+            next = match replacement {
+                Some(link) => link,
+                None => {
+                    sleep(backoff(short_lives)).await;
+                    self.connect(None).await
+                }
+            };
+        }
+    }
+
+    fn publish(self, link: Link) -> Arc<Link> {
+        let link = Arc::new(link);
+        self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
+        if let Some(observer) = &self.pool.observer {
+            observer.connected(self.index, &link.gateway);
+        }
+        *self.pool.places[self.index].link.lock() = Some(link.clone());
+        *self.pool.dial_error.lock() = None;
+        self.pool.changed.notify_waiters();
+        link
+    }
+
+    fn retire(self, link: Arc<Link>) {
+        let place = &self.pool.places[self.index];
+        *place.link.lock() = None;
+        if link.connection.open_streams() > 0 {
+            place.retiring.lock().push(link.connection.clone());
+        }
+        if let Some(observer) = &self.pool.observer {
+            observer.disconnected(self.index);
+        }
+    }
+
+    /// Dials until some gateway other than `except` answers.
+    async fn connect(self, except: Option<&Address>) -> Link {
+        let mut failures = 0;
+        loop {
+            let mut delay = backoff(failures);
+            match self.dial_each(except).await {
+                Ok(link) => return link,
+                Err(None) => {}
+                Err(Some(Refusal { error, retry_after })) => {
+                    delay = delay.max(at_least(retry_after));
+                    *self.pool.dial_error.lock() = Some(error);
+                    self.pool.changed.notify_waiters();
+                }
+            }
+            sleep(delay).await;
+            failures = failures.saturating_add(1);
+            self.pool.directory.look_up_names().await;
+        }
+    }
+
+    /// Dials each gateway once, best first, until one answers.
+    async fn dial_each(self, except: Option<&Address>) -> Result<Link, Option<Refusal>> {
+        let directory = &self.pool.directory;
+        let mut tried = Vec::from_iter(except.cloned());
+        let mut dials = FuturesUnordered::new();
+        let mut refused: Option<Refusal> = None;
+        loop {
+            // A cluster that says it is full gains nothing from being asked at every door.
+            let is_full = refused.as_ref().is_some_and(|refusal| !refusal.retry_after.is_zero());
+            let next = (!is_full).then(|| directory.gateways.lock().choose(self.index, &tried));
+            let is_exhausted = match next.flatten() {
+                Some(address) => {
+                    tried.push(address.clone());
+                    dials.push(directory.dial(self.index, address));
+                    false
+                }
+                None => true,
+            };
+            match timeout(at_least(HEDGE_AFTER), dials.next()).await {
+                Ok(Some(Ok(link))) => return Ok(link),
+                Ok(Some(Err(refusal))) => {
+                    refused = refused.into_iter().chain([refusal]).reduce(Refusal::and)
+                }
+                Ok(None) => return Err(refused),
+                // Some hang and the rest have failed, but those may be back by now.
+                Err(_) if is_exhausted && refused.is_some() => return Err(refused),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Returns a connection to another gateway, once `link` has shown itself to be dead.
+    ///
+    /// Silence alone proves little: this machine, or the network, may be what is slow. So the
+    /// link is given up only if a whole handshake with another gateway completes while its ping
+    /// is still unanswered. With nowhere else to go, it is never given up here.
+    async fn escape(self, link: &Link) -> Link {
+        let connection = &link.connection;
+        loop {
+            gone_silent(connection).await;
+            tokio::select! {
+                other = self.connect(Some(&link.address)) => if is_silent(connection) {
+                    self.pool.directory.gateways.lock().failed(&link.address);
+                    return other;
+                },
+                () = spoken(connection) => {}
+            }
+            self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
+        }
+    }
+
+    /// Returns a connection to this place's home, once `link` is elsewhere or old.
+    async fn go_home(self, link: &Link) -> Link {
+        let directory = &self.pool.directory;
+        let renew_at = link.welcomed_at + at_least(RENEW_AFTER);
+        loop {
+            sleep(at_least(RETURN_EVERY)).await;
+            // A stalled stream can keep a connection for ever. One of those is enough.
+            if !self.pool.places[self.index].retiring.lock().is_empty() {
+                continue;
+            }
+            let is_old = Instant::now() >= renew_at;
+            if is_old {
+                directory.look_up_names().await;
+            }
+            let Some(home) = directory.gateways.lock().home(self.index) else { continue };
+            if (is_old || home != link.address)
+                && let Ok(link) = directory.dial(self.index, home).await
+            {
+                return link;
+            }
+        }
+    }
+
+    /// Lets go of retired connections as their streams end, and cuts off any that goes silent.
+    async fn see_off_retired(self) {
+        loop {
+            sleep(SUSPECT_AFTER).await;
+            let has_successor =
+                self.pool.link(self.index).is_some_and(|link| link.connection.silence().is_zero());
+            self.pool.places[self.index].retiring.lock().retain(|connection| {
+                let is_dead = has_successor && is_silent(connection);
+                if is_dead {
+                    connection.abort();
+                }
+                !is_dead && connection.open_streams() > 0
+            });
+        }
+    }
+}
+
+fn is_silent(connection: &Connection) -> bool {
+    connection.silence() >= SUSPECT_AFTER
+}
+
+async fn gone_silent(connection: &Connection) {
+    while !is_silent(connection) {
+        // Silence grows no faster than time, so there is no need to look sooner.
+        sleep(SUSPECT_AFTER.saturating_sub(connection.silence())).await;
+    }
+}
+
+async fn spoken(connection: &Connection) {
+    while is_silent(connection) {
+        sleep(RECHECK_EVERY).await;
+    }
+}

@@ -1,0 +1,240 @@
+//! The operations that carry no object body: one request, one answer.
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
+use keelhaul_model::checksum::Position;
+use keelhaul_model::object::request::Operation as Request;
+use keelhaul_model::object::{self, BucketPage, Deleted, IdempotencyKey};
+use prost::Message;
+
+use crate::error::{Fault, Result};
+use crate::exchange::Exchange;
+use crate::operation::{Opening, Operation};
+use crate::{
+    BucketInfo, Client, Condition, CopyOptions, DeleteOptions, Entry, ErrorKind, ListOptions,
+    ListPage, ObjectInfo, Written,
+};
+
+/// Several times the largest page of a list.
+const MAX_DOCUMENT_BYTES: usize = 16 << 20;
+
+impl Client {
+    /// Describes an object.
+    pub async fn head(
+        &self,
+        bucket: &str,
+        name: &str,
+        condition: Option<Condition>,
+    ) -> Result<ObjectInfo> {
+        let request = |_| {
+            Request::Head(object::Head {
+                bucket: bucket.to_owned(),
+                name: name.to_owned(),
+                condition: condition.map(Condition::to_wire),
+            })
+        };
+        Operation::read(self)
+            .call(request, Reply::Answer, |info: &ObjectInfo| Some(info.version))
+            .await
+    }
+
+    /// Removes an object, and returns the version that it had. It is no error if there was none.
+    pub async fn delete(
+        &self,
+        bucket: &str,
+        name: &str,
+        options: DeleteOptions,
+    ) -> Result<Option<u64>> {
+        let request = |key| {
+            Request::Delete(object::Delete {
+                bucket: bucket.to_owned(),
+                name: name.to_owned(),
+                key,
+                condition: options.condition.map(Condition::to_wire),
+            })
+        };
+        let mut operation = Operation::write(self, options.key);
+        Ok(operation.call(request, Reply::Answer, |gone: &Deleted| gone.version).await?.version)
+    }
+
+    /// Writes a new object with another's bytes, which do not pass through this client.
+    pub async fn copy(
+        &self,
+        source_bucket: &str,
+        source_name: &str,
+        bucket: &str,
+        name: &str,
+        options: CopyOptions,
+    ) -> Result<Written> {
+        let request = |key| {
+            Request::Copy(object::Copy {
+                bucket: bucket.to_owned(),
+                name: name.to_owned(),
+                key,
+                condition: options.condition.map(Condition::to_wire),
+                metadata: options.metadata.clone(),
+                source_bucket: source_bucket.to_owned(),
+                source_name: source_name.to_owned(),
+                source_condition: options.source_condition.map(Condition::to_wire),
+            })
+        };
+        let mut operation = Operation::write(self, options.key);
+        if options.source_condition.is_some() {
+            operation.retry.distrust_failed_conditions();
+        }
+        operation.call(request, Reply::SlowAnswer, |new: &Written| Some(new.version)).await
+    }
+
+    /// Reads one page of names, in byte order. A page may be short, or even empty, without being
+    /// the last: only an empty `next` says so.
+    pub async fn list_page(&self, bucket: &str, options: &ListOptions) -> Result<ListPage> {
+        let request = |_| {
+            Request::List(object::List {
+                bucket: bucket.to_owned(),
+                prefix: options.prefix.clone(),
+                delimiter: options.delimiter.clone(),
+                start_after: options.start_after.clone(),
+                limit: options.limit,
+                cursor: options.cursor.to_vec(),
+            })
+        };
+        Operation::read(self).call(request, Reply::Body, |_| None).await
+    }
+
+    /// Lists names in byte order, fetching pages as they are needed.
+    ///
+    /// It shows every write that succeeded before it began, but it is no snapshot.
+    pub fn list(
+        &self,
+        bucket: &str,
+        options: ListOptions,
+    ) -> impl Stream<Item = Result<Entry>> + Send + use<> {
+        let first = Some((self.clone(), bucket.to_owned(), options));
+        let pages = stream::try_unfold(first, |next| async {
+            let Some((client, bucket, options)) = next else { return Result::<_>::Ok(None) };
+            let ListPage { entries, next } = client.list_page(&bucket, &options).await?;
+            let next = (!next.is_empty())
+                .then(|| (client, bucket, ListOptions { cursor: next.into(), ..options }));
+            Ok(Some((stream::iter(entries.into_iter().map(Ok)), next)))
+        });
+        pages.try_flatten()
+    }
+
+    /// Makes a bucket.
+    pub async fn create_bucket(&self, bucket: &str) -> Result<BucketInfo> {
+        let request =
+            |key| Request::CreateBucket(object::CreateBucket { bucket: bucket.to_owned(), key });
+        Operation::write(self, None).call(request, Reply::Answer, |_| None).await
+    }
+
+    /// Removes a bucket, if it is empty.
+    pub async fn delete_bucket(&self, bucket: &str) -> Result<()> {
+        let request =
+            |key| Request::DeleteBucket(object::DeleteBucket { bucket: bucket.to_owned(), key });
+        Operation::write(self, None).call(request, Reply::Answer, |_| None).await
+    }
+
+    /// Lists the buckets that the token can see, in order of name.
+    pub async fn list_buckets(&self) -> Result<Vec<BucketInfo>> {
+        let mut buckets: Vec<BucketInfo> = Vec::new();
+        loop {
+            let last = buckets.last().map_or("", |bucket| &bucket.name);
+            let request =
+                |_| Request::ListBuckets(object::ListBuckets { start_after: last.to_owned() });
+            let page: BucketPage =
+                Operation::read(self).call(request, Reply::Body, |_| None).await?;
+            let more = page.more && !page.buckets.is_empty();
+            buckets.extend(page.buckets);
+            if !more {
+                return Ok(buckets);
+            }
+        }
+    }
+
+    /// The cluster's health, as a JSON object. It takes an admin token.
+    pub async fn admin_status(&self) -> Result<String> {
+        let request = |_| Request::AdminStatus(object::AdminStatus {});
+        let parse = |json: Bytes, _: &mut Exchange| {
+            String::from_utf8(json.into()).map_err(|_| Fault::Garbled("the status is not text"))
+        };
+        Operation::read(self).call_with(request, Reply::Body, parse).await
+    }
+}
+
+/// Where a request's result comes.
+#[derive(Clone, Copy, PartialEq)]
+enum Reply {
+    Answer,
+    /// In the answer, after work that grows with the object's size.
+    SlowAnswer,
+    Body,
+}
+
+impl Operation {
+    /// Sends a request until there is a result. `version` picks out what an observer is told.
+    async fn call<T: Message + Default>(
+        &mut self,
+        request: impl Fn(Option<IdempotencyKey>) -> Request,
+        reply: Reply,
+        version: impl Fn(&T) -> Option<u64>,
+    ) -> Result<T> {
+        let parse = |bytes, exchange: &mut Exchange| {
+            let result = T::decode(bytes)?;
+            exchange.set_version(version(&result));
+            Ok(result)
+        };
+        self.call_with(request, reply, parse).await
+    }
+
+    async fn call_with<T>(
+        &mut self,
+        request: impl Fn(Option<IdempotencyKey>) -> Request,
+        reply: Reply,
+        parse: impl Fn(Bytes, &mut Exchange) -> Result<T, Fault>,
+    ) -> Result<T> {
+        loop {
+            let mut exchange =
+                self.open(&request, Opening::without_body(reply == Reply::Body)).await?;
+            let bytes = match reply {
+                Reply::Answer => self.wait("an answer", exchange.stream.answer()).await,
+                Reply::SlowAnswer => self.slow_answer(&exchange).await,
+                Reply::Body => self.wait("an answer", read_document(&exchange)).await,
+            };
+            match bytes.and_then(|bytes| parse(bytes, &mut exchange)) {
+                Ok(result) => {
+                    self.succeed(exchange);
+                    return Ok(result);
+                }
+                Err(fault) => self.recover(exchange, fault).await?,
+            }
+        }
+    }
+
+    /// A gateway that is alive bounds each step of its work, so this waits as long as it takes.
+    /// But one that keeps refusing earns no more time by it.
+    async fn slow_answer(&mut self, exchange: &Exchange) -> Result<Bytes, Fault> {
+        match self.wait("an answer", exchange.stream.answer()).await {
+            Err(Fault::Fatal(error)) if error.kind() == ErrorKind::TimedOut => {
+                self.wait_patiently("an answer", exchange.stream.answer()).await
+            }
+            answer => answer,
+        }
+    }
+}
+
+/// Reads and verifies a body that is not an object.
+async fn read_document(exchange: &Exchange) -> Result<Bytes, Fault> {
+    let mut document = Vec::new();
+    while let Some(block) = exchange.stream.recv().await? {
+        let position = Position { salt: 0, offset: document.len() as u64 };
+        if position.checksum(&block) != block.checksum() {
+            return Err(Fault::Garbled("a block of the answer is damaged"));
+        }
+        if document.len() + block.len() > MAX_DOCUMENT_BYTES {
+            return Err(Fault::Garbled("the answer is too long"));
+        }
+        document.extend_from_slice(&block);
+    }
+    exchange.stream.answer().await?;
+    Ok(document.into())
+}

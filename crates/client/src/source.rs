@@ -1,0 +1,215 @@
+//! Where an upload's bytes come from.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::{Buf, Bytes, BytesMut};
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_mux::Page;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::task::spawn_blocking;
+
+/// The body of an upload.
+///
+/// Reading has two steps, so that a source that is slow holds no memory while it waits, and one
+/// that is ready writes straight into the pages that go to the socket. An error from either step
+/// aborts the upload.
+///
+/// [`Bytes`], [`FileSource`] and [`ReaderSource`] are sources.
+pub trait Source: Send {
+    /// The body's size, if it is known. A body that turns out longer or shorter is not saved.
+    fn size(&self) -> Option<u64>;
+
+    /// Whether the same bytes can be read again, from any offset.
+    ///
+    /// If not, offsets only go forward, and the library keeps what it has sent until a
+    /// checkpoint covers it, within its memory budget.
+    fn is_replayable(&self) -> bool;
+
+    /// Waits until there are bytes at `offset`, and says how many can be had without waiting for
+    /// more. 0 means that the body ends there.
+    ///
+    /// This future may be dropped and asked for again, and must lose nothing by it.
+    fn ready(&mut self, offset: u64) -> impl Future<Output = io::Result<u64>> + Send;
+
+    /// Fills all of `pages` with the bytes from `offset` on, which `ready` has said are there.
+    fn fill(&mut self, offset: u64, pages: Pages)
+    -> impl Future<Output = io::Result<Pages>> + Send;
+}
+
+/// Memory for a [`Source`] to fill. It can be moved to another thread.
+pub struct Pages {
+    pages: Vec<Page>,
+    /// How much of the first page is filled already.
+    skip: usize,
+    len: usize,
+}
+
+impl Pages {
+    /// Room for up to `len` more bytes in `pages`, of which only the first may hold any yet.
+    pub(crate) fn new(pages: Vec<Page>, len: u64) -> Self {
+        let skip = pages.first().map_or(0, |page| page.len());
+        let len = len.min((pages.len() * BLOCK_SIZE - skip) as u64) as usize;
+        Self { pages, skip, len }
+    }
+
+    /// How many bytes to fill.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether there is nothing to fill.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The memory to fill, in order.
+    pub fn slices(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        let (mut skip, mut left) = (self.skip, self.len);
+        self.pages.iter_mut().map(move |page| {
+            let start = std::mem::take(&mut skip);
+            let len = left.min(BLOCK_SIZE - start);
+            left -= len;
+            &mut page.buffer()[start..start + len]
+        })
+    }
+
+    /// Fills the pages from the front of `bytes`.
+    pub(crate) fn copy_from(mut self, mut bytes: impl Buf) -> Self {
+        self.slices().for_each(|slice| bytes.copy_to_slice(slice));
+        self
+    }
+
+    pub(crate) fn into_filled(mut self) -> Vec<Page> {
+        let total = self.skip + self.len;
+        self.pages.truncate(total.div_ceil(BLOCK_SIZE));
+        for (index, page) in self.pages.iter_mut().enumerate() {
+            page.set_len(BLOCK_SIZE.min(total - index * BLOCK_SIZE));
+        }
+        self.pages
+    }
+}
+
+impl Source for Bytes {
+    fn size(&self) -> Option<u64> {
+        Some(self.len() as u64)
+    }
+
+    fn is_replayable(&self) -> bool {
+        true
+    }
+
+    async fn ready(&mut self, offset: u64) -> io::Result<u64> {
+        Ok((self.len() as u64).saturating_sub(offset))
+    }
+
+    async fn fill(&mut self, offset: u64, pages: Pages) -> io::Result<Pages> {
+        Ok(pages.copy_from(&self[offset as usize..]))
+    }
+}
+
+/// A regular file. If it changes during the upload, the upload fails.
+pub struct FileSource {
+    file: Arc<File>,
+    size: u64,
+    modified: SystemTime,
+}
+
+impl FileSource {
+    /// Opens the file at `path`.
+    pub async fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref().to_owned();
+        spawn_blocking(move || Self::new(File::open(path)?)).await?
+    }
+
+    /// The whole of an open file, wherever its cursor is.
+    pub fn new(file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        if !metadata.is_file() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file"));
+        }
+        Ok(Self { file: Arc::new(file), size: metadata.len(), modified: metadata.modified()? })
+    }
+}
+
+impl Source for FileSource {
+    fn size(&self) -> Option<u64> {
+        Some(self.size)
+    }
+
+    fn is_replayable(&self) -> bool {
+        true
+    }
+
+    async fn ready(&mut self, offset: u64) -> io::Result<u64> {
+        if offset >= self.size {
+            // The last moment at which a mix of two states of the file can be kept out.
+            let now = self.file.metadata()?;
+            if (now.len(), now.modified()?) != (self.size, self.modified) {
+                return Err(io::Error::other("the file changed while it was being read"));
+            }
+        }
+        Ok(self.size.saturating_sub(offset))
+    }
+
+    async fn fill(&mut self, mut offset: u64, mut pages: Pages) -> io::Result<Pages> {
+        let file = self.file.clone();
+        let read = move || {
+            for slice in pages.slices() {
+                file.read_exact_at(slice, offset)?;
+                offset += slice.len() as u64;
+            }
+            Ok(pages)
+        };
+        spawn_blocking(read).await?
+    }
+}
+
+/// Anything that can be read once, such as a pipe.
+///
+/// The body ends where the reader does. If a reader can end early without an error, as a pipe
+/// does when its writer dies, give the size.
+pub struct ReaderSource<R> {
+    reader: R,
+    size: Option<u64>,
+    buffer: BytesMut,
+    /// Grows while reads fill it, so that only a fast reader has a large buffer.
+    read_size: usize,
+}
+
+const MAX_READ_SIZE: usize = 16 * BLOCK_SIZE;
+
+impl<R> ReaderSource<R> {
+    /// Reads `reader` to its end, which must come after exactly `size` bytes if that is given.
+    pub fn new(reader: R, size: Option<u64>) -> Self {
+        Self { reader, size, buffer: BytesMut::new(), read_size: BLOCK_SIZE }
+    }
+}
+
+impl<R: AsyncRead + Unpin + Send> Source for ReaderSource<R> {
+    fn size(&self) -> Option<u64> {
+        self.size
+    }
+
+    fn is_replayable(&self) -> bool {
+        false
+    }
+
+    async fn ready(&mut self, _offset: u64) -> io::Result<u64> {
+        if self.buffer.is_empty() {
+            self.buffer.reserve(self.read_size);
+            if self.reader.read_buf(&mut self.buffer).await? >= self.read_size {
+                self.read_size = MAX_READ_SIZE.min(2 * self.read_size);
+            }
+        }
+        Ok(self.buffer.len() as u64)
+    }
+
+    async fn fill(&mut self, _offset: u64, pages: Pages) -> io::Result<Pages> {
+        Ok(pages.copy_from(&mut self.buffer))
+    }
+}

@@ -1,0 +1,253 @@
+//! Uploads: the attempts of one put, and what they carry over from one to the next.
+
+mod backlog;
+mod handle;
+mod reader;
+mod send;
+mod tally;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::object::{Put, PutEnd, request};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_mux::{Account, Block, Lease};
+use prost::Message;
+use tokio::time::{Instant, timeout_at};
+
+use self::backlog::Backlog;
+pub use self::handle::Upload;
+use self::reader::Reader;
+use self::send::Sender;
+use self::tally::{Differs, Tally};
+use crate::error::Fault;
+use crate::operation::{Opening, Operation};
+use crate::{Client, Condition, Error, PutOptions, Result, Source, Written};
+
+/// A body of up to this many blocks leaves with its request, and so takes one round trip.
+const OPENING_BLOCKS: u32 = 16;
+
+/// How long a request waits for the source of a body that may be that small.
+const LINGER: Duration = Duration::from_millis(5);
+
+/// With less than this sent and no checkpoint heard of, asking where to resume is not worth its
+/// round trip.
+const WORTH_RESUMING: u64 = 4 << 20;
+
+impl Client {
+    /// Stores `source` as an object, all at once or not at all.
+    ///
+    /// It returns when the bytes are durable. Dropping the future aborts the upload, unless the
+    /// source has ended already: then it may be saved.
+    pub async fn put(
+        &self,
+        bucket: &str,
+        name: &str,
+        source: impl Source,
+        options: PutOptions,
+    ) -> Result<Written> {
+        let size = source.size();
+        let mut operation = Operation::write(self, options.key);
+        let mut body = Body::new(source, self, options.resume);
+        loop {
+            let (resume, salt) = (body.should_resume(), rand::random());
+            let request = |key| {
+                request::Operation::Put(Put {
+                    bucket: bucket.to_owned(),
+                    name: name.to_owned(),
+                    key,
+                    condition: options.condition.map(Condition::to_wire),
+                    metadata: Some(options.metadata.clone()),
+                    size,
+                    salt,
+                    resume,
+                })
+            };
+            let opening = if resume { Ok(Opening::default()) } else { body.open(salt, size).await };
+            let opening = opening.map_err(|stop| operation.give_up(stop.into_error()))?;
+            let has_ended = opening.end.is_some();
+
+            let mut exchange = operation.open(request, opening).await?;
+            let mut sender =
+                Sender { operation: &mut operation, body: &mut body, exchange: &mut exchange };
+            match sender.run(resume, has_ended).await {
+                Ok(written) => {
+                    exchange.set_version(Some(written.version));
+                    operation.succeed(exchange);
+                    return Ok(written);
+                }
+                Err(Stop::Differs) if resume && body.start_over() => {}
+                Err(Stop::Fault(fault)) => operation.recover(exchange, fault).await?,
+                Err(stop) => operation.recover(exchange, stop.into_error().into()).await?,
+            }
+        }
+    }
+}
+
+/// Why an attempt stopped.
+enum Stop {
+    Fault(Fault),
+    /// The source does not match the checkpoint, or what it gave an earlier attempt.
+    Differs,
+}
+
+impl Stop {
+    fn into_error(self) -> Error {
+        match self {
+            Self::Fault(fault) => fault.into_error(),
+            Self::Differs => Error::new(
+                ErrorKind::ChecksumMismatch,
+                "the source differs from what was sent before with this idempotency key",
+            ),
+        }
+    }
+}
+
+impl<F: Into<Fault>> From<F> for Stop {
+    fn from(fault: F) -> Self {
+        Self::Fault(fault.into())
+    }
+}
+
+impl From<Differs> for Stop {
+    fn from(_: Differs) -> Self {
+        Self::Differs
+    }
+}
+
+/// An upload's bytes, as blocks that can be produced again from any checkpoint.
+struct Body<S> {
+    reader: Reader<S>,
+    tally: Tally,
+    /// There is one if the source cannot be read again.
+    backlog: Option<Backlog>,
+    account: Account,
+    checkpoint: Checkpoint,
+}
+
+/// What is known of the upload's checkpoint.
+#[derive(Clone, Copy, PartialEq)]
+enum Checkpoint {
+    NotHeardOf,
+    Expected,
+    /// It is of other bytes.
+    Useless,
+}
+
+impl<S: Source> Body<S> {
+    fn new(source: S, client: &Client, resume: bool) -> Self {
+        // A backlog needs far more than a stream's share, or its checkpoints would be tiny. As a
+        // tenant of their own, pipes can have that, yet never all that the other streams need.
+        let account = match source.is_replayable() {
+            true => client.shared.uploads.child(),
+            false => client.budget().account("pipes"),
+        };
+        Self {
+            backlog: (!source.is_replayable()).then(Backlog::new),
+            reader: Reader::new(source),
+            tally: Tally::default(),
+            account,
+            checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
+        }
+    }
+
+    fn should_resume(&self) -> bool {
+        match self.checkpoint {
+            Checkpoint::NotHeardOf => self.tally.furthest.size >= WORTH_RESUMING,
+            known => known == Checkpoint::Expected,
+        }
+    }
+
+    /// Has the next attempt ignore the checkpoint, if the source allows it.
+    fn start_over(&mut self) -> bool {
+        self.checkpoint = Checkpoint::Useless;
+        self.backlog.is_none()
+    }
+
+    /// Makes the next block the one after `from`.
+    fn rewind(&mut self, salt: u64, from: BodySum) -> Result<(), Stop> {
+        self.tally.restart(salt, from)?;
+        match self.backlog.as_mut().map(|backlog| backlog.rewind(from.size)) {
+            None => self.reader.seek(from.size),
+            Some(true) => {}
+            Some(false) => {
+                let reason = "its checkpoint is gone, and its source cannot be read again";
+                return Err(Error::new(ErrorKind::Superseded, reason).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts from the beginning, and gathers what can leave with the request.
+    async fn open(&mut self, salt: u64, size: Option<u64>) -> Result<Opening, Stop> {
+        self.rewind(salt, BodySum::default())?;
+        let mut opening = Opening::default();
+        if size.is_some_and(|size| size > u64::from(OPENING_BLOCKS) * BLOCK_SIZE as u64) {
+            return Ok(opening);
+        }
+        opening.body = self.replay(OPENING_BLOCKS)?;
+        let patience = Instant::now() + LINGER;
+        while !self.has_replay()
+            && let Ok(ready) = timeout_at(patience, self.reader.ready()).await
+        {
+            let ready = ready?;
+            // Only surplus memory: the request may yet have to wait for a slot, and must not
+            // keep pages from the streams that would free one.
+            let lease =
+                self.try_lease(ready, OPENING_BLOCKS.saturating_sub(opening.body.len() as u32));
+            if ready > 0 && lease.is_none() && !self.reader.has_room() {
+                break;
+            }
+            opening.body.extend(self.read(ready, lease).await?);
+            if ready == 0 {
+                opening.end = Some(self.trailer()?);
+                break;
+            }
+        }
+        Ok(opening)
+    }
+
+    /// Whether the next block comes from the backlog.
+    fn has_replay(&self) -> bool {
+        self.backlog.as_ref().is_some_and(|backlog| backlog.get(self.tally.sent.size).is_some())
+    }
+
+    /// The next blocks, as far as the backlog has them.
+    fn replay(&mut self, max_blocks: u32) -> Result<Vec<Block>, Differs> {
+        let mut blocks = Vec::new();
+        while blocks.len() < max_blocks as usize
+            && let Some(block) = self.backlog.as_ref().and_then(|b| b.get(self.tally.sent.size))
+        {
+            blocks.push(block.clone().with_checksum(self.tally.add(block)?));
+        }
+        Ok(blocks)
+    }
+
+    fn try_lease(&self, ready: u64, max_blocks: u32) -> Option<Lease> {
+        let pages = self.reader.pages_needed(ready, max_blocks);
+        let may_grow = pages > 0 && !self.backlog.as_ref().is_some_and(Backlog::is_full);
+        may_grow.then(|| self.account.try_lease(pages)).flatten()
+    }
+
+    /// The next blocks from the source, which has `ready` bytes. It must not be cancelled.
+    async fn read(&mut self, ready: u64, lease: Option<Lease>) -> Result<Vec<Block>, Stop> {
+        let pages = self.reader.read(ready, lease).await?;
+        let mut blocks = Vec::with_capacity(pages.len());
+        for page in pages {
+            let checksum = self.tally.add(&page)?;
+            let block = page.into_block(checksum);
+            if let Some(backlog) = &mut self.backlog {
+                backlog.push(block.clone());
+            }
+            blocks.push(block);
+        }
+        Ok(blocks)
+    }
+
+    /// The end mark, once the source has ended.
+    fn trailer(&self) -> Result<Bytes, Differs> {
+        let BodySum { size, checksum } = self.tally.finish()?;
+        Ok(PutEnd { size, checksum }.encode_to_vec().into())
+    }
+}

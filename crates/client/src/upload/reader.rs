@@ -1,0 +1,86 @@
+//! Cuts a source into pages, and holds it to its declared size.
+
+use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_mux::{Lease, Page};
+
+use crate::{Error, Pages, Result, Source};
+
+pub(super) struct Reader<S> {
+    source: S,
+    /// Of the next byte to read.
+    offset: u64,
+    /// The bytes just before `offset`, while they fall short of a block.
+    partial: Option<Page>,
+    has_ended: bool,
+}
+
+impl<S: Source> Reader<S> {
+    pub(super) fn new(source: S) -> Self {
+        Self { source, offset: 0, partial: None, has_ended: false }
+    }
+
+    /// Only for a source that is replayable.
+    pub(super) fn seek(&mut self, offset: u64) {
+        self.offset = offset;
+        self.partial = None;
+        self.has_ended = false;
+    }
+
+    /// Waits until there are bytes to read, and says how many. 0 is the end. Cancel-safe.
+    pub(super) async fn ready(&mut self) -> Result<u64> {
+        if self.has_ended {
+            return Ok(0);
+        }
+        let ready = self.source.ready(self.offset).await.map_err(Error::source_failed)?;
+        let (size, has_ended) = (self.offset.saturating_add(ready), ready == 0);
+        let problem = match self.source.size() {
+            Some(declared) if size > declared => format!("it is longer than {declared} bytes"),
+            Some(declared) if has_ended && size < declared => {
+                format!("it ended after {size} of {declared} bytes")
+            }
+            _ => {
+                self.has_ended = has_ended;
+                return Ok(ready);
+            }
+        };
+        Err(Error::new(ErrorKind::SizeMismatch, problem))
+    }
+
+    /// Whether `ready` more bytes would fill a block.
+    pub(super) fn fills_block(&self, ready: u64) -> bool {
+        ready >= (BLOCK_SIZE - self.partial_len()) as u64
+    }
+
+    /// How many new pages it takes to read `ready` more bytes, into `max_blocks` blocks at most.
+    pub(super) fn pages_needed(&self, ready: u64, max_blocks: u32) -> u32 {
+        let blocks = ready.saturating_add(self.partial_len() as u64).div_ceil(BLOCK_SIZE as u64);
+        (blocks.min(max_blocks.into()) as u32).saturating_sub(self.has_room().into())
+    }
+
+    /// Whether it can read some bytes with no new page.
+    pub(super) fn has_room(&self) -> bool {
+        self.partial.is_some()
+    }
+
+    fn partial_len(&self) -> usize {
+        self.partial.as_ref().map_or(0, |page| page.len())
+    }
+
+    /// Reads as many of the `ready` bytes as fit in `lease`, and returns the pages that are
+    /// complete: the full ones, or at the end, the last.
+    ///
+    /// It must not be cancelled, or bytes that cannot be read again would be lost.
+    pub(super) async fn read(&mut self, ready: u64, mut lease: Option<Lease>) -> Result<Vec<Page>> {
+        let mut pages = Vec::from_iter(self.partial.take());
+        if ready == 0 {
+            return Ok(pages);
+        }
+        pages.extend(std::iter::from_fn(|| lease.as_mut()?.page()));
+        let pages = self.source.fill(self.offset, Pages::new(pages, ready)).await;
+        let pages = pages.map_err(Error::source_failed)?;
+        self.offset += pages.len() as u64;
+        let mut pages = pages.into_filled();
+        self.partial = pages.pop_if(|page| !page.is_full());
+        Ok(pages)
+    }
+}
