@@ -1,11 +1,15 @@
 //! The exit codes that scripts rely on.
 
+use std::io;
 use std::process::ExitCode;
 
 use keelhaul_model::ErrorKind;
 
 /// 3 for "not found", 4 for a failed condition or a reused idempotency key, and otherwise 1.
 pub(crate) fn code(error: &anyhow::Error) -> ExitCode {
+    if error.is::<Interrupted>() {
+        return 130.into();
+    }
     match error.chain().find_map(kind) {
         Some(ErrorKind::NotFound | ErrorKind::BucketNotFound) => 3.into(),
         Some(ErrorKind::ConditionFailed | ErrorKind::KeyReused) => 4.into(),
@@ -14,5 +18,19 @@ pub(crate) fn code(error: &anyhow::Error) -> ExitCode {
 }
 
 fn kind(cause: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
-    cause.downcast_ref::<keelhaul_model::Error>().map(|error| error.kind)
+    let of_client = cause.downcast_ref().map(keelhaul_client::Error::kind);
+    of_client.or(cause.downcast_ref::<keelhaul_model::Error>().map(|error| error.kind))
 }
+
+/// What a shell reports for a program that SIGPIPE has ended.
+pub(crate) const BROKEN_PIPE: u8 = 141;
+
+/// Whether the reader of standard output has gone, as `head` does. That needs no message.
+pub(crate) fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
+/// A signal has ended the command, after it cleaned up.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub(crate) struct Interrupted;

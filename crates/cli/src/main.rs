@@ -3,6 +3,7 @@
 mod allocator;
 mod commands;
 mod exit;
+mod remote;
 mod runtime;
 
 use std::process::ExitCode;
@@ -13,6 +14,9 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(version)]
 struct Cli {
+    // Lets `--config` come before the command's name too. Commands that use it declare it again.
+    #[arg(long, global = true, hide = true)]
+    config: Option<std::path::PathBuf>,
     #[command(subcommand)]
     command: commands::Command,
 }
@@ -23,6 +27,7 @@ fn main() -> ExitCode {
     keelhaul_node::process::raise_file_limit();
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if exit::is_broken_pipe(&error) => exit::BROKEN_PIPE.into(),
         Err(error) => {
             eprintln!("keelhaul: {error:#}");
             exit::code(&error)

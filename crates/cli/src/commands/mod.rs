@@ -1,5 +1,13 @@
 //! The commands, one module each.
 
+mod admin;
+mod cat;
+mod cp;
+mod ls;
+mod mb;
+mod rb;
+mod rm;
+mod stat;
 mod token;
 
 use clap::Subcommand;
@@ -7,8 +15,27 @@ use tracing::Level;
 
 use crate::runtime;
 
+/// One for each connection of a default pool.
+const CLIENT_THREADS: usize = 4;
+
 #[derive(Subcommand)]
 pub(crate) enum Command {
+    /// Make a bucket
+    Mb(mb::Args),
+    /// Remove an empty bucket
+    Rb(rb::Args),
+    /// Copy files and objects: up, down or across
+    Cp(cp::Args),
+    /// Write an object to standard output
+    Cat(cat::Args),
+    /// Describe an object
+    Stat(stat::Args),
+    /// List objects, or buckets
+    Ls(ls::Args),
+    /// Remove objects
+    Rm(rm::Args),
+    /// Look after a cluster
+    Admin(admin::Args),
     /// Issue a client token
     Token(token::Args),
 }
@@ -16,6 +43,14 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Mb(args) => runtime::block_on(Some(1), mb::run(args)),
+            Self::Rb(args) => runtime::block_on(Some(1), rb::run(args)),
+            Self::Cp(args) => runtime::block_on(Some(CLIENT_THREADS), cp::run(args)),
+            Self::Cat(args) => runtime::block_on(Some(1), cat::run(args)),
+            Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
+            Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
+            Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
+            Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),
             Self::Token(args) => runtime::block_on(Some(1), async { token::run(args) }),
         }
     }

@@ -1,0 +1,61 @@
+//! `keelhaul cat`: writes an object to standard output.
+
+use anyhow::{Context, bail, ensure};
+use indicatif::ProgressBar;
+use keelhaul_client::{GetOptions, Range};
+
+use super::cp::local;
+use crate::remote::{Cluster, Url};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// kh://BUCKET/NAME
+    url: Url,
+    /// Only these bytes: START-END (END is inclusive), START- (to the end) or -N (the last N)
+    #[arg(long, value_parser = parse_range, allow_hyphen_values = true)]
+    range: Option<Range>,
+    /// Read this version, even if it has just been replaced or deleted
+    #[arg(long, value_name = "V")]
+    version: Option<u64>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { url, range, version, cluster } = args;
+    url.expect_object()?;
+    let options = GetOptions { range, version, condition: None };
+    let cat = async {
+        let download = cluster.connect()?.get(&url.bucket, &url.name, options).await?;
+        local::drain(download, &local::stdout()?, &ProgressBar::hidden()).await
+    };
+    cat.await.context(url)
+}
+
+fn parse_range(text: &str) -> anyhow::Result<Range> {
+    Ok(match text.split_once('-') {
+        None | Some(("", "")) => bail!("expected START-END, START- or -N"),
+        Some(("", length)) => Range::Suffix(length.parse()?),
+        Some((start, "")) => Range::From(start.parse()?),
+        Some((start, last)) => {
+            let (start, last): (u64, u64) = (start.parse()?, last.parse()?);
+            ensure!(start <= last, "END is before START");
+            Range::Bounded(start..last.saturating_add(1))
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_are_written_as_in_http() {
+        assert_eq!(parse_range("5-5").unwrap(), Range::Bounded(5..6));
+        assert_eq!(parse_range("5-").unwrap(), Range::From(5));
+        assert_eq!(parse_range("-5").unwrap(), Range::Suffix(5));
+        for bad in ["6-5", "5", "-", "a-b", "1-2-3"] {
+            assert!(parse_range(bad).is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The local end of a copy: files, and the standard streams.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, IoSlice, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use indicatif::ProgressBar;
+use keelhaul_client::{Download, ErrorKind};
+use tempfile::NamedTempFile;
+use tokio::task::block_in_place;
+
+/// The most chunks in one write. They hold the download's credit until it returns.
+const WRITE_CHUNKS: usize = 32;
+
+/// Where a download is written, until it is whole.
+pub(super) enum Staged<'a> {
+    /// A file beside `dest`, which is removed if this is dropped.
+    Beside { file: NamedTempFile, dest: &'a Path, may_replace: bool },
+    /// A device or a pipe, which must be written to and not replaced.
+    Direct(File),
+}
+
+impl<'a> Staged<'a> {
+    pub(super) fn create(dest: &'a Path, may_replace: bool) -> anyhow::Result<Self> {
+        block_in_place(|| {
+            let permissions = match fs::metadata(dest) {
+                Ok(_) if !may_replace => return Err(exists()),
+                Ok(old) if old.is_file() => old.permissions(),
+                Ok(_) => return Ok(Self::Direct(File::options().write(true).open(dest)?)),
+                Err(_) => Permissions::from_mode(0o666),
+            };
+            let folder = dest.parent().filter(|folder| *folder != Path::new(""));
+            let folder = folder.unwrap_or(Path::new("."));
+            if !folder.is_dir() {
+                fs::create_dir_all(folder)?;
+            }
+            let mut builder = tempfile::Builder::new();
+            builder.prefix(".keelhaul-").suffix(".part").permissions(permissions);
+            Ok(Self::Beside { file: builder.tempfile_in(folder)?, dest, may_replace })
+        })
+    }
+
+    pub(super) fn file(&self) -> &File {
+        match self {
+            Self::Beside { file, .. } => file.as_file(),
+            Self::Direct(file) => file,
+        }
+    }
+
+    /// Renames the file into place.
+    pub(super) fn commit(self) -> anyhow::Result<()> {
+        let Self::Beside { file, dest, may_replace } = self else { return Ok(()) };
+        let rename = || if may_replace { file.persist(dest) } else { file.persist_noclobber(dest) };
+        match block_in_place(rename).map_err(|failure| failure.error) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(exists()),
+            renamed => Ok(renamed.map(drop)?),
+        }
+    }
+}
+
+fn exists() -> anyhow::Error {
+    keelhaul_model::Error::new(ErrorKind::ConditionFailed, "the file exists").into()
+}
+
+/// Writes all of `download` to `file`, straight from the pages that it arrives in.
+pub(crate) async fn drain(
+    mut download: Download,
+    file: &File,
+    bar: &ProgressBar,
+) -> anyhow::Result<()> {
+    while let Some(first) = download.next().await? {
+        let mut chunks = vec![first];
+        chunks.extend(std::iter::from_fn(|| download.try_next()).take(WRITE_CHUNKS - 1));
+        let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
+        block_in_place(|| write_all(file, &mut slices))?;
+        bar.inc(chunks.iter().map(|chunk| chunk.len() as u64).sum());
+    }
+    Ok(())
+}
+
+fn write_all(mut file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {
+    while !slices.is_empty() {
+        match file.write_vectored(slices) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(written) => IoSlice::advance_slices(&mut slices, written),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Standard input, without the standard library's buffer.
+pub(super) fn stdin() -> io::Result<File> {
+    Ok(io::stdin().as_fd().try_clone_to_owned()?.into())
+}
+
+/// Standard output, without the standard library's search for line ends.
+pub(crate) fn stdout() -> io::Result<File> {
+    let file = io::stdout().as_fd().try_clone_to_owned()?.into();
+    widen_pipe(&file);
+    Ok(file)
+}
+
+/// If `file` is a pipe, lets it hold more than 64 KiB, so that its two ends wake less often.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(super) fn widen_pipe(file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::pipe::fcntl_setpipe_size(file, 1 << 20);
+}

@@ -1,0 +1,132 @@
+//! Works out what goes where.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use futures::stream::{self, BoxStream, StreamExt};
+use futures::{TryStreamExt, future};
+use keelhaul_client::{Client, Entry};
+use tokio::sync::mpsc;
+use walkdir::WalkDir;
+
+use crate::remote::Location::{self, Local, Remote, Standard};
+use crate::remote::Url;
+
+/// One source, and exactly where its copy goes.
+pub(super) struct Pair {
+    pub(super) source: Location,
+    pub(super) dest: Location,
+}
+
+/// The outer error ends the whole copy. The inner one is about a single file or object.
+type Pairs = BoxStream<'static, anyhow::Result<anyhow::Result<Pair>>>;
+
+/// How far the walk of a folder may get ahead of the uploads.
+const WALK_AHEAD: usize = 1024;
+
+/// A copy of one file or object. If `dest` is a folder, the copy keeps the source's name.
+pub(super) fn one(source: Location, dest: Location) -> anyhow::Result<Pair> {
+    let name = match &source {
+        Remote(url) => {
+            ensure!(!url.name.is_empty(), "{url} is a bucket: use -r");
+            Some(url.base_name())
+        }
+        Local(path) => {
+            ensure!(!path.is_dir(), "{source} is a folder: use -r");
+            path.file_name().and_then(|name| name.to_str())
+        }
+        Standard => None,
+    };
+    let name = name.with_context(|| format!("the copy of {source} needs a name in {dest}"));
+    let dest = match dest {
+        Remote(url) if url.is_folder() => Remote(url.join(name?)),
+        Local(path) if path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/") => {
+            Location::under(&path, name?).with_context(|| source.to_string())?
+        }
+        // As `cp` does, write to the file that a link leads to, and leave the link.
+        Local(path) if path.is_file() => Local(path.canonicalize().unwrap_or(path)),
+        dest => dest,
+    };
+    Ok(Pair { source, dest })
+}
+
+/// Copies of everything under `source`, found while the first are being made.
+pub(super) async fn tree(
+    client: &Client,
+    source: &Location,
+    dest: &Location,
+) -> anyhow::Result<Pairs> {
+    match (source, dest) {
+        (Local(folder), Remote(url)) if folder.is_dir() => Ok(walk(folder.clone(), url.folder())),
+        (Remote(url), Local(_) | Remote(_)) if !is_lone_object(client, url).await? => {
+            list(client, url.folder(), dest.clone())
+        }
+        (Remote(_), Standard) => bail!("a folder cannot be copied to standard output"),
+        _ => Ok(stream::iter([Ok(Ok(one(source.clone(), dest.clone())?))]).boxed()),
+    }
+}
+
+/// Whether `url` names an object, with nothing under it.
+async fn is_lone_object(client: &Client, url: &Url) -> anyhow::Result<bool> {
+    if url.is_folder() || client.head(&url.bucket, &url.name, None).await.is_err() {
+        return Ok(false);
+    }
+    let mut inside = client.list(&url.bucket, url.folder().as_prefix()).boxed();
+    Ok(inside.try_next().await.with_context(|| url.clone())?.is_none())
+}
+
+fn walk(folder: PathBuf, dest: Url) -> Pairs {
+    let (sender, mut pairs) = mpsc::channel(WALK_AHEAD);
+    tokio::task::spawn_blocking(move || {
+        let entries = WalkDir::new(&folder).follow_links(true).into_iter();
+        let mut files =
+            entries.filter(|entry| !entry.as_ref().is_ok_and(|e| e.file_type().is_dir()));
+        // It ends early only if nobody wants the rest.
+        _ = files.try_for_each(|entry| {
+            let pair =
+                entry.map_err(Into::into).and_then(|entry| upload_of(&entry, &folder, &dest));
+            sender.blocking_send(pair).map_err(drop)
+        });
+    });
+    stream::poll_fn(move |cx| pairs.poll_recv(cx)).map(Ok).boxed()
+}
+
+fn upload_of(entry: &walkdir::DirEntry, folder: &Path, dest: &Url) -> anyhow::Result<Pair> {
+    let source = Local(entry.path().to_owned());
+    ensure!(entry.file_type().is_file(), "{source} is not a regular file");
+    let name = entry.path().strip_prefix(folder)?.to_str();
+    let name = name.with_context(|| format!("the name of {source} is not UTF-8"))?;
+    Ok(Pair { dest: Remote(dest.join(name)), source })
+}
+
+fn list(client: &Client, folder: Url, dest: Location) -> anyhow::Result<Pairs> {
+    if let Remote(dest) = &dest {
+        // The list would meet the copies, and never end.
+        let is_inside =
+            dest.bucket == folder.bucket && dest.folder().name.starts_with(&folder.name);
+        ensure!(!is_inside, "cannot copy {folder} into itself");
+    }
+    // Other tools mark a folder with an empty object. On a disk, its files will make it.
+    let is_download = matches!(dest, Local(_));
+    let is_wanted = move |Entry { name, object }: &Entry| {
+        let is_marker = name.ends_with('/') && object.as_ref().is_some_and(|o| o.size == 0);
+        future::ready(!(is_download && is_marker))
+    };
+    let entries = client.list(&folder.bucket, folder.as_prefix()).try_filter(is_wanted);
+    let pairs = entries.map(move |entry| {
+        let source = folder.with_name(entry.with_context(|| folder.clone())?.name);
+        Ok(copy_of(source, &folder, &dest))
+    });
+    Ok(pairs.boxed())
+}
+
+fn copy_of(source: Url, folder: &Url, dest: &Location) -> anyhow::Result<Pair> {
+    let name = source.name.strip_prefix(&folder.name);
+    let name = name.with_context(|| format!("{source} is not in {folder}"))?;
+    let dest = match dest {
+        Local(path) => Location::under(path, name).with_context(|| source.clone())?,
+        Remote(url) => Remote(url.folder().join(name)),
+        Standard => Standard,
+    };
+    Ok(Pair { source: Remote(source), dest })
+}

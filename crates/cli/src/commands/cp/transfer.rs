@@ -1,0 +1,143 @@
+//! Copies one file or object.
+
+use std::fs::File;
+use std::io::{self, Seek};
+
+use anyhow::{Context, bail, ensure};
+use indicatif::ProgressBar;
+use keelhaul_client::{
+    Client, Condition, CopyOptions, FileSource, GetOptions, Key, Metadata, ObjectInfo, Pages,
+    PutOptions, ReaderSource, Source,
+};
+use tokio::task::spawn_blocking;
+use tokio_util::task::TaskTracker;
+
+use super::local::{self, Staged};
+use super::plan::Pair;
+use crate::remote::Location::{self, Local, Remote, Standard};
+use crate::remote::{Url, output};
+
+/// A smaller file is sent again sooner than the gateway could say how much of it is saved.
+const WORTH_RESUMING: u64 = 1 << 20;
+
+/// What the copies of one command share.
+pub(super) struct Copier {
+    pub(super) client: Client,
+    pub(super) key: Option<Key>,
+    pub(super) condition: Option<Condition>,
+    pub(super) metadata: Option<Metadata>,
+    pub(super) size: Option<u64>,
+    pub(super) json: bool,
+    pub(super) bar: ProgressBar,
+    pub(super) tasks: TaskTracker,
+}
+
+impl Copier {
+    pub(super) async fn copy(&self, Pair { source, dest }: Pair) -> anyhow::Result<()> {
+        let (url, object) = match (&source, &dest) {
+            (Remote(from), Remote(to)) => (to, self.copy_object(from, to).await),
+            (Remote(url), _) => (url, self.download(url, &dest).await),
+            (_, Remote(url)) => (url, self.upload(&source, url).await),
+            _ => bail!("one of SOURCE and DEST must be kh://BUCKET/NAME"),
+        };
+        let object = object.with_context(|| format!("copying {source} to {dest}"))?;
+        if self.json {
+            let line = output::json(&url.name, &object);
+            match dest {
+                Standard => eprintln!("{line}"),
+                _ => self.bar.suspend(|| output::line(line))?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_object(&self, from: &Url, to: &Url) -> anyhow::Result<ObjectInfo> {
+        ensure!(self.size.is_none(), "--size is for uploads");
+        let options = CopyOptions {
+            key: self.key.clone(),
+            condition: self.condition,
+            source_condition: None,
+            metadata: self.metadata.clone(),
+        };
+        let copied =
+            self.client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options).await?;
+        self.bar.inc_length(copied.size);
+        self.bar.inc(copied.size);
+        Ok(output::written(copied))
+    }
+
+    async fn download(&self, url: &Url, dest: &Location) -> anyhow::Result<ObjectInfo> {
+        ensure!(self.size.is_none(), "--size is for uploads");
+        let may_replace = self.condition != Some(Condition::Absent);
+        let condition = self.condition.filter(|_| may_replace);
+        let options = GetOptions { condition, ..GetOptions::default() };
+        let download = self.client.get(&url.bucket, &url.name, options).await?;
+        let object = download.info().clone();
+        self.bar.inc_length(object.size);
+        if let Local(path) = dest {
+            let staged = Staged::create(path, may_replace)?;
+            local::drain(download, staged.file(), &self.bar).await?;
+            staged.commit()?;
+        } else {
+            local::drain(download, &local::stdout()?, &self.bar).await?;
+        }
+        Ok(object)
+    }
+
+    async fn upload(&self, source: &Location, url: &Url) -> anyhow::Result<ObjectInfo> {
+        let mut file = match source.clone() {
+            Local(path) => spawn_blocking(|| File::open(path)).await??,
+            _ => local::stdin()?,
+        };
+        // What is in /proc says that it is empty, and standard input may have been read from.
+        let metadata = file.metadata()?;
+        if metadata.is_file() && metadata.len() > 0 && file.stream_position()? == 0 {
+            self.put(FileSource::new(file)?, url).await
+        } else {
+            local::widen_pipe(&file);
+            self.put(ReaderSource::new(tokio::fs::File::from_std(file), None), url).await
+        }
+    }
+
+    async fn put(&self, source: impl Source, url: &Url) -> anyhow::Result<ObjectInfo> {
+        let size = self.size.or(source.size());
+        self.bar.inc_length(size.unwrap_or(0));
+        let options = PutOptions {
+            key: self.key.clone(),
+            condition: self.condition,
+            metadata: self.metadata.clone().unwrap_or_default(),
+            resume: self.key.is_some() && source.is_replayable() && size >= Some(WORTH_RESUMING),
+        };
+        let source = Metered { source, size, bar: &self.bar, shown: 0 };
+        Ok(output::written(self.client.put(&url.bucket, &url.name, source, options).await?))
+    }
+}
+
+/// A source that moves a progress bar, and that may be told its size.
+struct Metered<'a, S> {
+    source: S,
+    size: Option<u64>,
+    bar: &'a ProgressBar,
+    /// How far the bar has been moved. Bytes that are sent again do not move it.
+    shown: u64,
+}
+
+impl<S: Source> Source for Metered<'_, S> {
+    fn size(&self) -> Option<u64> {
+        self.size
+    }
+
+    fn is_replayable(&self) -> bool {
+        self.source.is_replayable()
+    }
+
+    async fn ready(&mut self, offset: u64) -> io::Result<u64> {
+        self.bar.inc(offset.saturating_sub(self.shown));
+        self.shown = self.shown.max(offset);
+        self.source.ready(offset).await
+    }
+
+    async fn fill(&mut self, offset: u64, pages: Pages) -> io::Result<Pages> {
+        self.source.fill(offset, pages).await
+    }
+}

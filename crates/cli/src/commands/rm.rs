@@ -1,0 +1,61 @@
+//! `keelhaul rm`: removes an object, or a folder of them.
+
+use anyhow::Context;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, Key};
+
+use crate::remote::{Cluster, Url, batch};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// kh://BUCKET/NAME
+    url: Url,
+    /// Also remove everything under NAME/
+    #[arg(short, long)]
+    recursive: bool,
+    /// Succeed if there is no such object
+    #[arg(short, long)]
+    force: bool,
+    /// Take effect at most once, however often the command is run with this key
+    #[arg(long, value_name = "K")]
+    idempotency_key: Option<String>,
+    /// Only if the object has this version
+    #[arg(long, value_name = "V", conflicts_with = "recursive")]
+    if_version: Option<u64>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
+    let (client, url) = (args.cluster.connect()?, args.url);
+    let options = DeleteOptions {
+        key: args.idempotency_key.map(Key::new),
+        condition: args.if_version.map(Condition::Version),
+    };
+    if args.recursive {
+        return remove_folder(&client, &url, &options).await;
+    }
+    url.expect_object()?;
+    match client.delete(&url.bucket, &url.name, options).await.with_context(|| url.clone())? {
+        None if !args.force => Err(keelhaul_model::Error::from(ErrorKind::NotFound)).context(url),
+        _ => Ok(()),
+    }
+}
+
+async fn remove_folder(client: &Client, url: &Url, options: &DeleteOptions) -> anyhow::Result<()> {
+    let inside = client.list(&url.bucket, url.folder().as_prefix());
+    let inside = inside.map(|entry| Ok(entry.with_context(|| url.clone())?.name));
+    // The name may be an object's as well as a folder's. A token for the folder cannot see that.
+    let is_object = !url.is_folder() && client.head(&url.bucket, &url.name, None).await.is_ok();
+    let itself = stream::iter(is_object.then(|| Ok(url.name.clone())));
+    let jobs = inside.chain(itself).map_ok(|name| {
+        let (client, url, options) = (client.clone(), url.with_name(name), options.clone());
+        async move { client.delete(&url.bucket, &url.name, options).await.map(drop).context(url) }
+    });
+
+    let bar = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("removed {msg}")?);
+    let removed = batch::run(jobs, batch::DEFAULT_JOBS, &bar).await;
+    bar.finish_and_clear();
+    removed.map(drop)
+}

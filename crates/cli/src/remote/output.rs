@@ -1,0 +1,57 @@
+//! How objects are shown, to people and to scripts.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use keelhaul_client::{ObjectInfo, Written};
+use serde_json::{Value, json};
+
+/// Prints a line. Unlike `println!`, it does not panic when the reader has gone.
+pub(crate) fn line(text: impl Display) -> io::Result<()> {
+    writeln!(io::stdout().lock(), "{text}")
+}
+
+/// An object as JSON.
+pub(crate) fn json(name: &str, object: &ObjectInfo) -> Value {
+    let mut value = json!({
+        "name": name,
+        "version": object.version,
+        "size": object.size,
+        "checksum": checksum(object.checksum),
+        "modified": time(object.modified_ms),
+    });
+    if let Some(metadata) = &object.metadata {
+        value["content_type"] = json!(metadata.content_type);
+        value["attributes"] = json!(metadata.attributes);
+    }
+    value
+}
+
+/// The object that a write made.
+pub(crate) fn written(Written { version, size, checksum, modified_ms }: Written) -> ObjectInfo {
+    ObjectInfo { version, size, checksum, modified_ms, metadata: None }
+}
+
+/// In hexadecimal, since many JSON readers would round a 64-bit number.
+pub(crate) fn checksum(checksum: u64) -> String {
+    format!("{checksum:016x}")
+}
+
+/// In UTC, as in RFC 3339.
+pub(crate) fn time(unix_ms: u64) -> String {
+    const LAST_MS_OF_9999: u64 = 253_402_300_799_999;
+    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(LAST_MS_OF_9999));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// `name` with its control characters escaped, so that it takes one line and cannot give orders
+/// to a terminal.
+pub(crate) fn printable(name: &str) -> Cow<'_, str> {
+    if !name.contains(char::is_control) {
+        return name.into();
+    }
+    let escape = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
+    name.chars().map(escape).collect::<String>().into()
+}

@@ -1,0 +1,139 @@
+//! The ways to name an object, a folder of them, or a local file.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, bail, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use keelhaul_client::ListOptions;
+
+const SCHEME: &str = "kh://";
+
+/// `kh://BUCKET/NAME`. The name is taken exactly as written, with no escapes, and may be empty.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Url {
+    pub(crate) bucket: String,
+    pub(crate) name: String,
+}
+
+impl Url {
+    /// Fails unless this names an object.
+    pub(crate) fn expect_object(&self) -> anyhow::Result<()> {
+        ensure!(!self.name.is_empty(), "{self} names a bucket, not an object");
+        Ok(())
+    }
+
+    /// Fails unless this names a bucket.
+    pub(crate) fn expect_bucket(&self) -> anyhow::Result<()> {
+        ensure!(self.name.is_empty(), "{self} names an object, not a bucket");
+        Ok(())
+    }
+
+    pub(crate) fn is_folder(&self) -> bool {
+        self.name.is_empty() || self.name.ends_with('/')
+    }
+
+    /// This as a folder, so that `take-1` covers `take-1/a` but not `take-10/a`.
+    pub(crate) fn folder(&self) -> Self {
+        if self.is_folder() { self.clone() } else { self.join("/") }
+    }
+
+    pub(crate) fn join(&self, rest: &str) -> Self {
+        self.with_name(format!("{}{rest}", self.name))
+    }
+
+    pub(crate) fn with_name(&self, name: String) -> Self {
+        Self { bucket: self.bucket.clone(), name }
+    }
+
+    /// What follows the last slash.
+    pub(crate) fn base_name(&self) -> &str {
+        self.name.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// Lists every name that starts with this one.
+    pub(crate) fn as_prefix(&self) -> ListOptions {
+        ListOptions { prefix: self.name.clone(), ..ListOptions::default() }
+    }
+}
+
+impl FromStr for Url {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let rest = text.strip_prefix(SCHEME).context("expected kh://BUCKET or kh://BUCKET/NAME")?;
+        let (bucket, name) = rest.split_once('/').unwrap_or((rest, ""));
+        ensure!(!bucket.is_empty(), "the bucket's name is missing");
+        Ok(Self { bucket: bucket.to_owned(), name: name.to_owned() })
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{SCHEME}{}/{}", self.bucket, super::output::printable(&self.name))
+    }
+}
+
+/// One end of a copy.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Location {
+    Remote(Url),
+    Local(PathBuf),
+    /// Standard input or output.
+    Standard,
+}
+
+impl Location {
+    pub(crate) fn parser() -> impl TypedValueParser<Value = Self> {
+        OsStringValueParser::new().try_map(|text| match text.to_str() {
+            Some("-") => Ok(Self::Standard),
+            Some(url) if url.starts_with(SCHEME) => url.parse().map(Self::Remote),
+            None if text.as_encoded_bytes().starts_with(SCHEME.as_bytes()) => {
+                bail!("names must be UTF-8")
+            }
+            _ => Ok(Self::Local(text.into())),
+        })
+    }
+
+    /// The place under `folder` for an object whose name, within its own folder, is `name`.
+    ///
+    /// Whoever wrote the object chose the name, so it is not trusted to stay inside (`..`, a
+    /// leading slash), nor to differ from its neighbours once it is a path (`a//b`, `a/./b`).
+    pub(crate) fn under(folder: &Path, name: &str) -> anyhow::Result<Self> {
+        let is_plain = |part: &str| !matches!(part, "" | "." | "..") && !part.contains('\0');
+        ensure!(name.split('/').all(is_plain), "its name is not safe to use as a path");
+        Ok(Self::Local(folder.join(name)))
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Remote(url) => url.fmt(f),
+            Self::Local(path) => f.write_str(&super::output::printable(&path.to_string_lossy())),
+            Self::Standard => f.write_str("-"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_kept_exactly() {
+        let url: Url = "kh://videos//a%20b/../é?x".parse().unwrap();
+        assert_eq!((&*url.bucket, &*url.name), ("videos", "/a%20b/../é?x"));
+        assert!("kh:///name".parse::<Url>().is_err() && "s3://videos".parse::<Url>().is_err());
+    }
+
+    #[test]
+    fn no_name_leads_out_of_a_folder() {
+        for name in ["..", "../x", "a/../../x", "/etc/passwd", "a//b", "./a", "a/", "", "a\0b"] {
+            assert!(Location::under(Path::new("out"), name).is_err(), "{name:?}");
+        }
+        let inside = Location::under(Path::new("out"), "a/..b/c...").unwrap();
+        assert_eq!(inside, Location::Local("out/a/..b/c...".into()));
+    }
+}
