@@ -1,0 +1,64 @@
+//! Finds the chunks of a group that are short of copies, while clients go on writing to it.
+//!
+//! Two things make that cheap and truthful. Differences are nearly always recent, so digests are
+//! used to find a time before which there are none, and only later chunks are listed. And a seal
+//! that is on its way looks just like a missing copy, so a suspect gets a second look.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use keelhaul_model::Error;
+use keelhaul_model::chunk::Status;
+
+use crate::fleet::Fleet;
+use crate::survey::{agree, digest_of};
+use crate::walk::{Copies, Walk};
+
+/// How far back to look for agreement, before comparing everything.
+const AGES_MS: [u64; 5] = [5_000, 30_000, 300_000, 3_600_000, 86_400_000];
+
+/// More suspects than this in one stretch are not seals on their way.
+const MAX_IN_FLIGHT: usize = 256;
+
+pub(crate) struct Comparison<'a>(Walk<'a>);
+
+impl<'a> Comparison<'a> {
+    pub(crate) async fn start(
+        fleet: &'a Fleet,
+        group: u32,
+        nodes: &'a [u32],
+    ) -> Result<Self, Error> {
+        let mut from_ms = 0;
+        for skip_from_ms in AGES_MS.map(|age| crate::now_ms().saturating_sub(age)) {
+            let older =
+                Status { digests: true, groups: vec![group], skip_from_ms, skip_to_ms: u64::MAX };
+            let digest = async |&node: &u32| {
+                Ok::<_, Error>((node, digest_of(&fleet.status(node, older.clone()).await?, group)))
+            };
+            if agree(&try_join_all(nodes.iter().map(digest)).await?) {
+                from_ms = skip_from_ms;
+                break;
+            }
+        }
+        Ok(Self(Walk::new(fleet, group, nodes, from_ms)))
+    }
+
+    /// The chunks of the next stretch that are `short`, and still are after each of the `pauses`.
+    pub(crate) async fn next(
+        &mut self,
+        short: impl Fn(&Copies) -> bool,
+        pauses: impl IntoIterator<Item = Duration>,
+    ) -> Result<Option<Vec<Copies>>, Error> {
+        let Some(mut suspects) = self.0.next().await? else { return Ok(None) };
+        suspects.retain(&short);
+        for pause in pauses {
+            if !(1..=MAX_IN_FLIGHT).contains(&suspects.len()) {
+                break;
+            }
+            tokio::time::sleep(pause).await;
+            suspects = self.0.revisit(&suspects).await?;
+            suspects.retain(&short);
+        }
+        Ok(Some(suspects))
+    }
+}

@@ -1,0 +1,121 @@
+//! The keeper's requests to storage nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::checksum::Position;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{
+    Chunk, ChunkId, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Inventory, InventoryPage, Layout,
+    NodeStatus, Remove, Request, Status,
+};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Account, Credit, Open};
+use keelhaul_node::Node;
+use keelhaul_replicas::{Lane, Replicas};
+use prost::Message;
+use tokio::sync::watch;
+
+/// A node answers these from memory, so one that takes longer is as good as down.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// A fetch queues behind others on a disk that clients are using too.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Well above a full page of an inventory, with the longest names.
+const MAX_RESULT_BYTES: usize = 16 << 20;
+/// So many ids fit in a request.
+const IDS_PER_REMOVE: usize = 200;
+
+/// The storage nodes, by id.
+pub(crate) struct Fleet {
+    replicas: Replicas,
+    account: Account,
+}
+
+impl Fleet {
+    pub(crate) fn new(node: &Node, maps: watch::Receiver<Arc<ClusterMap>>) -> Self {
+        let (tls, budget) = (node.client_tls(), node.budget());
+        let replicas = Replicas::new(tls, budget.clone(), maps, Default::default());
+        Self { replicas, account: budget.account("keeper") }
+    }
+
+    pub(crate) async fn status(&self, node: u32, status: Status) -> Result<NodeStatus, Error> {
+        self.ask(node, Operation::Status(status), STATUS_TIMEOUT).await
+    }
+
+    pub(crate) async fn inventory(
+        &self,
+        node: u32,
+        group: u32,
+        after: Option<ChunkId>,
+    ) -> Result<InventoryPage, Error> {
+        self.ask(node, Operation::Inventory(Inventory { group, after, limit: 0 }), TIMEOUT).await
+    }
+
+    pub(crate) async fn fence(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {
+        let groups = vec![GroupEpoch { group, epoch }];
+        self.ask(node, Operation::Fence(Fence { groups }), TIMEOUT).await
+    }
+
+    pub(crate) async fn fetch(&self, node: u32, fetch: Fetch) -> Result<Fetched, Error> {
+        self.ask(node, Operation::Fetch(fetch), FETCH_TIMEOUT).await
+    }
+
+    pub(crate) async fn remove(&self, node: u32, group: u32, ids: &[ChunkId]) -> Result<(), Error> {
+        for ids in ids.chunks(IDS_PER_REMOVE) {
+            let remove = Remove { group, ids: ids.to_vec() };
+            self.ask::<()>(node, Operation::Remove(remove), TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn drop_group(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {
+        self.ask(node, Operation::DropGroup(DropGroup { group, epoch }), FETCH_TIMEOUT).await
+    }
+
+    /// Every chunk that `layout` names. It reads the layout's manifests, if there are any.
+    pub(crate) async fn chunks(&self, layout: &Layout) -> Result<Vec<Chunk>, Error> {
+        self.replicas.chunks(layout, &self.account).await
+    }
+
+    async fn ask<T: Message + Default>(
+        &self,
+        node: u32,
+        operation: Operation,
+        patience: Duration,
+    ) -> Result<T, Error> {
+        let late = || Error::new(ErrorKind::TimedOut, format!("no answer in {patience:?}"));
+        let body = tokio::time::timeout(patience, self.exchange(node, operation)).await;
+        T::decode(&*body.map_err(|_| late())??)
+            .map_err(|error| Error::new(ErrorKind::Internal, error.to_string()))
+    }
+
+    async fn exchange(&self, node: u32, operation: Operation) -> Result<Vec<u8>, Error> {
+        // Whether a node is up is judged by its status, so nothing may delay that.
+        let lane = if matches!(operation, Operation::Status(_)) { Lane::Small } else { Lane::Bulk };
+        let request = Request { id: rand::random(), operation: Some(operation) };
+        let request = Bytes::from(request.encode_to_vec());
+        let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
+        let stream = self.replicas.open(node, lane, open).await?;
+        let mut body = Vec::new();
+        while let Some(block) = stream.recv().await.map_err(stream_error)? {
+            let position = Position { salt: 0, offset: body.len() as u64 };
+            if position.checksum(&block) != block.checksum() || body.len() > MAX_RESULT_BYTES {
+                return Err(Error::new(ErrorKind::Internal, "a result is damaged or too long"));
+            }
+            body.extend_from_slice(&block);
+        }
+        stream.answer().await.map_err(stream_error)?;
+        Ok(body)
+    }
+}
+
+pub(crate) fn stream_error(error: keelhaul_mux::Error) -> Error {
+    match error {
+        keelhaul_mux::Error::Closed { code, payload } => Error::decode(code, &payload),
+        lost => Error::new(ErrorKind::Unavailable, lost.to_string()),
+    }
+}

@@ -1,0 +1,91 @@
+//! The leader's work, as jobs that each make a pass, rest, and make another.
+
+mod collect;
+mod lingering;
+mod marks;
+mod place;
+mod repair;
+mod restore;
+mod sweep;
+mod watch;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_catalog::{Cursor, Page};
+
+use crate::{Error, Keeper};
+
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
+
+/// A job may be dropped at any await, and its successor may be in another process.
+trait Job {
+    /// For logs and metrics.
+    const NAME: &str;
+
+    /// Does whatever is due, and says how long to rest.
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error>;
+}
+
+/// Runs every job, until it is dropped.
+pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
+    let (watch, observations) = watch::Watch::new();
+    tokio::join!(
+        run(keeper, watch),
+        run(keeper, place::Place::new(observations.clone())),
+        run(keeper, repair::Repair::new(observations)),
+        run(keeper, collect::Collect),
+        run(keeper, collect::Expire::default()),
+        run(keeper, collect::Purge),
+        run(keeper, sweep::Sweep::default()),
+    );
+}
+
+async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {
+    let label = [("job", J::NAME)];
+    let passes = keeper.metrics.passes.get_or_create_owned(&label);
+    let failures = keeper.metrics.failures.get_or_create_owned(&label);
+    loop {
+        let rest = match job.pass(keeper).await {
+            Ok(rest) => {
+                passes.inc();
+                rest
+            }
+            Err(error) => {
+                tracing::warn!(job = J::NAME, %error, "a pass failed");
+                failures.inc();
+                REST_AFTER_FAILURE
+            }
+        };
+        tokio::time::sleep(rest).await;
+    }
+}
+
+/// How long to rest, so that what falls due after `time` is done soon after.
+fn rest_for(time: Duration) -> Duration {
+    (time / 8).clamp(Duration::from_millis(250), Duration::from_secs(3600))
+}
+
+/// A place in a scan of the catalog, which also knows when the scan has ended.
+struct Scan(Option<Cursor>);
+
+impl Scan {
+    fn start() -> Self {
+        Self(Some(Cursor::default()))
+    }
+
+    fn has_ended(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// The items of the next page, which `read` gets.
+    async fn next<T, F>(&mut self, read: impl FnOnce(Cursor) -> F) -> Result<Option<Vec<T>>, Error>
+    where
+        F: Future<Output = Result<Page<T>, keelhaul_catalog::Error>>,
+    {
+        let Some(cursor) = self.0.take() else { return Ok(None) };
+        let page = read(cursor).await?;
+        self.0 = page.next;
+        Ok(Some(page.items))
+    }
+}

@@ -1,0 +1,86 @@
+//! Keeps the cluster map true to the roster, and to what the watch has seen.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_model::chunk::Health;
+use keelhaul_model::cluster::{ClusterMap, StorageNode};
+
+use super::Job;
+use super::watch::{Observation, Observations};
+use crate::placement::{self, Standing};
+use crate::{Config, Error, Keeper};
+
+/// More than one round can add, so that a single late answer changes nothing.
+const DOWN_AFTER: Duration = Duration::from_millis(2500);
+
+pub(super) struct Place {
+    observations: Observations,
+}
+
+impl Place {
+    pub(super) fn new(observations: Observations) -> Self {
+        Self { observations }
+    }
+}
+
+impl Job for Place {
+    const NAME: &str = "place";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        let seen = self.observations.next().await;
+        let current = keeper.map();
+        let mut next = ClusterMap::clone(&current);
+        placement::enrol(&mut next, &keeper.config.roster);
+        for node in &mut next.storage_nodes {
+            // A new leader has heard little silence yet. That is no reason to say a node is up.
+            let silence = seen.silences.get(&node.id);
+            node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
+        }
+        let standings =
+            next.storage_nodes.iter().map(|n| (n.id, standing(n, &seen, &keeper.config)));
+        let standings: HashMap<_, _> = standings.collect();
+        placement::begin_moves(&mut next, |id| *standings.get(&id).unwrap_or(&Standing::Silent));
+
+        let down = next.storage_nodes.iter().filter(|node| node.down).count();
+        let moving = next.groups.iter().filter(|group| !group.leavers.is_empty()).count();
+        keeper.metrics.storage_nodes_down.set(down as i64);
+        keeper.metrics.groups_moving.set(moving as i64);
+        if next != *current {
+            match keeper.catalog.update_map(next).await {
+                Ok(next) => log_changes(&current, &next),
+                // The next pass decides afresh.
+                Err(keelhaul_catalog::Error::Conflict) => drop(keeper.catalog.refresh_map().await?),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(Duration::ZERO)
+    }
+}
+
+fn standing(node: &StorageNode, seen: &Observation, config: &Config) -> Standing {
+    let is_dead =
+        seen.silences.get(&node.id).is_some_and(|&silence| silence >= config.dead_after.0);
+    let is_draining = config.roster.storage.get(&node.name).is_some_and(|listed| listed.drain);
+    match seen.survey.status(node.id) {
+        None if is_dead && node.down => Standing::Dead,
+        None => Standing::Silent,
+        Some(_) if is_draining => Standing::Draining,
+        Some(status) if status.map_epoch > 0 && status.health() == Health::Good => Standing::Fit,
+        Some(_) => Standing::Unfit,
+    }
+}
+
+fn log_changes(old: &ClusterMap, new: &ClusterMap) {
+    for (was, is) in old.storage_nodes.iter().zip(&new.storage_nodes) {
+        match (was.down, is.down) {
+            (false, true) => tracing::warn!(node = is.name, "a storage node is down"),
+            (true, false) => tracing::info!(node = is.name, "a storage node is back"),
+            _ => {}
+        }
+    }
+    let moves =
+        old.groups.iter().zip(&new.groups).filter(|(was, is)| was.epoch != is.epoch).count();
+    tracing::info!(epoch = new.epoch, moves, "the cluster map has changed");
+}

@@ -1,0 +1,127 @@
+//! Chooses which groups to restore, worst first.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::{self, JoinSet};
+use tokio::time::Instant;
+
+use super::Job;
+use super::restore::{Pacer, Restore};
+use super::watch::{Observation, Observations};
+use crate::survey::{Sighting, agree};
+use crate::{Error, Keeper};
+
+/// Groups restored at once: this many, or one for each storage node if that is more.
+const MIN_PARALLEL: usize = 16;
+
+/// How long a group that could not be made whole gives way to others.
+const SETBACK: Duration = Duration::from_secs(3);
+
+pub(super) struct Repair {
+    observations: Observations,
+    /// Groups that need work and have none under way, the worst last.
+    waiting: Vec<Sighting>,
+    /// Each says whether it made its group whole.
+    tasks: JoinSet<bool>,
+    running: HashMap<task::Id, u32>,
+    /// Groups to leave alone, and until when.
+    resting: HashMap<u32, Instant>,
+    pacer: Arc<Pacer>,
+}
+
+impl Repair {
+    pub(super) fn new(observations: Observations) -> Self {
+        let (waiting, tasks, running, resting, pacer) = Default::default();
+        Self { observations, waiting, tasks, running, resting, pacer }
+    }
+
+    /// Each observation replaces the queue, so a group that has just lost a second copy goes to
+    /// the front at once.
+    fn requeue(&mut self, keeper: &Keeper, seen: &Observation) {
+        self.waiting = seen.survey.sightings().into_iter().filter(needs_work).collect();
+        keeper.metrics.groups_to_repair.set(self.waiting.len() as i64);
+        self.resting.retain(|_, until| *until > Instant::now());
+        self.waiting.retain(|Sighting { number, .. }| {
+            !self.resting.contains_key(number) && !self.running.values().any(|it| it == number)
+        });
+        self.waiting.sort_by_key(|sighting| std::cmp::Reverse(full_holders(sighting)));
+    }
+}
+
+impl Job for Repair {
+    const NAME: &str = "repair";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        tokio::select! {
+            seen = self.observations.next() => self.requeue(keeper, &seen),
+            Some(ended) = self.tasks.join_next_with_id() => {
+                let (task, whole) = ended.unwrap_or_else(|panic| (panic.id(), false));
+                if let Some(group) = self.running.remove(&task).filter(|_| !whole) {
+                    self.resting.insert(group, Instant::now() + SETBACK);
+                }
+            }
+        }
+        while self.running.len() < keeper.map().storage_nodes.len().max(MIN_PARALLEL)
+            && let Some(sighting) = self.waiting.pop()
+        {
+            let group = sighting.number;
+            let restore = Restore { keeper: keeper.clone(), pacer: self.pacer.clone(), sighting };
+            let task = self.tasks.spawn(async move {
+                let whole = restore.run().await;
+                whole
+                    .inspect_err(|error| tracing::warn!(group, %error, "repair failed"))
+                    .unwrap_or(false)
+            });
+            self.running.insert(task.id(), group);
+        }
+        Ok(Duration::ZERO)
+    }
+}
+
+fn needs_work(sighting: &Sighting) -> bool {
+    let holders: Vec<_> = sighting.holders().copied().collect();
+    !agree(&holders) || sighting.is_moving() && sighting.can_finish_move()
+}
+
+/// How many nodes seem to hold all that the fullest does: the copies that the group has left.
+fn full_holders(sighting: &Sighting) -> usize {
+    let most = sighting.holders().map(|(_, digest)| digest.chunks).max();
+    sighting.holders().filter(|(_, digest)| Some(digest.chunks) == most).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::chunk::GroupDigest;
+    use keelhaul_model::cluster::Group;
+
+    use super::*;
+
+    /// Members 1 to 3 and then leavers, each with its count of chunks, or `None` if it is silent.
+    fn sighting(nodes: &[Option<u64>]) -> Sighting {
+        let ids: Vec<_> = (1..).take(nodes.len()).collect();
+        let digest = |chunks| GroupDigest { chunks, digest: chunks, ..GroupDigest::default() };
+        let seen = ids.iter().zip(nodes).filter_map(|(&id, &chunks)| Some((id, digest(chunks?))));
+        let (members, leavers) = seen.partition(|(id, _)| *id <= 3);
+        let group = Group { epoch: 2, members: ids[..3].into(), leavers: ids[3..].into() };
+        Sighting { number: 0, group, members, leavers, strays: Vec::new() }
+    }
+
+    #[test]
+    fn a_group_with_one_copy_left_is_worse_than_one_with_two() {
+        let worse = sighting(&[Some(9), Some(0), None]);
+        assert!(full_holders(&worse) < full_holders(&sighting(&[Some(9), Some(9), Some(0)])));
+        assert!(needs_work(&worse));
+        assert!(!needs_work(&sighting(&[Some(9), Some(9), None])));
+    }
+
+    #[test]
+    fn p1_c_a_move_cannot_finish_while_two_holders_are_unheard() {
+        let full = Some(9);
+        assert!(needs_work(&sighting(&[full, full, full, None])));
+        // A write may have been saved on just those two.
+        assert!(!sighting(&[full, full, full, None, None]).can_finish_move());
+        assert!(!sighting(&[full, None, full, full]).can_finish_move());
+    }
+}

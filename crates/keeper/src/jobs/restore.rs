@@ -1,0 +1,204 @@
+//! Makes one group whole. Repairs and moves are the same work:
+//!
+//! 1. If the group is moving, fence its nodes, so that no write under an older epoch can succeed.
+//! 2. Give each member every chunk that any node holds. Absence never deletes.
+//! 3. If that left nothing out, take the leavers off the map, and free their disks.
+//!
+//! No step records that it was done, and each can be done twice. After a crash, start again.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use keelhaul_model::chunk::{Fetch, Holding};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::units::Rate;
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::time::Instant;
+
+use crate::compare::Comparison;
+use crate::survey::{Sighting, ids};
+use crate::walk::Copies;
+use crate::{Error, Keeper};
+
+/// Time for the seals that are on their way to arrive.
+const SECOND_LOOK: Duration = Duration::from_millis(250);
+
+/// A fetch must fit in a request, and be a small step for the rate limit.
+const MAX_FETCH_ENCODED: usize = 7 << 10;
+const MAX_FETCH_BYTES: u64 = 16 << 20;
+
+/// What a chunk costs a disk however small it is, as far as the rate limit goes.
+const CHUNK_OVERHEAD_BYTES: u64 = 4096;
+
+pub(super) struct Restore {
+    pub(super) keeper: Arc<Keeper>,
+    pub(super) pacer: Arc<Pacer>,
+    pub(super) sighting: Sighting,
+}
+
+impl Restore {
+    /// Says whether the members that answer now have everything.
+    pub(super) async fn run(&self) -> Result<bool, Error> {
+        let Sighting { number, group, .. } = &self.sighting;
+        let fleet = &self.keeper.fleet;
+        let (members, holders) = (ids(&self.sighting.members), ids(self.sighting.holders()));
+        if self.sighting.is_moving() {
+            try_join_all(holders.iter().map(|&node| fleet.fence(node, *number, group.epoch)))
+                .await?;
+        }
+
+        let is_short = |copies: &Copies| members.iter().any(|&node| !copies.is_intact_on(node));
+        let mut comparison = Comparison::start(fleet, *number, &holders).await?;
+        let mut whole = true;
+        while let Some(short) = comparison.next(is_short, [SECOND_LOOK]).await? {
+            whole &= self.copy(short, &members).await?;
+        }
+
+        if whole && self.sighting.is_moving() && self.sighting.can_finish_move() {
+            self.retire_leavers().await?;
+            // If this is cut short, the rest are strays, and get the same treatment again.
+            let outsiders = holders.iter().filter(|node| !members.contains(node));
+            try_join_all(outsiders.map(|&node| fleet.drop_group(node, *number, group.epoch)))
+                .await?;
+        }
+        Ok(whole)
+    }
+
+    /// Says whether every member now has each of these chunks, garbage aside.
+    async fn copy(&self, short: Vec<Copies>, members: &[u32]) -> Result<bool, Error> {
+        // A lone copy may be one that the collector could not reach. To copy it would undo that
+        // work, so ask. If it is not garbage, it is the most urgent.
+        let (lone, rest) = short.into_iter().partition(|copies| copies.intact().count() <= 1);
+        let mut short = self.keeper.delete_orphans(self.sighting.number, lone, |_| false).await;
+        short.extend::<Vec<_>>(rest);
+
+        let results = try_join_all(members.iter().map(|&member| self.fill(member, &short))).await?;
+        Ok(results.into_iter().all(|whole| whole))
+    }
+
+    async fn fill(&self, member: u32, short: &[Copies]) -> Result<bool, Error> {
+        let mut whole = true;
+        let mut batch = Batch::default();
+        for copies in short.iter().filter(|copies| !copies.is_intact_on(member)) {
+            let Some(model) = copies.model() else {
+                tracing::error!(chunk = ?copies.key, "no copy of a chunk can be trusted");
+                whole = false;
+                continue;
+            };
+            if !batch.has_room_for(model) {
+                whole &= self.fetch(member, std::mem::take(&mut batch)).await?;
+            }
+            batch.add(model, copies);
+        }
+        Ok(self.fetch(member, batch).await? && whole)
+    }
+
+    async fn fetch(&self, member: u32, batch: Batch) -> Result<bool, Error> {
+        let Keeper { fleet, metrics, config, .. } = &*self.keeper;
+        let count = batch.holdings.len() as u64;
+        if count == 0 {
+            return Ok(true);
+        }
+        let cost = batch.bytes + count * CHUNK_OVERHEAD_BYTES;
+        self.pacer.admit(member, cost, config.repair_rate).await;
+
+        // Damaged copies are sources too: between them they may have every block.
+        let mut sources = Vec::from_iter(batch.sources);
+        // A different first source for each group spreads the reads.
+        let first = self.sighting.number as usize % sources.len().max(1);
+        sources.rotate_left(first);
+        let fetch = Fetch { holdings: batch.holdings, sources, epoch: self.sighting.group.epoch };
+        let failures = fleet.fetch(member, fetch).await?.failures;
+        metrics.repaired_chunks.inc_by(count.saturating_sub(failures.len() as u64));
+        match failures.first() {
+            None => drop(metrics.repaired_bytes.inc_by(batch.bytes)),
+            Some(first) => {
+                let (group, count) = (self.sighting.number, failures.len());
+                tracing::warn!(group, member, count, first.reason, "chunks could not be copied");
+            }
+        }
+        Ok(failures.is_empty())
+    }
+
+    /// Takes the leavers off the map, unless the group has moved again since it was sighted.
+    async fn retire_leavers(&self) -> Result<(), Error> {
+        let Keeper { catalog, .. } = &*self.keeper;
+        // One at a time, or groups that finish together would only undo each other's swaps.
+        let _turn = self.pacer.map_turn.lock().await;
+        let mut map = ClusterMap::clone(&*catalog.refresh_map().await?);
+        let group = map.groups.get_mut(self.sighting.number as usize);
+        let unchanged = group.filter(|group| group.epoch == self.sighting.group.epoch);
+        let group = unchanged.ok_or(keelhaul_catalog::Error::Conflict)?;
+        if !std::mem::take(&mut group.leavers).is_empty() {
+            catalog.update_map(map).await?;
+            tracing::info!(group = self.sighting.number, "a move has ended");
+        }
+        Ok(())
+    }
+}
+
+/// The chunks for one fetch.
+#[derive(Default)]
+struct Batch {
+    holdings: Vec<Holding>,
+    sources: BTreeSet<u32>,
+    encoded: usize,
+    bytes: u64,
+}
+
+impl Batch {
+    fn has_room_for(&self, model: &Holding) -> bool {
+        self.encoded + model.encoded_len() <= MAX_FETCH_ENCODED && self.bytes < MAX_FETCH_BYTES
+    }
+
+    fn add(&mut self, model: &Holding, copies: &Copies) {
+        // With its tag and its length.
+        self.encoded += model.encoded_len() + 3;
+        self.bytes += model.chunk.map_or(0, |chunk| u64::from(chunk.size));
+        self.holdings.push(Holding { damaged: false, ..model.clone() });
+        self.sources.extend(copies.held.iter().map(|(node, _)| *node));
+    }
+}
+
+/// What the groups being restored share: each node's bandwidth, and turns at changing the map.
+#[derive(Default)]
+pub(super) struct Pacer {
+    /// When each node will have had time for all that it was sent.
+    free_at: Mutex<HashMap<u32, Instant>>,
+    map_turn: tokio::sync::Mutex<()>,
+}
+
+impl Pacer {
+    /// Waits until `node` may be sent so many bytes.
+    async fn admit(&self, node: u32, bytes: u64, rate: Rate) {
+        let (now, takes) = (Instant::now(), bytes as f64 / rate.0.max(1) as f64);
+        let start = {
+            let mut nodes = self.free_at.lock();
+            let free_at = nodes.entry(node).or_insert(now);
+            let start = now.max(*free_at);
+            *free_at = start + Duration::from_secs_f64(takes);
+            start
+        };
+        tokio::time::sleep_until(start).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_node_is_held_to_the_rate_and_saves_up_nothing() {
+        let (pacer, rate) = (Pacer::default(), Rate(1000));
+        pacer.admit(1, 1000, rate).await;
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let started = Instant::now();
+        for node in [1, 2, 1, 2, 1, 2] {
+            pacer.admit(node, 2000, rate).await;
+        }
+        assert_eq!(started.elapsed().as_secs(), 4);
+    }
+}

@@ -1,0 +1,121 @@
+//! Finds orphans: chunks that nothing in the catalog names, and no garbage note leads to.
+//!
+//! They come from gateways that died in mid-upload, collections that were cut short, and old disks.
+//! A pass marks every chunk that the catalog names, and then lists what the nodes hold. So the
+//! catalog is asked about a single chunk only if it is unmarked, which nearly none is.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_model::chunk::{Layout, Status};
+
+use super::lingering::Lingering;
+use super::marks::Marks;
+use super::{Job, Scan, rest_for};
+use crate::survey::{Sighting, Survey, ids};
+use crate::walk::{Copies, Key, Walk};
+use crate::{Error, Keeper, now_ms};
+
+/// Passes are spaced so that, on average, they cover no more chunks in a second than this.
+const CHUNKS_PER_SECOND: f64 = 2000.0;
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    /// Uploads that have an unmarked chunk, and no checkpoint.
+    suspects: Lingering<(u64, u64)>,
+}
+
+#[derive(Hash)]
+enum Mark {
+    Chunk(Key),
+    /// It has a checkpoint, so its later chunks may yet be named.
+    Upload((u64, u64)),
+}
+
+impl Job for Sweep {
+    const NAME: &str = "sweep";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        let digests = Status { digests: true, ..Status::default() };
+        let sightings = Survey::take(&keeper.fleet, keeper.map(), &digests).await.sightings();
+        let fullest = |sighting: &Sighting| sighting.holders().map(|(_, it)| it.chunks).max();
+        let chunks: u64 = sightings.iter().filter_map(fullest).sum();
+
+        // A busy cluster has many chunks that are unmarked just because they are new. If a clock
+        // is wrong, that hides an orphan for a while or makes a needless suspect, and no more.
+        let new_from_ms = now_ms().saturating_sub(1000);
+        let marks = mark(keeper, chunks).await?;
+        let is_suspect = |Copies { key, .. }: &Copies| {
+            !(new_from_ms..=now_ms()).contains(&key.started_ms)
+                && !marks.may_contain(Mark::Chunk(*key))
+                && !marks.may_contain(Mark::Upload(upload_of(*key)))
+        };
+        for sighting in sightings.iter().filter(|sighting| fullest(sighting) > Some(0)) {
+            if let Err(error) = self.sweep_group(keeper, sighting, is_suspect).await {
+                tracing::warn!(group = sighting.number, %error, "a group was not swept");
+            }
+        }
+        self.suspects.end_pass();
+        let earned = Duration::from_secs_f64(chunks as f64 / CHUNKS_PER_SECOND);
+        Ok(rest_for(keeper.config.abandon_after.0).max(earned))
+    }
+}
+
+impl Sweep {
+    async fn sweep_group(
+        &mut self,
+        keeper: &Keeper,
+        sighting: &Sighting,
+        is_suspect: impl Fn(&Copies) -> bool,
+    ) -> Result<(), Error> {
+        let holders = ids(sighting.holders());
+        let mut walk = Walk::new(&keeper.fleet, sighting.number, &holders, 0);
+        while let Some(mut chunks) = walk.next().await? {
+            chunks.retain(&is_suspect);
+            let abandoned: HashSet<_> = (chunks.iter().map(|copies| copies.key))
+                .filter(|&key| self.suspects.see(upload_of(key)) >= keeper.config.abandon_after.0)
+                .collect();
+            keeper.delete_orphans(sighting.number, chunks, |key| abandoned.contains(&key)).await;
+        }
+        Ok(())
+    }
+}
+
+/// Scans in the order in which a chunk can move, so that one which moves meanwhile is still seen.
+/// Nothing's safety depends on that: a chunk that is missed is merely looked into.
+async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
+    let catalog = &keeper.catalog;
+    let mut marks = Marks::new(chunks, keeper.node.budget().usage().limit / 2);
+    let mut scan = Scan::start();
+    while let Some(page) = scan.next(|at| async move { catalog.checkpoints(&at).await }).await? {
+        for unfinished in page {
+            for key in keys(keeper, &unfinished.layout).await {
+                marks.insert(Mark::Upload(upload_of(key)));
+            }
+        }
+    }
+    let mut scan = Scan::start();
+    while let Some(page) = scan.next(|at| async move { catalog.objects(&at).await }).await? {
+        for (_, object) in page {
+            keys(keeper, &object.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
+        }
+    }
+    let mut scan = Scan::start();
+    while let Some(page) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
+        for note in page {
+            keys(keeper, &note.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
+        }
+    }
+    Ok(marks)
+}
+
+/// None if a manifest cannot be read. The same failure then keeps those chunks from being condemned.
+async fn keys(keeper: &Keeper, layout: &Layout) -> impl Iterator<Item = Key> + use<> {
+    let chunks = keeper.fleet.chunks(layout).await.unwrap_or_default();
+    chunks.into_iter().map(|chunk| Key::of(&chunk))
+}
+
+fn upload_of(key: Key) -> (u64, u64) {
+    (key.started_ms, key.random)
+}

@@ -1,0 +1,156 @@
+//! The keeper: a cluster's background work, and the report on its health.
+//!
+//! One keeper leads and runs the jobs; any other stands by. A keeper has no disk and remembers
+//! nothing that matters: each job works out what to do from the cluster map, the catalog and what
+//! the storage nodes hold, so a successor simply carries on.
+//!
+//! Leading only saves duplicate work. A keeper may be paused at any line and wake long after it was
+//! replaced, so each thing that it does is safe on its own:
+//!
+//! | It does this | which is safe because |
+//! |---|---|
+//! | changes the map | the change is a compare-and-swap |
+//! | copies a chunk | chunks never change, and a surplus copy is swept up later |
+//! | deletes a chunk | the catalog has proved that nothing can ever name it again |
+//! | drops a group from a node | the node refuses if it has heard of a later epoch |
+
+mod compare;
+mod config;
+mod fleet;
+mod jobs;
+mod metrics;
+mod placement;
+mod reclaim;
+mod report;
+mod server;
+mod survey;
+mod walk;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+pub use config::{Config, Roster, Storage};
+use keelhaul_catalog::Catalog;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_node::{Node, Role, Shutdown};
+use tokio::sync::watch;
+
+use fleet::Fleet;
+use metrics::Metrics;
+
+/// A standby takes over when the leader has shown no life for this long.
+const TERM: Duration = Duration::from_secs(3);
+
+/// Why a keeper could not start, or a job could not finish.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its credentials or addresses cannot be used.
+    #[error(transparent)]
+    Node(#[from] keelhaul_node::Error),
+    /// Its roster describes no possible cluster.
+    #[error("bad roster: {0}")]
+    Roster(String),
+    /// Its config is for another cluster than the catalog is.
+    #[error("the catalog belongs to cluster {0}, and this keeper does not")]
+    WrongCluster(String),
+    /// The catalog failed.
+    #[error(transparent)]
+    Catalog(#[from] keelhaul_catalog::Error),
+    /// A storage node failed.
+    #[error(transparent)]
+    Storage(#[from] keelhaul_model::Error),
+}
+
+/// Runs a cluster's keeper until `shutdown`.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let node = Node::start(&config.node, Role::Keeper).await?;
+    let catalog = Catalog::etcd(config.catalog.endpoints.clone(), &node.client_tls());
+    serve(config, node, catalog, shutdown).await
+}
+
+/// Like [`run`], on a catalog that is open already.
+pub async fn run_on(config: Config, catalog: Catalog, shutdown: Shutdown) -> Result<(), Error> {
+    let node = Node::start(&config.node, Role::Keeper).await?;
+    serve(config, node, catalog, shutdown).await
+}
+
+async fn serve(
+    config: Config,
+    node: Node,
+    catalog: Catalog,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
+    let listener = node.listen()?;
+    let Some(maps) = shutdown.run_until_cancelled(establish_map(&config, &catalog)).await else {
+        return Ok(());
+    };
+    let maps = maps?;
+    let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
+    let keeper = Arc::new(Keeper { config, node, catalog, maps, fleet, metrics });
+    keeper.node.set_ready(true);
+    tokio::join!(server::serve(&keeper, listener, &shutdown), async {
+        keeper.stand_for_office(&shutdown).await;
+        keeper.node.set_ready(false);
+    });
+    Ok(())
+}
+
+/// Makes the cluster's first map unless it has one, waiting for the catalog as long as it takes.
+async fn establish_map(
+    config: &Config,
+    catalog: &Catalog,
+) -> Result<watch::Receiver<Arc<ClusterMap>>, Error> {
+    let first = placement::first_map(&config.node.cluster_id, &config.roster)?;
+    loop {
+        match catalog.create_map(first.clone()).await {
+            Ok(map) if map.cluster_id == first.cluster_id => return Ok(catalog.watch_map().await),
+            Ok(map) => return Err(Error::WrongCluster(map.cluster_id.clone())),
+            Err(error @ keelhaul_catalog::Error::Invalid(_)) => return Err(error.into()),
+            Err(error) => tracing::warn!(%error, "waiting for the catalog"),
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// What the jobs and the report work with.
+struct Keeper {
+    config: Config,
+    node: Node,
+    catalog: Catalog,
+    maps: watch::Receiver<Arc<ClusterMap>>,
+    fleet: Fleet,
+    metrics: Metrics,
+}
+
+impl Keeper {
+    /// Runs the jobs whenever this keeper leads.
+    async fn stand_for_office(self: &Arc<Self>, shutdown: &Shutdown) {
+        let election = || self.catalog.lead("keeper", self.node.name(), TERM);
+        while let Some(leadership) = shutdown.run_until_cancelled(election()).await {
+            tracing::info!("leading");
+            self.metrics.leading.set(1);
+            tokio::select! {
+                () = jobs::run_all(self) => {}
+                () = leadership.lost() => {}
+                () = shutdown.cancelled() => {}
+            }
+            tracing::info!("no longer leading");
+            self.metrics.step_down();
+            leadership.resign().await;
+        }
+    }
+
+    /// The latest map that this process has seen.
+    fn map(&self) -> Arc<ClusterMap> {
+        self.maps.borrow().clone()
+    }
+}
+
+/// The wall clock decides when some work is done, and never whether it is safe.
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, millis)
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,65 @@
+//! What a keeper exports.
+
+use keelhaul_node::Node;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+
+type ByJob = Family<[(&'static str, &'static str); 1], Counter>;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub(crate) leading: Gauge,
+    pub(crate) storage_nodes_down: Gauge,
+    pub(crate) groups_to_repair: Gauge,
+    pub(crate) groups_moving: Gauge,
+    pub(crate) passes: ByJob,
+    pub(crate) failures: ByJob,
+    pub(crate) repaired_chunks: Counter,
+    pub(crate) repaired_bytes: Counter,
+    pub(crate) collected_chunks: Counter,
+    pub(crate) orphan_chunks: Counter,
+    pub(crate) expired_uploads: Counter,
+    pub(crate) purged_records: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn new(node: &Node) -> Self {
+        let metrics = Self::default();
+        node.register(|registry| {
+            let registry = registry.sub_registry_with_prefix("keeper");
+            for (name, help, gauge) in metrics.gauges() {
+                registry.register(name, help, gauge.clone());
+            }
+            registry.register("passes", "Passes that a job finished", metrics.passes.clone());
+            registry.register("failures", "Passes that failed", metrics.failures.clone());
+            for (name, help, counter) in [
+                ("repaired_chunks", "Copies made by repairs and moves", &metrics.repaired_chunks),
+                ("repaired_bytes", "The size of those copies", &metrics.repaired_bytes),
+                ("collected_chunks", "Chunks deleted for garbage notes", &metrics.collected_chunks),
+                ("orphan_chunks", "Chunks deleted that had no note", &metrics.orphan_chunks),
+                ("expired_uploads", "Checkpoints given up on", &metrics.expired_uploads),
+                ("purged_records", "Old receipts, tombstones and fences", &metrics.purged_records),
+            ] {
+                registry.register(name, help, counter.clone());
+            }
+        });
+        metrics
+    }
+
+    /// Only the leader keeps the gauges true, so a standby shows zeros.
+    pub(crate) fn step_down(&self) {
+        for (_, _, gauge) in self.gauges() {
+            gauge.set(0);
+        }
+    }
+
+    fn gauges(&self) -> [(&str, &str, &Gauge); 4] {
+        [
+            ("leading", "1 if this keeper runs the jobs", &self.leading),
+            ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
+            ("groups_to_repair", "Groups whose nodes differ", &self.groups_to_repair),
+            ("groups_moving", "Groups that still have leavers", &self.groups_moving),
+        ]
+    }
+}

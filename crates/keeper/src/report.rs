@@ -1,0 +1,240 @@
+//! The report behind `keelhaul admin status`.
+//!
+//! Operators take `healthy` as leave to stop the next node, so it must never be left over from
+//! before the last one stopped. Nothing here is cached: every fact is observed after the request
+//! arrived. That also lets a standby answer as well as the leader.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use keelhaul_model::ErrorKind;
+use keelhaul_model::chunk::{Health, Status};
+use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use keelhaul_node::Role;
+use serde::Serialize;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Keeper;
+use crate::compare::Comparison;
+use crate::fleet::stream_error;
+use crate::survey::{Sighting, Survey, agree, ids};
+use crate::walk::Copies;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const COUNT_TIMEOUT: Duration = Duration::from_secs(15);
+const PARALLEL_GROUPS: usize = 64;
+
+/// Under load some third copy is always on its way, from a gateway or from repair. A chunk that is
+/// short gets these pauses to become whole, until the report has waited [`LENIENCE`] in all.
+const PAUSES: [Duration; 8] = {
+    let ms = Duration::from_millis;
+    [ms(50), ms(150), ms(300), ms(500), ms(1000), ms(1000), ms(1000), ms(1000)]
+};
+const LENIENCE: Duration = Duration::from_secs(5);
+
+/// When nodes differ by more chunks than this, the difference is a good enough count.
+const MAX_GAP_TO_LIST: u64 = 200;
+
+#[derive(Default, Serialize)]
+pub(crate) struct Report {
+    /// Every node is up and caught up, and every chunk has all its copies.
+    healthy: bool,
+    /// Copies on nodes that are down do not count. When it is large, it is an estimate.
+    under_replicated_chunks: u64,
+    /// Why it is not healthy, for people.
+    problems: Vec<String>,
+    /// Each counted once, with those that await collection.
+    chunks: u64,
+    bytes: u64,
+    copies: usize,
+    groups: usize,
+    moving_groups: usize,
+    map_epoch: u64,
+    reported_by: String,
+    nodes: Vec<NodeReport>,
+}
+
+#[derive(Serialize)]
+struct NodeReport {
+    name: String,
+    role: Role,
+    address: String,
+    up: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    problem: Option<String>,
+    #[serde(flatten)]
+    disk: Option<Disk>,
+}
+
+#[derive(Serialize)]
+struct Disk {
+    capacity_bytes: u64,
+    used_bytes: u64,
+    live_bytes: u64,
+    chunks: u64,
+    damaged_chunks: u64,
+}
+
+pub(crate) async fn make(keeper: &Keeper) -> Report {
+    let mut problems = Vec::new();
+    if !matches!(timeout(PROBE_TIMEOUT, keeper.catalog.refresh_map()).await, Ok(Ok(_))) {
+        problems.push("the cluster map cannot be read".to_owned());
+    }
+    let map = keeper.map();
+    let digests = Status { digests: true, ..Status::default() };
+    let (survey, mut nodes, members) = tokio::join!(
+        Survey::take(&keeper.fleet, map.clone(), &digests),
+        probe_servers(keeper, &map),
+        probe_catalog(keeper),
+    );
+    nodes.extend(members);
+    nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
+    problems
+        .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
+
+    let sightings = survey.sightings();
+    // With a node down the verdict is known, and only the count is wanted.
+    let lenience = if problems.is_empty() { LENIENCE } else { Duration::ZERO };
+    let (short, unverified) = count_short(keeper, &sightings, lenience).await;
+    if short > 0 {
+        problems.push(format!("{short} chunks are short of copies"));
+    }
+    if unverified > 0 {
+        problems.push(format!("{unverified} groups could not be compared"));
+    }
+    let fullest = || sightings.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
+    Report {
+        healthy: problems.is_empty(),
+        under_replicated_chunks: short,
+        problems,
+        chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
+        bytes: fullest().map(|(_, digest)| digest.bytes).sum(),
+        copies: map.groups.first().map_or(0, |group| group.members.len()),
+        groups: map.groups.len(),
+        moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
+        map_epoch: map.epoch,
+        reported_by: keeper.node.name().to_owned(),
+        nodes,
+    }
+}
+
+impl NodeReport {
+    fn new(name: &str, role: Role, address: &str, why_down: Option<String>) -> Self {
+        let (name, address) = (name.to_owned(), address.to_owned());
+        Self { name, role, address, up: why_down.is_none(), problem: why_down, disk: None }
+    }
+}
+
+/// Dials every gateway and keeper.
+async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
+    let dialer = keeper.node.dialer(Default::default());
+    let probe = async |(role, name, address): (Role, &String, &String)| {
+        let server_name = role.node_dns_name(name);
+        let dialled =
+            timeout(PROBE_TIMEOUT, dialer.dial(address, &server_name, Bytes::new())).await;
+        let why_down = match dialled.map(|dialled| dialled.map_err(stream_error)) {
+            Ok(Ok(_)) => None,
+            // The keeper has no token, and only a gateway that serves would say so.
+            Ok(Err(error)) if error.kind == ErrorKind::Unauthenticated => None,
+            Ok(Err(error)) => Some(error.reason),
+            Err(_) => Some("no answer in time".to_owned()),
+        };
+        NodeReport::new(name, role, address, why_down)
+    };
+    let gateways = map.gateways.iter().map(|node| (Role::Gateway, &node.name, &node.address));
+    let keepers = map.keepers.iter().map(|node| (Role::Keeper, &node.name, &node.address));
+    join_all(gateways.chain(keepers).map(probe)).await
+}
+
+/// A member that can answer a linearizable read has a leader, and has caught up with it.
+async fn probe_catalog(keeper: &Keeper) -> Vec<NodeReport> {
+    let members = keeper.catalog.probe_members().await.into_iter();
+    let report = |(shard, address, read): (u32, String, Result<(), keelhaul_catalog::Error>)| {
+        let why_down = read.err().map(|error| error.to_string());
+        NodeReport::new(&format!("shard {shard} at {address}"), Role::Catalog, &address, why_down)
+    };
+    members.map(report).collect()
+}
+
+fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
+    let answer = survey.statuses.get(&node.id).and_then(|answer| answer.as_ref().err());
+    let why_down = answer.map(|error| error.reason.clone());
+    let report = NodeReport::new(&node.name, Role::Storage, &node.address, why_down);
+    let Some(status) = survey.status(node.id) else { return report };
+    let problem = match status.health() {
+        _ if status.map_epoch == 0 => Some("it has not read the cluster map"),
+        _ if node.down => Some("the cluster map still says that it is down"),
+        Health::Full => Some("its disk is full"),
+        Health::Failing => Some("its disk is failing"),
+        Health::Good => None,
+    };
+    let disk = Disk {
+        capacity_bytes: status.capacity_bytes,
+        used_bytes: status.used_bytes,
+        live_bytes: status.live_bytes,
+        chunks: status.chunks,
+        damaged_chunks: status.damaged_chunks,
+    };
+    NodeReport { problem: problem.map(str::to_owned), disk: Some(disk), ..report }
+}
+
+/// How many chunks are short of copies, and in how many groups that is only a guess.
+async fn count_short(keeper: &Keeper, sightings: &[Sighting], lenience: Duration) -> (u64, usize) {
+    let started = Instant::now();
+    let count = async |sighting| {
+        let estimate = estimate_short(sighting);
+        let listing = list_short(keeper, sighting, estimate, started + lenience);
+        match timeout_at(started + COUNT_TIMEOUT, listing).await {
+            Ok(Ok(short)) => (short, 0),
+            _ => (estimate, 1),
+        }
+    };
+    let counts: Vec<_> = sightings.iter().map(count).collect();
+    let counts = futures::stream::iter(counts).buffer_unordered(PARALLEL_GROUPS);
+    counts.fold((0, 0), async |sum, count| (sum.0 + count.0, sum.1 + count.1)).await
+}
+
+/// Lists the group only where its digests leave a doubt. A leaver's copy counts, since readers use
+/// it and it stays until the members have theirs. So a move by itself is no ill health.
+async fn list_short(
+    keeper: &Keeper,
+    sighting: &Sighting,
+    estimate: u64,
+    lenient_until: Instant,
+) -> Result<u64, keelhaul_model::Error> {
+    let wanted = sighting.group.members.len();
+    let counted = ids(sighting.members.iter().chain(&sighting.leavers));
+    if counted.len() < wanted || estimate > MAX_GAP_TO_LIST {
+        return Ok(estimate);
+    }
+    let holders: Vec<_> = sighting.holders().copied().collect();
+    if agree(&holders) {
+        return Ok(0);
+    }
+    let holders = ids(&holders);
+    let is_short =
+        |copies: &Copies| copies.intact().filter(|n| counted.contains(n)).count() < wanted;
+    let pauses = || {
+        let [first, rest @ ..] = PAUSES;
+        std::iter::once(first)
+            .chain(rest.into_iter().take_while(|_| Instant::now() < lenient_until))
+    };
+    let mut comparison = Comparison::start(&keeper.fleet, sighting.number, &holders).await?;
+    let mut short = 0;
+    while let Some(chunks) = comparison.next(is_short, pauses()).await? {
+        short += chunks.len() as u64;
+    }
+    Ok(short)
+}
+
+/// From counts alone: how many more chunks the fullest node has than the last of those needed.
+fn estimate_short(sighting: &Sighting) -> u64 {
+    let most = sighting.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
+    let counted = sighting.members.iter().chain(&sighting.leavers);
+    let mut counts: Vec<_> = counted.map(|(_, digest)| digest.chunks).collect();
+    counts.sort_unstable_by(|a, b| b.cmp(a));
+    let least = counts.get(sighting.group.members.len().saturating_sub(1));
+    most.unwrap_or(0) - least.unwrap_or(&0)
+}

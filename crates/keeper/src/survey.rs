@@ -1,0 +1,102 @@
+//! Every storage node's status, asked for at one moment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use keelhaul_model::Error;
+use keelhaul_model::chunk::{GroupDigest, NodeStatus, Status};
+use keelhaul_model::cluster::{ClusterMap, Group};
+
+use crate::fleet::Fleet;
+
+pub(crate) struct Survey {
+    pub(crate) map: Arc<ClusterMap>,
+    /// One for each storage node of the map.
+    pub(crate) statuses: BTreeMap<u32, Result<NodeStatus, Error>>,
+}
+
+/// What a survey shows of one group. It lists only nodes that answered.
+#[derive(Clone, Debug)]
+pub(crate) struct Sighting {
+    pub(crate) number: u32,
+    pub(crate) group: Group,
+    pub(crate) members: Vec<(u32, GroupDigest)>,
+    pub(crate) leavers: Vec<(u32, GroupDigest)>,
+    /// Nodes that have no part in the group, and yet hold chunks of it: they were away when it
+    /// moved, or have come back with an old disk.
+    pub(crate) strays: Vec<(u32, GroupDigest)>,
+}
+
+impl Survey {
+    pub(crate) async fn take(fleet: &Fleet, map: Arc<ClusterMap>, request: &Status) -> Self {
+        let ask = |id| async move { (id, fleet.status(id, request.clone()).await) };
+        let statuses = join_all(map.storage_nodes.iter().map(|node| ask(node.id))).await;
+        Self { map, statuses: statuses.into_iter().collect() }
+    }
+
+    /// `None` if the node did not answer.
+    pub(crate) fn status(&self, node: u32) -> Option<&NodeStatus> {
+        self.statuses.get(&node)?.as_ref().ok()
+    }
+
+    /// One for each group, in order.
+    pub(crate) fn sightings(&self) -> Vec<Sighting> {
+        let sight = |(number, group): (u32, &Group)| {
+            let digests = |nodes: &[u32]| {
+                let digest = |&node: &u32| Some((node, digest_of(self.status(node)?, number)));
+                nodes.iter().filter_map(digest).collect()
+            };
+            let (members, leavers) = (digests(&group.members), digests(&group.leavers));
+            Sighting { number, group: group.clone(), members, leavers, strays: Vec::new() }
+        };
+        let mut sightings: Vec<_> = (0..).zip(&self.map.groups).map(sight).collect();
+        for (&node, status) in &self.statuses {
+            for digest in status.iter().flat_map(|status| &status.digests) {
+                if let Some(Sighting { group, strays, .. }) =
+                    sightings.get_mut(digest.group as usize)
+                    && digest.chunks + digest.damaged_chunks > 0
+                    && !(group.members.contains(&node) || group.leavers.contains(&node))
+                {
+                    strays.push((node, *digest));
+                }
+            }
+        }
+        sightings
+    }
+}
+
+impl Sighting {
+    /// Whether any node but the members may hold chunks of the group.
+    pub(crate) fn is_moving(&self) -> bool {
+        !(self.group.leavers.is_empty() && self.strays.is_empty())
+    }
+
+    /// A write is saved on two of three. So if all but one of the nodes that were members at any
+    /// time since the last move ended can be heard, each saved chunk is on one that can.
+    pub(crate) fn can_finish_move(&self) -> bool {
+        self.members.len() == self.group.members.len()
+            && self.leavers.len() + 1 >= self.group.leavers.len()
+    }
+
+    /// The members, then the leavers, then the strays.
+    pub(crate) fn holders(&self) -> impl Iterator<Item = &(u32, GroupDigest)> {
+        self.members.iter().chain(&self.leavers).chain(&self.strays)
+    }
+}
+
+/// A node leaves out the groups of which it holds nothing.
+pub(crate) fn digest_of(status: &NodeStatus, group: u32) -> GroupDigest {
+    let found = status.digests.binary_search_by_key(&group, |digest| digest.group);
+    found.map(|at| status.digests[at]).unwrap_or_default()
+}
+
+/// Whether these nodes hold the same chunks, none of them damaged.
+pub(crate) fn agree(digests: &[(u32, GroupDigest)]) -> bool {
+    let content = |digest: &GroupDigest| (digest.chunks, digest.bytes, digest.digest);
+    digests.iter().all(|(_, d)| d.damaged_chunks == 0 && content(d) == content(&digests[0].1))
+}
+
+pub(crate) fn ids<'a>(digests: impl IntoIterator<Item = &'a (u32, GroupDigest)>) -> Vec<u32> {
+    digests.into_iter().map(|(node, _)| *node).collect()
+}
