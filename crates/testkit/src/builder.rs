@@ -1,0 +1,59 @@
+//! Says what cluster a test wants.
+
+use crate::Cluster;
+
+/// Says what cluster a test wants. The defaults are those of `keelhaul cluster up`.
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct Builder {
+    pub(crate) arguments: Vec<String>,
+    pub(crate) environment: Vec<(String, String)>,
+}
+
+impl Builder {
+    /// So many gateways: `gateway-0` and up.
+    pub fn gateways(self, count: usize) -> Self {
+        self.argument(format!("--gateways={count}"))
+    }
+
+    /// So many storage nodes: `storage-0` and up.
+    pub fn storage(self, count: usize) -> Self {
+        self.argument(format!("--storage={count}"))
+    }
+
+    /// So many catalog shards. Member 2 of shard 0 is `catalog-0-2`.
+    pub fn catalog_shards(self, count: usize) -> Self {
+        self.argument(format!("--catalog-shards={count}"))
+    }
+
+    /// Each gateway's budget, such as `"64MiB"`.
+    pub fn gateway_memory(self, size: &str) -> Self {
+        self.set(&format!("gateway.node.memory={size}"))
+    }
+
+    /// A config field for every node of a role, such as `"keeper.grace=2s"`.
+    pub fn set(self, setting: &str) -> Self {
+        self.argument(format!("--set={setting}"))
+    }
+
+    /// An environment variable for every node and every command.
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.environment.push((name.into(), value.into()));
+        self
+    }
+
+    /// Starts the cluster, and returns once it serves.
+    pub fn start(self) -> Cluster {
+        Cluster::up(self)
+    }
+
+    /// Starts `keelhaul serve` in place of a cluster. Its one node is called `serve`.
+    pub fn serve(self) -> Cluster {
+        Cluster::serve(self)
+    }
+
+    fn argument(mut self, argument: String) -> Self {
+        self.arguments.push(argument);
+        self
+    }
+}

@@ -1,0 +1,283 @@
+//! A running cluster, and the faults that can be done to it.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::programs::{build_catalog, stdout_of};
+use crate::seat::Seat;
+use crate::{Builder, PATIENCE, comes_true, keelhaul, wait_until};
+
+/// Waits for its input to close, which happens however the test ends, even by SIGKILL.
+const JANITOR: &str = r#"read _; "$0" cluster down --force "$1" 2>/dev/null; rm -rf "$1""#;
+
+/// How much of each node's log a failed test shows.
+const LOG_LINES: usize = 25;
+
+/// A running cluster in a temporary folder. Both go when it is dropped.
+pub struct Cluster {
+    dir: PathBuf,
+    environment: Vec<(String, String)>,
+    janitor: Child,
+    server: Option<Child>,
+    _seat: Seat,
+}
+
+/// A node, as `keelhaul cluster status` describes it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeStatus {
+    /// Such as `storage-0`.
+    pub name: String,
+    /// `gateway`, `storage`, `catalog` or `keeper`.
+    pub role: String,
+    /// `None` when it is down.
+    pub pid: Option<i32>,
+    /// Where it serves.
+    pub address: String,
+    /// The URL of its metrics.
+    pub metrics: String,
+    /// Its disk.
+    pub data_dir: PathBuf,
+    /// Its log file.
+    pub log: PathBuf,
+}
+
+impl Cluster {
+    /// Starts the default cluster.
+    pub fn start() -> Self {
+        Self::builder().start()
+    }
+
+    /// Describes another.
+    pub fn builder() -> Builder {
+        Builder::default()
+    }
+
+    pub(crate) fn up(builder: Builder) -> Self {
+        build_catalog();
+        let cluster = Self::empty(builder.environment);
+        stdout_of(cluster.control("up").arg("--detach").args(builder.arguments));
+        cluster
+    }
+
+    pub(crate) fn serve(builder: Builder) -> Self {
+        let mut cluster = Self::empty(builder.environment);
+        let log = File::options().create(true).append(true).open(cluster.dir.join("log"));
+        let mut command = cluster.command();
+        command.arg("serve").arg(&cluster.dir).args(builder.arguments);
+        command.stdout(Stdio::null()).stderr(log.expect("a log file"));
+        let server = cluster.server.insert(command.spawn().expect("keelhaul serve"));
+        wait_until("the server has made its folder", || {
+            assert_eq!(server.try_wait().ok().flatten(), None, "the server stopped");
+            cluster.dir.join("serve.pid").exists()
+        });
+        wait_until("the server is ready", || cluster.get("serve", "/readyz").is_some());
+        cluster
+    }
+
+    fn empty(environment: Vec<(String, String)>) -> Self {
+        let seat = Seat::take();
+        let dir = tempfile::Builder::new().prefix("keelhaul-test-").tempdir();
+        let dir = dir.expect("a temporary folder").keep();
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", JANITOR]).arg(keelhaul()).arg(&dir);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        // In a group of its own, so that it survives whatever ends the test's.
+        let janitor = janitor.process_group(0).spawn().expect("sh");
+        Self { dir, environment, janitor, server: None, _seat: seat }
+    }
+
+    /// The cluster's folder. Tests may keep their own files in it.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// A config for clients, with every right.
+    pub fn client_config(&self) -> PathBuf {
+        self.dir.join("client.toml")
+    }
+
+    /// The `keelhaul` binary, set to be this cluster's client.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(keelhaul());
+        command.env("KEELHAUL_CONFIG", self.client_config()).envs(self.environment.clone());
+        command
+    }
+
+    /// Runs `keelhaul` with these arguments. It must succeed. Gives its standard output.
+    #[track_caller]
+    pub fn run(&self, arguments: &[&str]) -> String {
+        stdout_of(self.command().args(arguments))
+    }
+
+    fn control(&self, verb: &str) -> Command {
+        let mut command = self.command();
+        command.args(["cluster", verb]).arg(&self.dir);
+        command
+    }
+
+    /// Every node, as it is now.
+    pub fn nodes(&self) -> Vec<NodeStatus> {
+        self.try_nodes().expect("cluster status")
+    }
+
+    fn try_nodes(&self) -> Option<Vec<NodeStatus>> {
+        let output = self.control("status").arg("--json").output().ok()?;
+        let mut status: Value = serde_json::from_slice(&output.stdout).ok()?;
+        serde_json::from_value(status.get_mut("nodes")?.take()).ok()
+    }
+
+    /// One node, as it is now.
+    #[track_caller]
+    pub fn node(&self, name: &str) -> NodeStatus {
+        let node = self.nodes().into_iter().find(|node| node.name == name);
+        node.unwrap_or_else(|| panic!("there is no node {name}"))
+    }
+
+    /// The names of the nodes that have `role`.
+    pub fn names(&self, role: &str) -> Vec<String> {
+        self.nodes().into_iter().filter(|node| node.role == role).map(|node| node.name).collect()
+    }
+
+    /// Ends a node with SIGKILL, if it runs, and waits until it is gone.
+    pub fn kill(&self, name: &str) {
+        self.end(name, Signal::KILL);
+    }
+
+    /// Ends a node with SIGTERM, if it runs, and waits until it has drained and gone.
+    pub fn terminate(&self, name: &str) {
+        self.end(name, Signal::TERM);
+    }
+
+    fn end(&self, name: &str, signal: Signal) {
+        let Some(pid) = self.node(name).pid else { return };
+        send(pid, signal);
+        // One thread is left of a process that nobody has waited for.
+        let threads = || fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
+        wait_until("the node has ended", || threads() <= 1 && self.node(name).pid != Some(pid));
+    }
+
+    /// Freezes a node with SIGSTOP.
+    pub fn pause(&self, name: &str) {
+        send(self.node(name).pid.expect("a running node"), Signal::STOP);
+    }
+
+    /// Wakes a paused node.
+    pub fn resume(&self, name: &str) {
+        send(self.node(name).pid.expect("a paused node"), Signal::CONT);
+    }
+
+    /// Starts a node that is down.
+    pub fn start_node(&self, name: &str) {
+        stdout_of(self.control("start").arg(name));
+    }
+
+    /// Kills a node and starts it again.
+    pub fn restart(&self, name: &str) {
+        self.kill(name);
+        self.start_node(name);
+    }
+
+    /// Kills every node at once, and starts the cluster again.
+    pub fn restart_all(&self) {
+        stdout_of(self.control("down").arg("--force"));
+        stdout_of(self.control("up").arg("--detach"));
+    }
+
+    /// Kills a node and deletes its data. It stays down.
+    pub fn wipe(&self, name: &str) {
+        self.kill(name);
+        let data_dir = self.node(name).data_dir;
+        if data_dir.exists() {
+            fs::remove_dir_all(data_dir).expect("deleting the data folder");
+        }
+    }
+
+    /// The sum of a node's samples of `metric`: of all of them, or, given as `name{label="value"}`,
+    /// of those that have the label. It is 0 if there are none.
+    #[track_caller]
+    pub fn metric(&self, name: &str, metric: &str) -> f64 {
+        let text = self.get(name, "/metrics").unwrap_or_else(|| panic!("{name} shows no metrics"));
+        fn split(series: &str) -> (&str, &str) {
+            series.trim_end_matches('}').split_once('{').unwrap_or((series, ""))
+        }
+        let (wanted, label) = split(metric);
+        let samples = text.lines().filter_map(|line| {
+            let (series, value) = line.rsplit_once(' ')?;
+            let (found, labels) = split(series);
+            (found == wanted && labels.contains(label)).then(|| value.parse::<f64>().ok())?
+        });
+        samples.fold(0.0, |sum, sample| sum + sample)
+    }
+
+    /// A page from a node's monitoring endpoint, if it answers 200.
+    pub fn get(&self, name: &str, path: &str) -> Option<String> {
+        let url = self.node(name).metrics;
+        let mut socket = TcpStream::connect(url.split('/').nth(2)?).ok()?;
+        socket.set_read_timeout(Some(PATIENCE)).ok()?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
+        let mut response = String::new();
+        socket.read_to_string(&mut response).ok()?;
+        let (head, body) = response.split_once("\r\n\r\n")?;
+        (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
+    }
+
+    /// What `keelhaul admin status --json` prints; if that is not JSON, its error as a string.
+    pub fn admin_status(&self) -> Value {
+        let output = self.command().args(["admin", "status", "--json"]).output().expect("keelhaul");
+        serde_json::from_slice(&output.stdout)
+            .unwrap_or_else(|_| String::from_utf8_lossy(&output.stderr).into())
+    }
+
+    /// Waits until every node is up and every chunk has all its copies.
+    #[track_caller]
+    pub fn wait_healthy(&self) {
+        self.wait_status("the cluster is healthy", |status| status["healthy"] == true);
+    }
+
+    /// Waits until the admin status meets `condition`, and gives that status.
+    #[track_caller]
+    pub fn wait_status(&self, what: &str, mut condition: impl FnMut(&Value) -> bool) -> Value {
+        let mut status = Value::Null;
+        let met = comes_true(|| {
+            status = self.admin_status();
+            condition(&status)
+        });
+        assert!(met, "gave up waiting until {what}: {status:#}");
+        status
+    }
+
+    fn show_logs(&self) {
+        let nodes = self.try_nodes().map(|nodes| nodes.into_iter().map(|node| node.log).collect());
+        for log in nodes.unwrap_or_else(|| vec![self.dir.join("log")]) {
+            let text = fs::read_to_string(&log).unwrap_or_default();
+            let lines: Vec<_> = text.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_LINES)..].join("\n");
+            eprintln!("---- {} ----\n{tail}", log.display());
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.show_logs();
+        }
+        if let Some(server) = &mut self.server {
+            server.kill().and_then(|()| server.wait()).ok();
+        }
+        // Waiting closes the janitor's input, which sets it to work.
+        self.janitor.wait().ok();
+    }
+}
+
+fn send(pid: i32, signal: Signal) {
+    kill_process(Pid::from_raw(pid).expect("a positive pid"), signal).expect("a live process");
+}

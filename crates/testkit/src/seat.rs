@@ -1,0 +1,33 @@
+//! Limits how many clusters run at once, so that tests do not starve one another into timeouts.
+
+use std::fs::File;
+use std::thread;
+use std::time::Duration;
+
+use crate::keelhaul;
+
+const CORES_PER_CLUSTER: usize = 4;
+
+/// The right to run a cluster. It is a file lock, so it holds across test processes, and ends
+/// with its holder.
+pub(crate) struct Seat {
+    _lock: File,
+}
+
+impl Seat {
+    pub(crate) fn take() -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        // At least two: a light test can then overlap a slow one, even on a laptop.
+        let seats = (cores / CORES_PER_CLUSTER).max(2);
+        loop {
+            for seat in 0..seats {
+                let path = keelhaul().with_file_name(format!(".cluster-seat-{seat}"));
+                let file = File::create(path).expect("a lock file in the build folder");
+                if file.try_lock().is_ok() {
+                    return Self { _lock: file };
+                }
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
