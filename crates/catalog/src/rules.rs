@@ -228,6 +228,17 @@ pub(crate) fn resume(
     })
 }
 
+/// Throws away the key's checkpoint, if another attempt holds one.
+pub(crate) fn start_over(view: &mut View<'_>, intent: &Intent, now_ms: u64) -> Result<Verdict<()>> {
+    admit(view, intent)?.and_then(|state| {
+        if let Some(progress) = state.progress.filter(|old| Some(old.holder) != intent.upload) {
+            view.remove(intent.position.checkpoint(&intent.key.digest));
+            evict(view, &intent.position, progress, now_ms);
+        }
+        Ok(Verdict::Proceed(()))
+    })
+}
+
 /// Records a checkpoint, unless another attempt holds the key's. Says whether it did.
 pub(crate) fn checkpoint(
     view: &mut View<'_>,

@@ -197,6 +197,11 @@ impl Write {
         }
     }
 
+    /// Throws away what earlier attempts achieved, so that this one can make checkpoints of its own.
+    pub async fn start_over(&self) -> Result<()> {
+        self.step(|view| rules::start_over(view, &self.0.intent, now_ms())).await.map(drop)
+    }
+
     /// Makes a prefix durable. False means that another attempt holds the key's checkpoint, or
     /// has committed: carry on, and the commit will report whichever wins.
     ///

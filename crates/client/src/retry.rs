@@ -158,11 +158,12 @@ impl Retry {
     /// While an earlier attempt is in doubt, only an answer that comes from a receipt is
     /// definite: that attempt would meet the same receipt, however late it arrived.
     fn verdict(&self, fault: Fault) -> Error {
-        let has_receipt = match fault.kind() {
-            ErrorKind::KeyReused => true,
-            ErrorKind::ConditionFailed => self.conditions_have_receipts,
-            _ => false,
-        };
+        let has_receipt = matches!(fault, Fault::Answered(_))
+            && match fault.kind() {
+                ErrorKind::KeyReused => true,
+                ErrorKind::ConditionFailed => self.conditions_have_receipts,
+                _ => false,
+            };
         match fault {
             fault if self.in_doubt && !has_receipt => fault.into_error().in_doubt(),
             Fault::Answered(error) if error.kind == ErrorKind::OutcomeUnknown => {

@@ -28,6 +28,9 @@ pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
     let id = new_upload_id();
     let write = Box::pin(begin(call, &put, id)).await?;
     let (mut salt, mut saved) = (put.salt, Saved::default());
+    if put.start_over {
+        Box::pin(write.start_over()).await?;
+    }
     if put.resume {
         match Box::pin(write.resume()).await? {
             Resume::Afresh => {}

@@ -11,6 +11,7 @@ on_both_engines!(
     p3_c_an_overtaken_attempt_reports_its_successors_result,
     p2_d_an_overtaken_attempt_never_commits,
     p2_d_an_attempt_that_starts_afresh_leaves_the_checkpoint_alone,
+    p3_d_starting_over_frees_the_checkpoint_and_fences_its_holder,
     p3_g_a_checkpoint_keeps_an_old_key_alive,
 );
 
@@ -79,6 +80,18 @@ async fn p2_d_an_attempt_that_starts_afresh_leaves_the_checkpoint_alone(world: W
     assert_eq!(gateway.notes().await[0].layout, holder.layout);
     assert_eq!(gateway.references(&rival.write.owner()).await, Ok(vec![rival.layout]));
     assert_eq!(holder.with("back").finish().await, Ok(written));
+}
+
+async fn p3_d_starting_over_frees_the_checkpoint_and_fences_its_holder(world: World) {
+    let gateway = world.gateway();
+    let holder = checkpointed(&gateway, "a", key("k")).await;
+    let other = gateway.upload("a", key("k"), "other").await;
+    other.write.start_over().await.unwrap();
+
+    assert_eq!(gateway.notes().await[0].layout, holder.layout);
+    assert_eq!(holder.with("back").finish().await, Err(Error::Superseded));
+    assert_eq!(other.write.checkpoint(other.progress()).await, Ok(true));
+    assert_eq!(resumed(&gateway, "a", key("k")).await.layout, other.layout);
 }
 
 async fn p3_g_a_checkpoint_keeps_an_old_key_alive(world: World) {

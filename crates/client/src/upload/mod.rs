@@ -52,6 +52,7 @@ impl Client {
         let mut body = Body::new(source, self, options.resume);
         loop {
             let (resume, salt) = (body.should_resume(), rand::random());
+            let start_over = body.checkpoint == Checkpoint::Useless;
             let request = |key| {
                 request::Operation::Put(Put {
                     bucket: bucket.to_owned(),
@@ -62,25 +63,33 @@ impl Client {
                     size,
                     salt,
                     resume,
+                    start_over,
                 })
             };
             let opening = if resume { Ok(Opening::default()) } else { body.open(salt, size).await };
-            let opening = opening.map_err(|stop| operation.give_up(stop.into_error()))?;
+            let opening =
+                opening.map_err(|stop| operation.give_up(stop.into_fault().into_error()))?;
             let has_ended = opening.end.is_some();
 
             let mut exchange = operation.open(request, opening).await?;
             let mut sender =
                 Sender { operation: &mut operation, body: &mut body, exchange: &mut exchange };
-            match sender.run(resume, has_ended).await {
+            let fault = match sender.run(resume, has_ended).await {
                 Ok(written) => {
                     exchange.set_version(Some(written.version));
                     operation.succeed(exchange);
                     return Ok(written);
                 }
-                Err(Stop::Differs) if resume && body.start_over() => {}
-                Err(Stop::Fault(fault)) => operation.recover(exchange, fault).await?,
-                Err(stop) => operation.recover(exchange, stop.into_error().into()).await?,
+                Err(Stop::Differs) if resume && body.backlog.is_none() => {
+                    body.checkpoint = Checkpoint::Useless;
+                    continue;
+                }
+                Err(stop) => stop.into_fault(),
+            };
+            if fault.kind() == ErrorKind::Superseded {
+                body.checkpoint = Checkpoint::Expected;
             }
+            operation.recover(exchange, fault).await?;
         }
     }
 }
@@ -93,13 +102,11 @@ enum Stop {
 }
 
 impl Stop {
-    fn into_error(self) -> Error {
+    fn into_fault(self) -> Fault {
+        let reason = "the source differs from what was sent with it before";
         match self {
-            Self::Fault(fault) => fault.into_error(),
-            Self::Differs => Error::new(
-                ErrorKind::ChecksumMismatch,
-                "the source differs from what was sent before with this idempotency key",
-            ),
+            Self::Fault(fault) => fault,
+            Self::Differs => Error::new(ErrorKind::KeyReused, reason).into(),
         }
     }
 }
@@ -157,12 +164,6 @@ impl<S: Source> Body<S> {
             Checkpoint::NotHeardOf => self.tally.furthest.size >= WORTH_RESUMING,
             known => known == Checkpoint::Expected,
         }
-    }
-
-    /// Has the next attempt ignore the checkpoint, if the source allows it.
-    fn start_over(&mut self) -> bool {
-        self.checkpoint = Checkpoint::Useless;
-        self.backlog.is_none()
     }
 
     /// Makes the next block the one after `from`.
