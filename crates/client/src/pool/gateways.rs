@@ -13,9 +13,6 @@ use tokio::time::Instant;
 /// More than any cluster has. It bounds what a gateway can make us remember.
 const MAX_GATEWAYS: usize = 2048;
 
-/// How long a failure counts against a gateway.
-const SHUN_FOR: Duration = Duration::from_secs(2);
-
 /// A gateway that has failed for this long has probably left the cluster.
 const RETIRE_AFTER: Duration = Duration::from_secs(600);
 
@@ -119,16 +116,16 @@ impl Gateways {
         }
     }
 
-    /// The best gateway for `place` to dial, apart from those in `except`.
+    /// The best gateway for `place` to dial, apart from those in `except`. One that has failed
+    /// comes last, even if it is home: a place that has no connection cannot afford a guess.
     pub(super) fn choose(&mut self, place: usize, except: &[Address]) -> Option<Address> {
-        let now = Instant::now();
         self.places[place].at = None;
         let rank = |gateway: &Gateway| {
             let is = |address: &Option<Address>| address.as_ref() == Some(&gateway.address);
-            let is_shunned = gateway.failing.is_some_and(|(_, last)| now < last + SHUN_FOR);
+            let failed_at = gateway.failing.map(|(_, last)| last);
             let load = self.places.iter().filter(|other| is(&other.at)).count();
             let is_away = !is(&self.places[place].home);
-            (is_shunned, is_away, gateway.failing.is_some(), !gateway.is_member, load)
+            (failed_at, is_away, !gateway.is_member, load)
         };
         let candidates = self.known.iter().filter(|gateway| !except.contains(&gateway.address));
         let ranked: Vec<_> = candidates.map(|gateway| (rank(gateway), &gateway.address)).collect();
@@ -211,15 +208,15 @@ mod tests {
         assert_eq!(tally(&dialled).into_values().collect::<Vec<_>>(), [60; 40]);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn p6_c_a_dead_gateways_share_scatters_and_comes_back() {
+    #[test]
+    fn p6_c_a_dead_gateways_share_scatters_and_comes_back() {
         let (mut farm, dead) = (farm(4), &cluster(4)[2]);
         let before = dial_all(&mut farm);
         farm.iter_mut().for_each(|client| client.failed(dead));
         let during = dial_all(&mut farm);
         assert!(tally(&during).values().all(|count| (700..900).contains(count)));
 
-        tokio::time::advance(SHUN_FOR).await;
+        farm.iter_mut().for_each(|client| client.answered(dead));
         assert_eq!(dial_all(&mut farm), before);
     }
 

@@ -44,6 +44,7 @@ struct Place {
     link: Mutex<Option<Arc<Link>>>,
     /// Earlier connections, which take no new streams but are finishing those they have.
     retiring: Mutex<Vec<Connection>>,
+    on_retire: Notify,
 }
 
 /// A connection that a gateway has welcomed.

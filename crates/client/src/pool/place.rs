@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_mux::Connection;
 use tokio::time::{Instant, sleep, timeout};
@@ -53,7 +54,13 @@ impl Keeper<'_> {
         loop {
             let link = self.publish(next);
             let replacement = tokio::select! {
-                () = link.connection.unusable() => None,
+                () = link.connection.unusable() => {
+                    // Unlike one that only lost a connection, a draining gateway will take no more.
+                    if link.connection.closed().now_or_never().is_none() {
+                        self.pool.directory.gateways.lock().failed(&link.address);
+                    }
+                    None
+                }
                 other = self.escape(&link) => {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a silent gateway");
                     link.connection.abort();
@@ -91,6 +98,7 @@ impl Keeper<'_> {
         *place.link.lock() = None;
         if link.connection.open_streams() > 0 {
             place.retiring.lock().push(link.connection.clone());
+            place.on_retire.notify_one();
         }
         if let Some(observer) = &self.pool.observer {
             observer.disconnected(self.index);
@@ -193,11 +201,15 @@ impl Keeper<'_> {
 
     /// Lets go of retired connections as their streams end, and cuts off any that goes silent.
     async fn see_off_retired(self) {
+        let place = &self.pool.places[self.index];
         loop {
+            if place.retiring.lock().is_empty() {
+                place.on_retire.notified().await;
+            }
             sleep(SUSPECT_AFTER).await;
             let has_successor =
                 self.pool.link(self.index).is_some_and(|link| link.connection.silence().is_zero());
-            self.pool.places[self.index].retiring.lock().retain(|connection| {
+            place.retiring.lock().retain(|connection| {
                 let is_dead = has_successor && is_silent(connection);
                 if is_dead {
                     connection.abort();
