@@ -28,6 +28,10 @@ use crate::{Config, Loss, Stream};
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
 
+/// Handshakes together take at most this fraction of the budget, which fits between the ceilings
+/// for streams and for connections.
+const HANDSHAKE_DIVISOR: u64 = 16;
+
 /// When every place is taken, a handshake older than this gives way to a new one, so that peers
 /// who never finish cannot shut others out (T-4).
 const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
@@ -111,10 +115,12 @@ impl Server {
         let mut handshakes = FuturesUnordered::new();
         // When each handshake began, oldest first. Dropping the sender ends it.
         let mut places: VecDeque<(Instant, oneshot::Sender<()>)> = VecDeque::new();
+        let affordable = self.budget.usage().limit / HANDSHAKE_DIVISOR / self.handshake_bytes();
+        let most_places = self.config.max_handshakes.min(affordable as usize).max(1);
         let mut connections = Connections::default();
         loop {
             places.retain(|(_, place)| !place.is_closed());
-            let is_full = places.len() >= self.config.max_handshakes;
+            let is_full = places.len() >= most_places;
             let opening = places.front().filter(|_| is_full).map(|(at, _)| *at + HANDSHAKE_GRACE);
             tokio::select! {
                 _ = &mut shutdown => break,
@@ -134,6 +140,11 @@ impl Server {
         }
         drop((listener, handshakes));
         connections.drain(self.config.drain_timeout).await;
+    }
+
+    /// Even the smallest budget has room for a few.
+    fn handshake_bytes(&self) -> u64 {
+        (self.budget.usage().limit / HANDSHAKE_DIVISOR / 4).clamp(1, HANDSHAKE_BYTES)
     }
 
     async fn handshake<S: Service>(
@@ -160,7 +171,8 @@ impl Server {
         socket::tune(&tcp)?;
         // A peer that says nothing costs no TLS state.
         tcp.readable().await?;
-        let handshake_charge = self.budget.charge(HANDSHAKE_BYTES).await;
+        let handshake_charge =
+            self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
         let tls = TlsAcceptor::from(self.tls.clone()).accept(tcp).await?;
         let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
         let mut socket = Socket::new(tls.into())?;

@@ -15,9 +15,11 @@ mod account;
 mod page;
 
 use std::collections::{HashMap, VecDeque};
+use std::pin::Pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
 use std::{fmt, mem};
 
 use keelhaul_wire::BLOCK_SIZE;
@@ -39,6 +41,8 @@ pub(crate) enum Purpose {
     Progress,
     /// A stream slot.
     Stream,
+    /// A peer that has not yet said who it is.
+    Handshake,
     /// A connection from a client.
     Connection,
     /// Whatever only makes things faster.
@@ -47,7 +51,7 @@ pub(crate) enum Purpose {
 
 impl Purpose {
     /// Those that may wait in line, most urgent first.
-    const QUEUED: [Self; 3] = [Self::Essential, Self::Progress, Self::Stream];
+    const QUEUED: [Self; 4] = [Self::Essential, Self::Progress, Self::Stream, Self::Handshake];
 
     /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
     /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
@@ -56,6 +60,8 @@ impl Purpose {
         match self {
             Self::Essential => (100, 100),
             Self::Progress => (97, 100),
+            // A little past admission, so that a full server can still say that it is full.
+            Self::Handshake => (94, 100),
             Self::Connection => (92, 85),
             Self::Stream => (92, 78),
             Self::Surplus => (80, 100),
@@ -92,7 +98,30 @@ struct Waiter {
 }
 
 /// A place in line. Dropping it leaves the line.
-pub(crate) type Ticket = oneshot::Receiver<Charge>;
+#[derive(Debug)]
+pub(crate) struct Ticket {
+    budget: Budget,
+    reply: oneshot::Receiver<Charge>,
+}
+
+impl Future for Ticket {
+    type Output = Charge;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Charge> {
+        let reply = Pin::new(&mut self.reply).poll(cx);
+        reply.map(|charge| charge.expect("the line drops only those who have left it"))
+    }
+}
+
+impl Drop for Ticket {
+    /// Whoever was behind may need less, and be able to go on now.
+    fn drop(&mut self) {
+        self.reply.close();
+        if self.budget.has_waiters() {
+            self.budget.serve_waiters();
+        }
+    }
+}
 
 /// Where a budget has gone, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -192,7 +221,7 @@ impl Budget {
     pub(crate) async fn wait_for(&self, purpose: Purpose, bytes: u64) -> Charge {
         match self.try_take(purpose, bytes) {
             Some(charge) => charge,
-            None => self.enqueue(purpose, bytes).await.expect("the budget outlives its waiters"),
+            None => self.enqueue(purpose, bytes).await,
         }
     }
 
@@ -212,7 +241,7 @@ impl Budget {
         self.note_refusal();
         // Memory may have been freed after the caller looked and before `waiting` was raised.
         self.serve_waiters();
-        ticket
+        Ticket { budget: self.clone(), reply: ticket }
     }
 
     fn take(&self, purpose: Purpose, bytes: u64) -> Option<Charge> {

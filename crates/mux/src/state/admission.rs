@@ -117,7 +117,7 @@ pub(super) fn poll_line(
     let waiting = ticket.get_or_insert_with(|| budget.enqueue(purpose, bytes));
     let Poll::Ready(charge) = Pin::new(waiting).poll(cx) else { return None };
     *ticket = None;
-    charge.ok()
+    Some(charge)
 }
 
 /// A server's opening allowance on one connection: credit that a small upload can use without
