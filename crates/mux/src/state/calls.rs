@@ -77,15 +77,21 @@ impl State {
             Some(Error::Closed { code: Code::OK, .. }) if is_client => return Poll::Ready(Ok(0)),
             Some(error) => return Poll::Ready(Err(error.clone())),
             None if entry.trailer.is_some() => return Poll::Ready(Ok(0)),
-            None => entry.wait(Interest::Read, cx.waker()),
+            None => self.wait_to_read(id, cx),
         }
+        Poll::Pending
+    }
+
+    /// A reader that waits is what entitles a stream to a page from the reserve.
+    fn wait_to_read(&mut self, id: StreamId, cx: &mut Context<'_>) {
+        let entry = self.entry(id);
+        entry.wait(Interest::Read, cx.waker());
         if let Some(window) = &mut entry.window {
             window.reader_waits();
             if window.wanted > 0 {
                 self.renew(id);
             }
         }
-        Poll::Pending
     }
 
     pub(crate) fn poll_head(
@@ -101,7 +107,7 @@ impl State {
             Some(Error::Closed { code: Code::OK, .. }) => Poll::Ready(Ok(None)),
             Some(error) => Poll::Ready(Err(error.clone())),
             None => {
-                entry.wait(Interest::Read, cx.waker());
+                self.wait_to_read(id, cx);
                 Poll::Pending
             }
         }
@@ -212,7 +218,11 @@ impl State {
     }
 
     pub(crate) fn retract(&mut self, id: StreamId) -> u64 {
-        self.wire.retract(id).map(|block| block.len() as u64).sum()
+        let bytes = self.wire.retract(id).map(|block| block.len() as u64).sum();
+        if let Some(entry) = self.streams.get_mut(&id).filter(|_| bytes > 0) {
+            entry.wake(Interest::Write, &mut self.wakes);
+        }
+        bytes
     }
 
     pub(crate) fn send_head(&mut self, id: StreamId, head: Bytes) {
@@ -246,6 +256,10 @@ impl State {
     pub(crate) fn close(&mut self, id: StreamId, code: Code, payload: Bytes) {
         let Some(entry) = self.streams.get_mut(&id) else { return };
         let was_open = entry.ending.is_none();
+        if entry.unread() > 0 {
+            // Even after a successful answer: a body that loses blocks must not pass for whole.
+            entry.ending = None;
+        }
         entry.end(Error::Finished, false, &mut self.wakes);
         if was_open {
             self.wire.close(id, code, payload);

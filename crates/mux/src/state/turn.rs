@@ -127,7 +127,7 @@ impl State {
                 self.renew(id);
             }
             Event::Forfeited { id, blocks } => {
-                streams.get_mut(&id)?.window.as_mut()?.forfeit(blocks, bounds);
+                streams.get_mut(&id)?.window.as_mut()?.forfeit(blocks);
                 self.renew(id);
             }
             _ => {}
@@ -214,9 +214,12 @@ impl State {
         self.driver = Some(cx.waker().clone());
     }
 
-    /// Whether a client has nothing more to do with its connection. A server waits for its client
+    /// Whether there is nothing more to do with the connection. A server waits for its client
     /// to hang up, since closing first could make TCP throw away answers (T-57).
     pub(crate) fn is_done(&self) -> bool {
+        if matches!(self.farewell, Some(Loss::WentAway { code, .. }) if code != Code::OK) {
+            return true; // T-55: only a planned shutdown lets streams go on.
+        }
         let Role::Client { is_leaving, .. } = self.role else { return false };
         (is_leaving || self.wire.is_going_away()) && self.wire.open_streams() == 0
     }

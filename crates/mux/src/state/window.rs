@@ -105,6 +105,11 @@ impl Window {
             return 0;
         }
         self.resize(bounds);
+        if self.credit.pages() == 0 {
+            // The peer asks once for each grant, so a request made before a take-back still stands,
+            // whether the credit came back or was spent in the meantime.
+            self.size = self.size.max(self.wanted.min(bounds.first));
+        }
         let room = self.size.saturating_sub(self.account().held());
         let is_stuck = self.wanted > 0 && self.credit.pages() == 0 && self.unread.is_empty();
         if room == 0 || (room < step(self.size) && !is_stuck) {
@@ -159,10 +164,8 @@ impl Window {
     }
 
     /// Frees the pages behind credit that the peer has given back.
-    pub(super) fn forfeit(&mut self, blocks: u32, bounds: Bounds) {
+    pub(super) fn forfeit(&mut self, blocks: u32) {
         drop(self.credit.split(blocks));
-        // The peer asks once for each grant, so a request made before the take-back still stands.
-        self.size = self.size.max(self.wanted.min(bounds.first));
     }
 
     /// No more blocks will come.
