@@ -1,0 +1,176 @@
+//! A folder on a Linux filesystem.
+
+use std::fs;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, OFlags};
+use rustix::io::{Errno, ReadWriteFlags};
+
+use super::{Disk, File, Mode, Reach};
+
+/// The kernel caches in folios, and drops only those that a range covers whole.
+const EVICTION_GRAIN: u64 = 64 << 10;
+
+/// Keeps other processes out of a data folder until it is dropped.
+pub(crate) struct FolderLock {
+    _folder: fs::File,
+}
+
+impl FolderLock {
+    /// Makes the folder if need be, and locks it. `None` means that somebody else has.
+    pub(crate) fn take(path: &Path) -> io::Result<Option<Self>> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(&path)?;
+        // A folder's own name must be as durable as what is in it.
+        for parent in path.ancestors().skip(1).take(missing) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        let folder = fs::File::open(&path)?;
+        match folder.try_lock() {
+            Ok(()) => Ok(Some(Self { _folder: folder })),
+            Err(fs::TryLockError::WouldBlock) => Ok(None),
+            Err(fs::TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
+
+/// Works through a handle on the folder, so a folder that is swapped for another while the node
+/// runs never gets any of this one's files.
+pub(crate) struct LocalDisk {
+    folder: OwnedFd,
+}
+
+impl LocalDisk {
+    pub(crate) fn new(path: &Path) -> io::Result<Self> {
+        Ok(Self { folder: fs::File::open(path)?.into() })
+    }
+}
+
+impl Disk for LocalDisk {
+    fn names(&self) -> io::Result<Vec<String>> {
+        Dir::read_from(&self.folder)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>> {
+        let flags = match mode {
+            Mode::Existing => OFlags::empty(),
+            Mode::Create => OFlags::CREATE | OFlags::TRUNC,
+            Mode::CreateDirect => OFlags::CREATE | OFlags::TRUNC | OFlags::DIRECT,
+        };
+        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        let file = match rustix::fs::openat(&self.folder, name, flags, 0o600.into()) {
+            // Not every filesystem has direct I/O, and nothing but speed depends on it.
+            Err(Errno::INVAL) if mode == Mode::CreateDirect => return self.open(name, Mode::Create),
+            opened => opened?,
+        };
+        // What follows a chunk in a file is some other chunk, so read-ahead is wasted.
+        let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        Ok(Arc::new(LocalFile(file.into())))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.folder, from, &self.folder, to)?)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.folder, name, AtFlags::empty())?)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        let own_handle = rustix::fs::openat(&self.folder, ".", flags, 0.into())?;
+        Ok(rustix::fs::fsync(own_handle)?)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.folder)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+}
+
+struct LocalFile(fs::File);
+
+impl File for LocalFile {
+    fn read(
+        &self,
+        mut buffers: &mut [IoSliceMut<'_>],
+        mut offset: u64,
+        reach: Reach,
+    ) -> io::Result<()> {
+        if reach == Reach::PastCache {
+            let length: u64 = buffers.iter().map(|buffer| buffer.len() as u64).sum();
+            let start = offset - offset % EVICTION_GRAIN;
+            let end = (offset + length).next_multiple_of(EVICTION_GRAIN);
+            rustix::fs::fadvise(&self.0, start, NonZeroU64::new(end - start), Advice::DontNeed)?;
+        }
+        IoSliceMut::advance_slices(&mut buffers, 0);
+        while !buffers.is_empty() {
+            let outcome = match reach {
+                Reach::Cache => rustix::io::preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT),
+                Reach::Device | Reach::PastCache => rustix::io::preadv(&self.0, buffers, offset),
+            };
+            match outcome {
+                Ok(read @ 1..) => {
+                    IoSliceMut::advance_slices(&mut buffers, read);
+                    offset += read as u64;
+                }
+                Err(Errno::INTR) => {}
+                // Filesystems decline such a read in several ways. One that may wait finds out why.
+                _ if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, mut buffers: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
+        IoSlice::advance_slices(&mut buffers, 0);
+        while !buffers.is_empty() {
+            match rustix::io::pwritev(&self.0, buffers, offset) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => {
+                    IoSlice::advance_slices(&mut buffers, written);
+                    offset += written as u64;
+                }
+                Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn evict(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.0, 0, None, Advice::DontNeed)?)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn footprint(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.blocks() * 512)
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.0, flags, range.start, range.end - range.start) {
+            // Then the space comes back only when the whole file is removed.
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+}

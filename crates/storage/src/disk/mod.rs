@@ -1,0 +1,89 @@
+//! All of a node's file I/O goes through [`Disk`] and [`File`], so that tests can put a disk that
+//! tears writes and fails syncs in place of the real one.
+//!
+//! The store assumes this much of a disk, and no more:
+//!
+//! - Written bytes are durable once their file has been synced, and names once the folder has.
+//! - A power cut keeps any part of the unsynced writes, but leaves the bytes around them alone.
+//! - After a sync fails, reads may show bytes that will never reach the disk, however many later
+//!   syncs succeed.
+
+mod local;
+#[cfg(test)]
+pub(crate) mod simulated;
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::ops::Range;
+use std::sync::Arc;
+
+pub(crate) use local::{FolderLock, LocalDisk};
+
+/// What the buffers and offsets of a [`Mode::CreateDirect`] file's writes must be multiples of.
+pub(crate) const DIRECT_ALIGNMENT: usize = 4096;
+
+/// A flat folder of files.
+pub(crate) trait Disk: Send + Sync {
+    fn names(&self) -> io::Result<Vec<String>>;
+
+    /// Each handle hears of a failure to write back once, so those who sync must not share one.
+    fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>>;
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the folder's names durable.
+    fn sync(&self) -> io::Result<()>;
+
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Mode {
+    Existing,
+    /// Makes an empty file, replacing any of that name.
+    Create,
+    /// The same, but writes go past the page cache.
+    CreateDirect,
+}
+
+/// How far a read may go for its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// Fails with [`io::ErrorKind::WouldBlock`] rather than wait for the device.
+    Cache,
+    Device,
+    /// Drops what the cache holds first, as that would hide damage.
+    PastCache,
+}
+
+pub(crate) trait File: Send + Sync {
+    /// Fills every buffer, or fails.
+    fn read(&self, buffers: &mut [IoSliceMut<'_>], offset: u64, reach: Reach) -> io::Result<()>;
+
+    /// Writes every buffer, or fails having written any part of them.
+    fn write(&self, buffers: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+
+    /// Drops the file's clean pages from the cache.
+    fn evict(&self) -> io::Result<()>;
+
+    fn size(&self) -> io::Result<u64>;
+
+    /// The bytes of disk that the file takes, which leaves out its holes.
+    fn footprint(&self) -> io::Result<u64>;
+
+    /// Gives a range's space back to the filesystem. It then reads as zeros.
+    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+
+    fn read_vec(&self, offset: u64, length: usize, reach: Reach) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.read(&mut [IoSliceMut::new(&mut bytes)], offset, reach)?;
+        Ok(bytes)
+    }
+
+    fn write_slice(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write(&mut [IoSlice::new(bytes)], offset)
+    }
+}

@@ -1,0 +1,141 @@
+//! Chunks and blocks as the store sees them: checked, and of fixed size where that is possible.
+
+use std::fmt;
+
+use bytes::{Buf, BufMut};
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::checksum::Position;
+use keelhaul_model::chunk::{Chunk, ChunkId, Owner, UploadId};
+use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_NAME_BYTES};
+
+use super::Error;
+
+/// A chunk of up to this size is stored whole in its record. The blocks of a larger one stay in
+/// the heap.
+pub(crate) const SMALL_BYTES: u32 = 256 << 10;
+
+pub(super) const SMALL_BLOCKS: u32 = SMALL_BYTES / BLOCK_SIZE as u32;
+pub(super) const MAX_BLOCKS: u32 = MAX_CHUNK_BYTES / BLOCK_SIZE as u32;
+
+/// A chunk id, packed so that it sorts by the time of its upload.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key(pub(super) [u8; 20]);
+
+impl Key {
+    /// The highest key of an upload that began at `started_ms`.
+    pub(super) fn last_at(started_ms: u64) -> Self {
+        let mut key = Self([0xff; _]);
+        (&mut key.0[..]).put_u64(started_ms);
+        key
+    }
+
+    pub(super) fn started_ms(self) -> u64 {
+        (&self.0[..]).get_u64()
+    }
+}
+
+impl TryFrom<Option<ChunkId>> for Key {
+    type Error = Error;
+
+    fn try_from(id: Option<ChunkId>) -> Result<Self, Error> {
+        let Some(ChunkId { upload: Some(upload), sequence }) = id else {
+            return Err(Error::Invalid("the chunk id is missing"));
+        };
+        let mut key = Self::default();
+        let mut rest = &mut key.0[..];
+        rest.put_u64(upload.started_ms);
+        rest.put_u64(upload.random);
+        rest.put_u32(sequence);
+        Ok(key)
+    }
+}
+
+impl From<Key> for ChunkId {
+    fn from(key: Key) -> Self {
+        let mut rest = &key.0[..];
+        let upload = UploadId { started_ms: rest.get_u64(), random: rest.get_u64() };
+        Self { upload: Some(upload), sequence: rest.get_u32() }
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut rest = &self.0[..];
+        write!(f, "{}-{:016x}-{}", rest.get_u64(), rest.get_u64(), rest.get_u32())
+    }
+}
+
+/// All that a seal says about a chunk.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Label {
+    pub(crate) key: Key,
+    pub(crate) group: u32,
+    pub(crate) size: u32,
+    pub(crate) checksum: u64,
+    /// Of the first block.
+    pub(crate) position: Position,
+    pub(crate) owner: Owner,
+}
+
+impl Label {
+    pub(crate) fn new(chunk: Option<Chunk>, owner: Option<Owner>) -> Result<Self, Error> {
+        let chunk = chunk.ok_or(Error::Invalid("the chunk is missing"))?;
+        let owner = owner.ok_or(Error::Invalid("the chunk's owner is missing"))?;
+        if chunk.size > MAX_CHUNK_BYTES {
+            return Err(Error::Invalid("the chunk is too large"));
+        }
+        if owner.name.len() > MAX_NAME_BYTES {
+            return Err(Error::Invalid("the owner's name is too long"));
+        }
+        Ok(Self {
+            key: chunk.id.try_into()?,
+            group: chunk.group,
+            size: chunk.size,
+            checksum: chunk.checksum,
+            position: Position { salt: chunk.salt, offset: chunk.origin },
+            owner,
+        })
+    }
+}
+
+/// Consecutive blocks of a chunk, on their way to the disk. Whatever memory they hold is released
+/// when they have been written, and that is the store's backpressure.
+pub(crate) trait Blocks: Send + 'static {
+    fn count(&self) -> usize;
+
+    /// The bytes and checksum of one of them.
+    fn block(&self, index: usize) -> (&[u8], u32);
+}
+
+/// Checks blocks that claim to start at `first_block` of the chunk at `position`.
+pub(super) fn verify(
+    blocks: &impl Blocks,
+    position: Position,
+    first_block: u32,
+) -> Result<(), Error> {
+    if first_block as usize + blocks.count() > MAX_BLOCKS as usize {
+        return Err(Error::Invalid("the blocks lie past the end of the largest chunk"));
+    }
+    for (index, number) in (0..blocks.count()).zip(first_block..) {
+        let (bytes, checksum) = blocks.block(index);
+        if !(1..=BLOCK_SIZE).contains(&bytes.len()) || !matches(position, number, bytes, checksum) {
+            return Err(Error::BadBlock(number));
+        }
+    }
+    Ok(())
+}
+
+/// Whether `bytes` are block `number` of the chunk at `position`.
+pub(super) fn matches(position: Position, number: u32, bytes: &[u8], checksum: u32) -> bool {
+    position.advance(u64::from(number) * BLOCK_SIZE as u64).checksum(bytes) == checksum
+}
+
+/// How many blocks a chunk of `size` bytes has.
+pub(crate) fn block_count(size: u32) -> u32 {
+    size.div_ceil(BLOCK_SIZE as u32)
+}
+
+/// The length of block `number` in a chunk of `size` bytes.
+pub(super) fn block_length(size: u32, number: u32) -> usize {
+    (size as usize).saturating_sub(number as usize * BLOCK_SIZE).min(BLOCK_SIZE)
+}

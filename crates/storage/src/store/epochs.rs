@@ -1,0 +1,105 @@
+//! Who may seal: each group's latest known epoch, and the seals that are under way.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keelhaul_model::cluster::ClusterMap;
+use parking_lot::{Condvar, Mutex};
+use rustc_hash::FxHashMap;
+
+use super::Error;
+use super::chunk::Key;
+
+/// Bounds the commit queues.
+const MAX_CLAIMS: usize = 65_536;
+
+pub(super) struct Epochs {
+    state: Mutex<State>,
+    released: Condvar,
+}
+
+struct State {
+    /// `None` until a map has been read. Until then the node may have missed any number of
+    /// changes, and a disk that was swapped for an older one has lost its fences too.
+    map_epoch: Option<u64>,
+    known: FxHashMap<u32, u64>,
+    /// The group and epoch of each chunk that is being sealed.
+    claims: FxHashMap<Key, (u32, u64)>,
+}
+
+/// The sole right to seal one chunk.
+pub(super) struct Claim {
+    epochs: Arc<Epochs>,
+    key: Key,
+}
+
+impl Epochs {
+    pub(super) fn new(fences: &BTreeMap<u32, u64>) -> Self {
+        let known = fences.iter().map(|(&group, &epoch)| (group, epoch)).collect();
+        let state = State { map_epoch: None, known, claims: FxHashMap::default() };
+        Self { state: Mutex::new(state), released: Condvar::new() }
+    }
+
+    pub(super) fn learn(&self, map: &ClusterMap) {
+        let mut state = self.state.lock();
+        state.map_epoch = state.map_epoch.max(Some(map.epoch));
+        for (group, number) in map.groups.iter().zip(0..) {
+            state.raise(number, group.epoch);
+        }
+    }
+
+    pub(super) fn map_epoch(&self) -> Option<u64> {
+        self.state.lock().map_epoch
+    }
+
+    /// Fails unless `epoch` is the group's latest, as far as this node can tell.
+    pub(super) fn check(&self, group: u32, epoch: u64) -> Result<(), Error> {
+        self.state.lock().check(group, epoch)
+    }
+
+    pub(super) fn claim(self: &Arc<Self>, key: Key, group: u32, epoch: u64) -> Result<Claim, Error> {
+        let mut state = self.state.lock();
+        state.check(group, epoch)?;
+        if state.claims.contains_key(&key) {
+            return Err(Error::Busy("the chunk is being sealed already"));
+        }
+        if state.claims.len() >= MAX_CLAIMS {
+            return Err(Error::Busy("too many seals are waiting for the disk"));
+        }
+        // The writer may have seen a newer map than this node has. From now on, an order to drop
+        // the group that was given under an older one must not take this chunk with it.
+        state.raise(group, epoch);
+        state.claims.insert(key, (group, epoch));
+        Ok(Claim { epochs: Arc::clone(self), key })
+    }
+
+    /// Refuses seals with earlier epochs, and blocks until those under way have ended.
+    pub(super) fn shut_out(&self, fences: &BTreeMap<u32, u64>) {
+        let mut state = self.state.lock();
+        fences.iter().for_each(|(&group, &epoch)| state.raise(group, epoch));
+        let is_fenced = |(group, epoch): &(u32, u64)| fences.get(group) > Some(epoch);
+        self.released.wait_while(&mut state, |state| state.claims.values().any(is_fenced));
+    }
+}
+
+impl State {
+    fn check(&self, group: u32, epoch: u64) -> Result<(), Error> {
+        self.map_epoch.ok_or(Error::NoMap)?;
+        match self.known.get(&group) {
+            Some(&known) if known > epoch => Err(Error::StaleEpoch { group, known }),
+            _ => Ok(()),
+        }
+    }
+
+    fn raise(&mut self, group: u32, epoch: u64) {
+        let known = self.known.entry(group).or_default();
+        *known = epoch.max(*known);
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.epochs.state.lock().claims.remove(&self.key);
+        self.epochs.released.notify_all();
+    }
+}

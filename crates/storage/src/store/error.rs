@@ -1,0 +1,92 @@
+//! The ways in which a store fails to open, and fails a request.
+
+use std::io;
+use std::sync::Arc;
+
+use keelhaul_model::ErrorKind;
+
+/// Why a data folder cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another process has locked it.
+    #[error("it is in use by another process")]
+    InUse,
+    /// It was formatted for another cluster.
+    #[error("it belongs to cluster {0}")]
+    OtherCluster(String),
+    /// It was formatted for another node of this cluster.
+    #[error("it belongs to node {0}")]
+    OtherNode(String),
+    /// It was written by a later version of Keelhaul.
+    #[error("it has format {0}, which is newer than this program")]
+    NewerFormat(u32),
+    /// It holds chunks, but nothing says whose they are.
+    #[error("its superblock is missing or damaged; empty the folder to start as a new disk")]
+    BadSuperblock,
+    /// The disk failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Why a request failed. One failed write can fail a whole batch, hence `Clone`.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Error {
+    #[error("{0}")]
+    Invalid(&'static str),
+    #[error("block {0} does not match its checksum")]
+    BadBlock(u32),
+    #[error("the blocks that were sent do not have the checksum that the seal names")]
+    WrongChecksum,
+    #[error("the blocks that were sent do not have the size that the seal names")]
+    WrongSize,
+    #[error("a different chunk with that id has been sealed")]
+    Conflict,
+    #[error("some of its blocks never came, or have been forgotten")]
+    Incomplete,
+    #[error("it is not sealed here")]
+    Missing,
+    #[error("it cannot be read back as it was written")]
+    Damaged,
+    #[error("group {group} is at epoch {known} or later")]
+    StaleEpoch { group: u32, known: u64 },
+    #[error("this node has not read the cluster map yet")]
+    NoMap,
+    #[error("{0}")]
+    Busy(&'static str),
+    #[error("this node's disk has no room")]
+    Full,
+    #[error("an earlier sync failed, and may have lost some of the chunk")]
+    Unsynced,
+    #[error("disk error: {0}")]
+    Disk(Arc<io::Error>),
+    #[error("the store is closed")]
+    Closed,
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Disk(Arc::new(error)),
+        }
+    }
+}
+
+impl From<Error> for keelhaul_model::Error {
+    fn from(error: Error) -> Self {
+        let kind = match error {
+            Error::Invalid(_) | Error::Conflict => ErrorKind::Invalid,
+            Error::BadBlock(_) | Error::WrongChecksum => ErrorKind::ChecksumMismatch,
+            Error::WrongSize => ErrorKind::SizeMismatch,
+            Error::Incomplete | Error::Missing => ErrorKind::ChunkMissing,
+            Error::Damaged => ErrorKind::ChunkDamaged,
+            Error::StaleEpoch { .. } => ErrorKind::StaleEpoch,
+            Error::NoMap => ErrorKind::Unavailable,
+            Error::Busy(_) => ErrorKind::Busy,
+            Error::Full => ErrorKind::StorageFull,
+            Error::Unsynced | Error::Disk(_) => ErrorKind::Internal,
+            Error::Closed => ErrorKind::Draining,
+        };
+        Self::new(kind, error.to_string())
+    }
+}

@@ -1,0 +1,131 @@
+//! The names of the data files, and a bounded cache of handles for reading them.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
+
+use crate::disk::{Disk, File, Mode, Reach};
+
+const MAX_HANDLES: u64 = 8192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Kind {
+    /// A segment whose records hold small chunks.
+    Small,
+    /// A segment whose records point into the heap.
+    Large,
+    Heap,
+}
+
+impl Kind {
+    pub(super) fn extension(self) -> &'static str {
+        match self {
+            Self::Small => "small",
+            Self::Large => "large",
+            Self::Heap => "heap",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct FileId {
+    /// Later files have higher numbers, whatever their kind.
+    pub(super) number: u32,
+    pub(super) kind: Kind,
+}
+
+impl FileId {
+    pub(super) fn parse(name: &str) -> Option<Self> {
+        let number = name.split_once('.')?.0.parse().ok()?;
+        [Kind::Small, Kind::Large, Kind::Heap]
+            .map(|kind| Self { number, kind })
+            .into_iter()
+            .find(|id| id.name() == name)
+    }
+
+    pub(super) fn name(self) -> String {
+        format!("{:010}.{}", self.number, self.kind.extension())
+    }
+}
+
+pub(super) struct Files {
+    pub(super) disk: Arc<dyn Disk>,
+    next_number: AtomicU32,
+    handles: RwLock<FxHashMap<FileId, Arc<dyn File>>>,
+    max_handles: usize,
+    /// Held to open or remove a file, so that the cache never keeps a removed file's space in use.
+    turnover: Mutex<()>,
+}
+
+impl Files {
+    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
+        let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Self {
+            disk,
+            next_number: AtomicU32::new(1),
+            handles: RwLock::default(),
+            max_handles: (allowed / 4).min(MAX_HANDLES) as usize,
+            turnover: Mutex::default(),
+        }
+    }
+
+    /// Keeps new files from taking `number`, or any below it.
+    pub(super) fn skip_past(&self, number: u32) {
+        self.next_number.fetch_max(number.saturating_add(1), Ordering::Relaxed);
+    }
+
+    pub(super) fn next_id(&self, kind: Kind) -> FileId {
+        FileId { number: self.next_number.fetch_add(1, Ordering::Relaxed), kind }
+    }
+
+    /// Makes a file whose name is durable. The handle is the caller's own.
+    pub(super) fn create(&self, id: FileId, mode: Mode) -> io::Result<Arc<dyn File>> {
+        let file = self.disk.open(&id.name(), mode)?;
+        self.disk.sync()?;
+        Ok(file)
+    }
+
+    /// A handle of the caller's own, which it may sync.
+    pub(super) fn writer(&self, id: FileId) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&id.name(), Mode::Existing)
+    }
+
+    /// A shared handle, which nobody may sync.
+    pub(super) fn reader(&self, id: FileId, reach: Reach) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = self.handles.read().get(&id) {
+            return Ok(Arc::clone(file));
+        }
+        if reach == Reach::Cache {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let _turnover = self.turnover.lock();
+        let file = self.disk.open(&id.name(), Mode::Existing)?;
+        let mut handles = self.handles.write();
+        if handles.len() >= self.max_handles {
+            // A miss costs only an open, so chance chooses as well as a ranking would.
+            let unlucky = rand::random_range(0..=handles.len().saturating_sub(1));
+            if let Some(id) = handles.keys().nth(unlucky).copied() {
+                handles.remove(&id);
+            }
+        }
+        handles.insert(id, Arc::clone(&file));
+        Ok(file)
+    }
+
+    /// Removes a file, if it is there. Reads that are under way carry on.
+    pub(super) fn remove(&self, id: FileId) -> io::Result<()> {
+        // The filesystem frees a file when its last handle closes. That can take milliseconds,
+        // and with this one held it happens outside the locks.
+        let _last_handle = self.writer(id);
+        let _turnover = self.turnover.lock();
+        self.handles.write().remove(&id);
+        match self.disk.remove(&id.name()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! The heap: files of block-sized slots, which are filled in order of arrival and never reused.
+//!
+//! However many slow uploads there are, the disk sees one sequential writer. The files hold bare
+//! blocks; what each belongs to is known only to records and to the table of open chunks. Nothing
+//! is ever moved: space goes back to the filesystem as holes, and as whole files.
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSliceMut};
+use std::ops::Range;
+use std::sync::Arc;
+
+use keelhaul_model::BLOCK_SIZE;
+use parking_lot::Mutex;
+
+use super::Core;
+use super::files::{FileId, Files, Kind};
+use crate::disk::Reach;
+
+pub(super) const SLOT_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// 256 MiB.
+pub(super) const FILE_SLOTS: u32 = 1 << 14;
+
+/// A block's place in the heap. Later writes get higher slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot(pub(super) u64);
+
+impl Slot {
+    pub(super) fn new(file: u32, index: u32) -> Self {
+        Self(u64::from(file) * u64::from(FILE_SLOTS) + u64::from(index))
+    }
+
+    pub(super) fn file(self) -> u32 {
+        (self.0 / u64::from(FILE_SLOTS)) as u32
+    }
+
+    pub(super) fn offset(self) -> u64 {
+        u64::from(self.index()) * SLOT_BYTES
+    }
+
+    fn index(self) -> u32 {
+        (self.0 % u64::from(FILE_SLOTS)) as u32
+    }
+}
+
+pub(super) fn file_id(number: u32) -> FileId {
+    FileId { number, kind: Kind::Heap }
+}
+
+/// Fills each buffer from its slot, with one read for each run of neighbours.
+pub(super) fn read(
+    files: &Files,
+    slots: &[Slot],
+    mut buffers: &mut [IoSliceMut<'_>],
+    reach: Reach,
+) -> io::Result<()> {
+    for run in slots.chunk_by(|a, b| a.0.wrapping_add(1) == b.0 && a.file() == b.file()) {
+        let (filling, rest) = buffers.split_at_mut(run.len());
+        files.reader(file_id(run[0].file()), reach)?.read(filling, run[0].offset(), reach)?;
+        buffers = rest;
+    }
+    Ok(())
+}
+
+/// Which slots are in use. It is kept only in memory, and rebuilt from the records at a restart.
+#[derive(Default)]
+pub(super) struct Heap {
+    files: Mutex<BTreeMap<u32, HeapFile>>,
+}
+
+struct HeapFile {
+    /// A bit for each slot.
+    live: Box<[u64; FILE_SLOTS as usize / 64]>,
+    live_slots: u32,
+    /// Slots that are not live and still take space.
+    garbage_slots: u32,
+    /// Slots from this one on have not been handed out.
+    end: u32,
+    is_growing: bool,
+    /// A sync failed, so slots from this one on may not hold what was written to them.
+    lost_from: Option<Slot>,
+}
+
+/// The space that can be had back from one file.
+pub(super) struct Garbage {
+    pub(super) file: u32,
+    pub(super) slots: u32,
+    /// `None` if the whole file can go.
+    pub(super) holes: Option<Vec<Range<u64>>>,
+}
+
+impl Heap {
+    /// Adds a file that an earlier process wrote. It is all garbage until records say otherwise.
+    pub(super) fn adopt(&self, file: u32, size: u64, footprint: u64) {
+        let end = (size / SLOT_BYTES).min(FILE_SLOTS.into()) as u32;
+        let garbage_slots = (footprint / SLOT_BYTES).min(end.into()) as u32;
+        self.files.lock().insert(file, HeapFile { end, garbage_slots, ..HeapFile::new() });
+    }
+
+    /// Marks slots that a record names as live. Returns whether they all exist.
+    pub(super) fn revive(&self, slots: impl Iterator<Item = Slot>) -> bool {
+        let mut files = self.files.lock();
+        let mut all_exist = true;
+        for slot in slots {
+            match files.get_mut(&slot.file()).filter(|file| slot.index() < file.end) {
+                Some(file) => {
+                    let revived = file.set_live(slot.index(), true);
+                    file.garbage_slots = file.garbage_slots.saturating_sub(revived.into());
+                }
+                None => all_exist = false,
+            }
+        }
+        all_exist
+    }
+
+    /// Adds an empty file. The one that was growing no longer is.
+    pub(super) fn begin(&self, file: u32) {
+        let mut files = self.files.lock();
+        if let Some(mut latest) = files.last_entry() {
+            latest.get_mut().is_growing = false;
+        }
+        files.insert(file, HeapFile { is_growing: true, ..HeapFile::new() });
+    }
+
+    /// Hands out the next `count` slots of a file, unless that would take it past `limit` slots or
+    /// it has failed a sync.
+    pub(super) fn extend(&self, number: u32, count: u32, limit: u32) -> Option<Slot> {
+        let mut files = self.files.lock();
+        let file = files.get_mut(&number)?;
+        let first = file.end;
+        if file.lost_from.is_some() || first + count > limit {
+            return None;
+        }
+        file.end += count;
+        for index in first..file.end {
+            file.set_live(index, true);
+        }
+        Some(Slot::new(number, first))
+    }
+
+    pub(super) fn free(&self, slots: impl IntoIterator<Item = Slot>) {
+        let mut files = self.files.lock();
+        for slot in slots {
+            if let Some(file) = files.get_mut(&slot.file()) {
+                file.garbage_slots += u32::from(file.set_live(slot.index(), false));
+            }
+        }
+    }
+
+    /// Records that a file failed a sync, when only the slots below `synced` were durable.
+    pub(super) fn spoil(&self, file: u32, synced: Slot) {
+        if let Some(file) = self.files.lock().get_mut(&file) {
+            file.lost_from.get_or_insert(synced);
+        }
+    }
+
+    pub(super) fn has_lost_any(&self, slots: &[Slot]) -> bool {
+        let files = self.files.lock();
+        let lost_from = |slot: &Slot| files.get(&slot.file())?.lost_from;
+        slots.iter().any(|slot| lost_from(slot).is_some_and(|first_lost| *slot >= first_lost))
+    }
+
+    /// The bytes of live slots, and of garbage.
+    pub(super) fn usage(&self) -> (u64, u64) {
+        let files = self.files.lock();
+        let bytes = |slots: fn(&HeapFile) -> u32| {
+            files.values().map(|file| u64::from(slots(file)) * SLOT_BYTES).sum()
+        };
+        (bytes(|file| file.live_slots), bytes(|file| file.garbage_slots))
+    }
+
+    /// A file that has nothing live in it.
+    pub(super) fn dead_file(&self) -> Option<Garbage> {
+        let files = self.files.lock();
+        let (&number, file) = files.iter().find(|(_, f)| f.live_slots == 0 && !f.is_growing)?;
+        Some(Garbage { file: number, slots: file.garbage_slots, holes: None })
+    }
+
+    /// The file with the most garbage, if any has some.
+    pub(super) fn dirtiest_file(&self) -> Option<Garbage> {
+        let files = self.files.lock();
+        let (&number, file) = files.iter().max_by_key(|(_, file)| file.garbage_slots)?;
+        let slots = file.garbage_slots;
+        (slots > 0).then(|| Garbage { file: number, slots, holes: Some(file.holes()) })
+    }
+
+    /// Records that `garbage` has gone back to the filesystem.
+    pub(super) fn reclaimed(&self, garbage: &Garbage) {
+        let mut files = self.files.lock();
+        if garbage.holes.is_none() {
+            files.remove(&garbage.file);
+        } else if let Some(file) = files.get_mut(&garbage.file) {
+            file.garbage_slots -= garbage.slots;
+        }
+    }
+}
+
+impl HeapFile {
+    fn new() -> Self {
+        Self {
+            live: Box::new([0; _]),
+            live_slots: 0,
+            garbage_slots: 0,
+            end: 0,
+            is_growing: false,
+            lost_from: None,
+        }
+    }
+
+    fn is_live(&self, index: u32) -> bool {
+        self.live[index as usize / 64] & (1 << (index % 64)) != 0
+    }
+
+    /// Returns whether that changed anything.
+    fn set_live(&mut self, index: u32, live: bool) -> bool {
+        if self.is_live(index) == live {
+            return false;
+        }
+        self.live[index as usize / 64] ^= 1 << (index % 64);
+        self.live_slots = if live { self.live_slots + 1 } else { self.live_slots - 1 };
+        true
+    }
+
+    /// The byte ranges between live slots.
+    fn holes(&self) -> Vec<Range<u64>> {
+        let mut holes: Vec<Range<u64>> = Vec::new();
+        for index in (0..self.end).filter(|&index| !self.is_live(index)) {
+            let start = u64::from(index) * SLOT_BYTES;
+            match holes.last_mut() {
+                Some(hole) if hole.end == start => hole.end += SLOT_BYTES,
+                _ => holes.push(start..start + SLOT_BYTES),
+            }
+        }
+        holes
+    }
+}
+
+/// The slots of a chunk that is being sealed. They are freed if it comes to nothing.
+pub(super) struct HeldSlots {
+    pub(super) core: Arc<Core>,
+    pub(super) slots: Vec<Slot>,
+}
+
+impl HeldSlots {
+    /// A record owns them now.
+    pub(super) fn keep(mut self) {
+        self.slots.clear();
+    }
+}
+
+impl Drop for HeldSlots {
+    fn drop(&mut self) {
+        self.core.heap.free(self.slots.drain(..));
+    }
+}

@@ -1,0 +1,187 @@
+//! What is sealed and where its record is: 48 bytes of memory a chunk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use keelhaul_model::chunk::GroupDigest;
+
+use super::chunk::{Key, SMALL_BYTES};
+use super::files::{FileId, Kind};
+use super::record;
+use super::segment::ENTRY_BYTES;
+use super::shelf::Shelf;
+
+/// A sealed chunk, and the place of its record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Sealed {
+    pub(super) key: Key,
+    pub(super) size: u32,
+    pub(super) checksum: u64,
+    pub(super) segment: u32,
+    /// Its place in the segment's table.
+    pub(super) entry: u32,
+    pub(super) offset: u32,
+    pub(super) head_length: u16,
+}
+
+const _: () = assert!(size_of::<Sealed>() == 48);
+
+impl Sealed {
+    pub(super) fn is_small(&self) -> bool {
+        self.size <= SMALL_BYTES
+    }
+
+    pub(super) fn file(&self) -> FileId {
+        let kind = if self.is_small() { Kind::Small } else { Kind::Large };
+        FileId { number: self.segment, kind }
+    }
+
+    /// What it takes of its segment.
+    pub(super) fn footprint(&self) -> u64 {
+        (ENTRY_BYTES + record::length(self)) as u64
+    }
+
+    /// Nodes compare sums of these, so the function can never change.
+    fn fingerprint(&self) -> u64 {
+        let key_words = self.key.0.as_chunks().0.iter().map(|word| u32::from_be_bytes(*word));
+        key_words.chain([self.size]).fold(self.checksum, |state, word| {
+            // A CRC would not do: it is linear, so two differences could cancel in the sum.
+            let state = (state ^ u64::from(word)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let state = (state ^ (state >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93);
+            state ^ (state >> 29)
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SegmentUse {
+    pub(super) size: u64,
+    /// The footprints of its live records.
+    pub(super) live: u64,
+    /// Nothing more will be added to it.
+    pub(super) closed: bool,
+    /// Part of it could not be read, so compaction leaves it alone.
+    pub(super) pinned: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    groups: BTreeMap<u32, Group>,
+    pub(super) segments: BTreeMap<FileId, SegmentUse>,
+}
+
+#[derive(Default)]
+struct Group {
+    chunks: Shelf,
+    damaged: BTreeSet<Key>,
+    /// Of the chunks that are not damaged.
+    good: Tally,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    chunks: u64,
+    bytes: u64,
+    fingerprints: u64,
+}
+
+impl Tally {
+    fn add(&mut self, sealed: &Sealed) {
+        self.chunks += 1;
+        self.bytes += u64::from(sealed.size);
+        self.fingerprints = self.fingerprints.wrapping_add(sealed.fingerprint());
+    }
+
+    fn subtract(&mut self, sealed: &Sealed) {
+        self.chunks -= 1;
+        self.bytes -= u64::from(sealed.size);
+        self.fingerprints = self.fingerprints.wrapping_sub(sealed.fingerprint());
+    }
+}
+
+impl Index {
+    pub(super) fn get(&self, group: u32, key: Key) -> Option<Sealed> {
+        self.groups.get(&group)?.chunks.get(key).copied()
+    }
+
+    /// The chunk must be new to the group.
+    pub(super) fn insert(&mut self, group: u32, sealed: Sealed) {
+        self.segments.entry(sealed.file()).or_default().live += sealed.footprint();
+        let group = self.groups.entry(group).or_default();
+        group.good.add(&sealed);
+        group.chunks.insert(sealed);
+    }
+
+    pub(super) fn remove(&mut self, number: u32, key: Key) {
+        let Some(group) = self.groups.get_mut(&number) else { return };
+        let Some(sealed) = group.chunks.remove(key) else { return };
+        if !group.damaged.remove(&key) {
+            group.good.subtract(&sealed);
+        }
+        if group.chunks.is_empty() {
+            self.groups.remove(&number);
+        }
+        self.segments.entry(sealed.file()).or_default().live -= sealed.footprint();
+    }
+
+    /// Points a chunk at a copy of its record.
+    pub(super) fn relocate(&mut self, group: u32, moved: Sealed) {
+        let found = self.groups.get_mut(&group).and_then(|group| group.chunks.get_mut(moved.key));
+        let Some(sealed) = found else { return };
+        self.segments.entry(sealed.file()).or_default().live -= sealed.footprint();
+        self.segments.entry(moved.file()).or_default().live += moved.footprint();
+        *sealed = moved;
+    }
+
+    /// Stops counting a chunk as a copy. Returns false if it has been moved or removed since
+    /// `sealed` was looked up, for then the damage says nothing about it.
+    pub(super) fn mark_damaged(&mut self, group: u32, sealed: &Sealed) -> bool {
+        let Some(group) = self.groups.get_mut(&group) else { return false };
+        let is_current = group.chunks.get(sealed.key) == Some(sealed);
+        if is_current && group.damaged.insert(sealed.key) {
+            group.good.subtract(sealed);
+        }
+        is_current
+    }
+
+    pub(super) fn is_damaged(&self, group: u32, key: Key) -> bool {
+        self.groups.get(&group).is_some_and(|group| group.damaged.contains(&key))
+    }
+
+    pub(super) fn damaged(&self) -> impl Iterator<Item = (u32, Key)> {
+        self.groups
+            .iter()
+            .flat_map(|(&number, group)| group.damaged.iter().map(move |&key| (number, key)))
+    }
+
+    /// Up to `limit` of a group's chunks, in order.
+    pub(super) fn page(&self, group: u32, after: Option<Key>, limit: usize) -> Vec<Sealed> {
+        let chunks = self.groups.get(&group).into_iter().flat_map(|g| g.chunks.after(after));
+        chunks.take(limit).copied().collect()
+    }
+
+    /// The groups that have any chunk.
+    pub(super) fn groups(&self) -> Vec<u32> {
+        self.groups.keys().copied().collect()
+    }
+
+    /// Sums up a group, leaving out the chunks whose uploads began within `skipped_ms`.
+    pub(super) fn digest(&self, number: u32, skipped_ms: Range<u64>) -> GroupDigest {
+        let Some(group) = self.groups.get(&number) else {
+            return GroupDigest { group: number, ..GroupDigest::default() };
+        };
+        let mut tally = group.good;
+        let from = group.chunks.after(skipped_ms.start.checked_sub(1).map(Key::last_at));
+        from.take_while(|sealed| skipped_ms.contains(&sealed.key.started_ms()))
+            .filter(|sealed| !group.damaged.contains(&sealed.key))
+            .for_each(|sealed| tally.subtract(sealed));
+        GroupDigest {
+            group: number,
+            chunks: tally.chunks,
+            bytes: tally.bytes,
+            digest: tally.fingerprints,
+            damaged_chunks: group.damaged.len() as u64,
+            fence: 0,
+        }
+    }
+}

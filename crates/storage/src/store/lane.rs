@@ -1,0 +1,203 @@
+//! Group commit: one thread that turns a queue of records into batches, with one sync for each.
+//!
+//! Small and large chunks have a lane each, with their own files, so a small chunk's sync has
+//! nothing to write but small chunks.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::epochs::Claim;
+use super::files::Kind;
+use super::heap::HeldSlots;
+use super::record::Record;
+use super::segment::SegmentWriter;
+use super::{Core, Error};
+
+/// Larger batches would save few syncs, and keep the first in them waiting for longer.
+const MAX_BATCH_BYTES: u64 = 2 << 20;
+
+/// Each record is two buffers, and one write takes at most 1,024.
+const MAX_BATCH_RECORDS: usize = 512;
+
+/// What a record needs until it is in the index or has failed. It travels with the record, so a
+/// caller that gives up releases nothing early.
+pub(super) struct Escort {
+    pub(super) _claim: Claim,
+    /// For a small chunk's data.
+    pub(super) _memory: Option<OwnedSemaphorePermit>,
+    /// A large chunk's blocks.
+    pub(super) slots: Option<HeldSlots>,
+}
+
+struct Commit {
+    record: Record,
+    escort: Escort,
+    done: oneshot::Sender<Result<(), Error>>,
+}
+
+#[derive(Default)]
+pub(super) struct Lane {
+    queue: Mutex<Queue>,
+    arrived: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each holds a claim, of which there are a bounded number.
+    commits: VecDeque<Commit>,
+    closed: bool,
+}
+
+impl Lane {
+    pub(super) fn start(core: &Arc<Core>, kind: Kind) -> io::Result<(Arc<Self>, JoinHandle<()>)> {
+        let lane = Arc::new(Self::default());
+        let committer = Committer { core: Arc::clone(core), kind, segment: None, spare: None };
+        let name = if kind == Kind::Small { "commit-small" } else { "commit-large" };
+        let thread = thread::Builder::new().name(name.into()).spawn({
+            let lane = Arc::clone(&lane);
+            move || committer.run(&lane)
+        })?;
+        Ok((lane, thread))
+    }
+
+    /// Makes a record durable, and then adds it to the index.
+    pub(super) async fn commit(&self, record: Record, escort: Escort) -> Result<(), Error> {
+        let (done, outcome) = oneshot::channel();
+        {
+            let mut queue = self.queue.lock();
+            if queue.closed {
+                return Err(Error::Closed);
+            }
+            queue.commits.push_back(Commit { record, escort, done });
+        }
+        self.arrived.notify_one();
+        outcome.await.unwrap_or(Err(Error::Closed))
+    }
+
+    /// The thread ends once it has committed what is queued.
+    pub(super) fn close(&self) {
+        self.queue.lock().closed = true;
+        self.arrived.notify_one();
+    }
+
+    /// Waits for a commit, and returns its footprint.
+    fn wait(&self) -> Option<u64> {
+        let mut queue = self.queue.lock();
+        self.arrived.wait_while(&mut queue, |queue| queue.commits.is_empty() && !queue.closed);
+        queue.commits.front().map(|commit| commit.record.sealed.footprint())
+    }
+
+    /// Takes as many commits as fit in `room` bytes.
+    fn take(&self, mut room: u64) -> Vec<Commit> {
+        let mut queue = self.queue.lock();
+        let fitting = queue.commits.iter().take(MAX_BATCH_RECORDS).map_while(|commit| {
+            room = room.checked_sub(commit.record.sealed.footprint())?;
+            Some(())
+        });
+        let count = fitting.count();
+        queue.commits.drain(..count).collect()
+    }
+}
+
+struct Committer {
+    core: Arc<Core>,
+    kind: Kind,
+    segment: Option<SegmentWriter>,
+    /// The next segment, which another thread prepares so that no commit waits for it.
+    spare: Option<JoinHandle<Result<SegmentWriter, Error>>>,
+}
+
+impl Committer {
+    fn run(mut self, lane: &Lane) {
+        while let Some(footprint) = lane.wait() {
+            match self.segment_for(footprint) {
+                Ok(mut segment) => {
+                    let batch = lane.take(segment.room().min(MAX_BATCH_BYTES));
+                    self.commit(&mut segment, batch);
+                    self.order_spare(&segment);
+                    self.segment = Some(segment);
+                }
+                Err(error) => {
+                    self.core.note_failure(&error);
+                    for Commit { escort, done, .. } in lane.take(MAX_BATCH_BYTES) {
+                        drop(escort);
+                        let _ = done.send(Err(error.clone()));
+                    }
+                }
+            }
+        }
+        self.take_spare();
+    }
+
+    fn commit(&self, segment: &mut SegmentWriter, batch: Vec<Commit>) {
+        let (mut records, waiters): (Vec<_>, Vec<_>) =
+            batch.into_iter().map(|commit| (commit.record, (commit.escort, commit.done))).unzip();
+        let started = Instant::now();
+        let outcome = segment.commit(&mut records);
+        self.core.metrics.commit_seconds(self.kind).observe(started.elapsed().as_secs_f64());
+        match &outcome {
+            Ok(()) => {
+                let mut index = self.core.index.write();
+                records.iter().for_each(|record| index.insert(record.group, record.sealed));
+                self.core.metrics.sealed_chunks.inc_by(records.len() as u64);
+            }
+            Err(error) => self.core.note_failure(error),
+        }
+        for (mut escort, done) in waiters {
+            // A record that failed may still be found by a restart, so its blocks stay too.
+            if let Some(slots) = escort.slots.take() {
+                slots.keep();
+            }
+            drop(escort);
+            let _ = done.send(outcome.clone());
+        }
+    }
+
+    fn segment_for(&mut self, footprint: u64) -> Result<SegmentWriter, Error> {
+        let fits = |segment: &SegmentWriter| segment.room() >= footprint;
+        if let Some(segment) = self.segment.take().filter(fits) {
+            return Ok(segment);
+        }
+        if let Some(spare) = self.take_spare().filter(fits) {
+            return Ok(spare);
+        }
+        let size = self.core.tuning.first_segment_bytes.max(SegmentWriter::size_for(footprint));
+        match self.kind {
+            Kind::Small => self.core.space.take(size)?,
+            // The chunk's blocks have found room, and are a thousand times the size of its record.
+            _ => self.core.space.overdraw(size),
+        }
+        prepare(&self.core, self.kind, size)
+    }
+
+    /// Segments start small and grow, so a node that holds little takes little.
+    fn order_spare(&mut self, current: &SegmentWriter) {
+        if self.spare.is_some() || current.room() > current.size() / 4 * 3 {
+            return;
+        }
+        let (core, kind) = (Arc::clone(&self.core), self.kind);
+        let size = (current.size() * 2).min(core.max_segment_bytes());
+        let thread = thread::Builder::new().name("prepare-segment".into()).spawn(move || {
+            core.space.take(size)?;
+            prepare(&core, kind, size)
+        });
+        self.spare = thread.ok();
+    }
+
+    /// If there is none, whatever went wrong shows again when the lane makes its own.
+    fn take_spare(&mut self) -> Option<SegmentWriter> {
+        self.spare.take()?.join().ok()?.ok()
+    }
+}
+
+fn prepare(core: &Arc<Core>, kind: Kind, size: u64) -> Result<SegmentWriter, Error> {
+    let mut segment = SegmentWriter::create(core, core.files.next_id(kind), size)?;
+    segment.fill_with_zeros()?;
+    Ok(segment)
+}

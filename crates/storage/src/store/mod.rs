@@ -1,0 +1,256 @@
+//! The disk engine: sealed chunks, kept safe through crashes and given back when deleted.
+//!
+//! A data folder holds a [`superblock`] and three kinds of numbered file:
+//!
+//! | | holds | written by | space comes back by |
+//! |---|---|---|---|
+//! | `.small` | [`record`]s with the chunk inside, up to 256 KiB | its own [`lane`] | compaction |
+//! | `.large` | records that list heap slots | its own lane | compaction |
+//! | `.heap` | bare blocks of open and large chunks | the [`appender`] | punching holes |
+//!
+//! The first two are [`segment`]s, whose tables are all that a restart needs to rebuild the
+//! [`index`]. A chunk is sealed exactly when a live entry for it is durable in one of them.
+//!
+//! The store's memory is bounded term by term: staged and gathered small chunks (32 + 8 MiB), the
+//! queued appends (which hold their callers' pages), 16 bytes for each block of an open chunk, 48
+//! for each sealed chunk, and a bit for each heap slot. At most 32 MiB of the heap is dirty in the
+//! page cache, and one batch of each lane.
+
+mod appender;
+mod chunk;
+mod epochs;
+mod error;
+mod files;
+mod heap;
+mod index;
+mod lane;
+mod metrics;
+mod open;
+mod read;
+mod reclaim;
+mod record;
+mod recover;
+mod scrub;
+mod segment;
+mod shelf;
+mod space;
+mod superblock;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+mod write;
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use keelhaul_model::cluster::ClusterMap;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tokio::sync::Semaphore;
+
+use self::appender::Appender;
+pub(crate) use self::chunk::{Blocks, Key, Label, SMALL_BYTES, block_count};
+use self::epochs::Epochs;
+pub(crate) use self::error::Error;
+pub use self::error::OpenError;
+use self::files::{FileId, Files, Kind};
+use self::heap::Heap;
+use self::index::Index;
+use self::lane::Lane;
+use self::metrics::Metrics;
+pub(crate) use self::open::Draft;
+use self::open::OpenChunks;
+use self::read::Readers;
+pub(crate) use self::read::{Buffer, Urgency};
+use self::space::Space;
+use self::superblock::Superblock;
+use crate::disk::Disk;
+
+const STAGING_BYTES: usize = 32 << 20;
+const GATHERING_BYTES: usize = 8 << 20;
+
+/// How many of the keeper's requests and background steps may have a thread at once.
+const UPKEEP_THREADS: usize = 16;
+
+/// Whose store it is, and how much it may hold.
+pub(crate) struct Options<'a> {
+    pub(crate) cluster_id: &'a str,
+    pub(crate) node_name: &'a str,
+    pub(crate) capacity_bytes: u64,
+    pub(crate) tuning: Tuning,
+}
+
+/// Choices that do not affect the format. Tests shrink the sizes, to reach every boundary soon.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Tuning {
+    pub(crate) heap_writes: HeapWrites,
+    pub(crate) heap_file_slots: u32,
+    pub(crate) first_segment_bytes: u64,
+    pub(crate) max_segment_bytes: u64,
+    /// Garbage that is let lie however little is live, in the heap and in segments each.
+    pub(crate) garbage_slack_bytes: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heap_writes: HeapWrites::default(),
+            heap_file_slots: heap::FILE_SLOTS,
+            first_segment_bytes: 1 << 20,
+            max_segment_bytes: 32 << 20,
+            garbage_slack_bytes: 24 << 20,
+        }
+    }
+}
+
+/// How the blocks of large chunks get to the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum HeapWrites {
+    /// Through the page cache, which then serves reads of what was written lately.
+    #[default]
+    Buffered,
+    /// Past the page cache.
+    Direct,
+}
+
+/// One node's chunks.
+pub(crate) struct Store {
+    core: Arc<Core>,
+    small_lane: Arc<Lane>,
+    large_lane: Arc<Lane>,
+    appender: Arc<Appender>,
+    readers: Readers,
+    /// Bytes of small chunks that are arriving with their seals.
+    staging: Arc<Semaphore>,
+    /// Bytes of small chunks that are being copied from the heap. This one is waited for, so it is
+    /// kept apart from `staging`, whose holders wait for the network.
+    gathering: Arc<Semaphore>,
+    upkeep_threads: Arc<Semaphore>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+/// The state that the store's threads share. Only `upkeep` is ever held across I/O.
+struct Core {
+    tuning: Tuning,
+    disk_id: u64,
+    superblock: Mutex<Superblock>,
+    files: Files,
+    space: Space,
+    index: RwLock<Index>,
+    heap: Heap,
+    open: OpenChunks,
+    epochs: Arc<Epochs>,
+    /// Held to delete, move or fence, so that none of them meets another half way. It holds
+    /// whether they are still allowed.
+    upkeep: Mutex<bool>,
+    failed_at: Mutex<Option<Instant>>,
+    metrics: Metrics,
+}
+
+impl Store {
+    /// Formats or recovers a folder. This blocks.
+    pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options<'_>) -> Result<Self, OpenError> {
+        let files: Vec<_> = disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
+        let superblock =
+            Superblock::claim(&*disk, options.cluster_id, options.node_name, !files.is_empty())?;
+        let core = Arc::new(Core {
+            tuning: options.tuning,
+            disk_id: superblock.disk_id,
+            epochs: Arc::new(Epochs::new(&superblock.fences)),
+            superblock: Mutex::new(superblock),
+            files: Files::new(disk),
+            space: Space::new(options.capacity_bytes),
+            index: RwLock::default(),
+            heap: Heap::default(),
+            open: OpenChunks::default(),
+            upkeep: Mutex::new(true),
+            failed_at: Mutex::default(),
+            metrics: Metrics::default(),
+        });
+        recover::recover(&core, &files)?;
+
+        let (small_lane, small_thread) = Lane::start(&core, Kind::Small)?;
+        let (large_lane, large_thread) = Lane::start(&core, Kind::Large)?;
+        let (appender, [writer, syncer]) = Appender::start(&core)?;
+        Ok(Self {
+            readers: Readers::new(core.metrics.cache_misses.clone()),
+            core,
+            small_lane,
+            large_lane,
+            appender,
+            staging: Arc::new(Semaphore::new(STAGING_BYTES)),
+            gathering: Arc::new(Semaphore::new(GATHERING_BYTES)),
+            upkeep_threads: Arc::new(Semaphore::new(UPKEEP_THREADS)),
+            threads: Mutex::new(vec![small_thread, large_thread, writer, syncer]),
+        })
+    }
+
+    /// Takes the groups' epochs from a map. No seal is accepted before the first.
+    pub(crate) fn learn(&self, map: &ClusterMap) {
+        self.core.epochs.learn(map);
+    }
+
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.core.metrics
+    }
+
+    /// Blocks until nothing is writing to the folder, and nothing will.
+    pub(crate) fn close(&self) {
+        self.appender.close();
+        self.small_lane.close();
+        self.large_lane.close();
+        *self.core.upkeep.lock() = false;
+        for thread in std::mem::take(&mut *self.threads.lock()) {
+            let _ = thread.join();
+        }
+    }
+
+    /// Runs `work` on another thread, to its end even if the caller gives up.
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Arc<Core>) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let turn = Arc::clone(&self.upkeep_threads).acquire_owned().await;
+        let core = Arc::clone(&self.core);
+        let working = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            work(&core)
+        });
+        working.await.unwrap_or(Err(Error::Closed))
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Core {
+    fn alone(&self) -> Result<MutexGuard<'_, bool>, Error> {
+        Some(self.upkeep.lock()).filter(|is_allowed| **is_allowed).ok_or(Error::Closed)
+    }
+
+    /// A small disk gets small segments, since the unused end of one is lost to the others.
+    fn max_segment_bytes(&self) -> u64 {
+        let Tuning { first_segment_bytes, max_segment_bytes, .. } = self.tuning;
+        (self.space.limit() / 32).clamp(first_segment_bytes, max_segment_bytes)
+    }
+
+    /// Lets a failure to write show in the node's health.
+    fn note_failure(&self, error: &Error) {
+        if matches!(error, Error::Full) {
+            self.space.note_refusal();
+        } else {
+            tracing::error!(%error, "cannot write to the disk");
+            self.metrics.disk_failures.inc();
+            *self.failed_at.lock() = Some(Instant::now());
+        }
+    }
+
+    fn noting_failure<T>(&self, outcome: io::Result<T>) -> Result<T, Error> {
+        outcome.map_err(Error::from).inspect_err(|error| self.note_failure(error))
+    }
+}

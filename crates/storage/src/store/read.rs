@@ -1,0 +1,213 @@
+//! Reading sealed chunks. Every block is verified, so a read either returns the truth or finds
+//! damage.
+
+use std::io::{self, IoSliceMut};
+use std::sync::Arc;
+
+use keelhaul_model::BLOCK_SIZE;
+use prometheus_client::metrics::counter::Counter;
+use rustix::io::Errno;
+use tokio::sync::Semaphore;
+
+use super::chunk::{self, Key, block_count, block_length};
+use super::heap;
+use super::index::Sealed;
+use super::record::{self, Head, Row};
+use super::{Core, Error, Store};
+use crate::disk::Reach;
+
+/// Skipping less than this much of a record is not worth a second system call.
+const WORTH_SKIPPING_BYTES: usize = 2048;
+
+/// Memory for one block.
+pub(crate) trait Buffer: Send + 'static {
+    fn bytes(&mut self) -> &mut [u8; BLOCK_SIZE];
+}
+
+impl Buffer for Box<[u8; BLOCK_SIZE]> {
+    fn bytes(&mut self) -> &mut [u8; BLOCK_SIZE] {
+        self
+    }
+}
+
+/// What a read put in one buffer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Filled {
+    pub(crate) length: usize,
+    pub(crate) checksum: u32,
+}
+
+/// Which queue a read joins if it has to wait for the device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    Small,
+    Bulk,
+    /// Repair.
+    Background,
+}
+
+impl Store {
+    pub(crate) fn size_of(&self, group: u32, key: Key) -> Result<u32, Error> {
+        Ok(self.core.index.read().get(group, key).ok_or(Error::Missing)?.size)
+    }
+
+    /// Reads a block into each buffer. The good blocks of a damaged chunk can still be read, as
+    /// its other copies may be damaged elsewhere.
+    pub(crate) async fn read<B: Buffer>(
+        &self,
+        group: u32,
+        key: Key,
+        first_block: u32,
+        buffers: Vec<B>,
+        urgency: Urgency,
+    ) -> Result<impl Iterator<Item = (B, Filled)> + use<B>, Error> {
+        let core = Arc::clone(&self.core);
+        let count = buffers.len() as u32;
+        let read = move |buffers: &mut Vec<B>, reach| {
+            core.with_chunk(group, key, |sealed| core.read(sealed, first_block, buffers, reach))
+        };
+        let (buffers, filled) = self.readers.run(urgency, count, buffers, read).await?;
+        Ok(buffers.into_iter().zip(filled?))
+    }
+}
+
+impl Core {
+    /// Runs `read` on a chunk's record, and marks the chunk if that finds damage. The outer error
+    /// is for failures that say nothing about the chunk.
+    ///
+    /// Reads take no lock, so one can fail because the chunk was moved or removed under it. The
+    /// index then shows that, and it is tried again.
+    pub(super) fn with_chunk<T>(
+        &self,
+        group: u32,
+        key: Key,
+        mut read: impl FnMut(&Sealed) -> io::Result<T>,
+    ) -> io::Result<Result<T, Error>> {
+        loop {
+            let Some(sealed) = self.index.read().get(group, key) else {
+                return Ok(Err(Error::Missing));
+            };
+            match read(&sealed) {
+                Err(error) if is_damage(&error) => {
+                    if self.index.write().mark_damaged(group, &sealed) {
+                        tracing::warn!(chunk = ?key, group, %error, "a chunk is damaged");
+                        self.metrics.damage_found.inc();
+                        return Ok(Err(Error::Damaged));
+                    }
+                }
+                outcome => return outcome.map(Ok),
+            }
+        }
+    }
+
+    pub(super) fn read(
+        &self,
+        sealed: &Sealed,
+        first_block: u32,
+        buffers: &mut [impl Buffer],
+        reach: Reach,
+    ) -> io::Result<Vec<Filled>> {
+        let end = first_block.saturating_add(buffers.len() as u32).min(block_count(sealed.size));
+        let numbers = first_block.min(end)..end;
+        let length = |number| block_length(sealed.size, number);
+        let file = self.files.reader(sealed.file(), reach)?;
+        let offset = u64::from(sealed.offset);
+
+        // The head, and the table up to the rows that are needed. A gap may be left unread.
+        let span = record::rows_span(sealed, numbers.clone());
+        let head_length = usize::from(sealed.head_length);
+        let mut front = vec![0; if sealed.is_small() { record::data_start(sealed) } else { span.end }];
+        let mut slices = vec![IoSliceMut::new(&mut front)];
+        let blocks = buffers.iter_mut().zip(numbers.clone());
+        slices.extend(blocks.map(|(buffer, n)| IoSliceMut::new(&mut buffer.bytes()[..length(n)])));
+        if sealed.is_small() && first_block == 0 {
+            file.read(&mut slices, offset, reach)?;
+        } else if sealed.is_small() {
+            let skipped = record::data_start(sealed) + first_block as usize * BLOCK_SIZE;
+            file.read(&mut slices[..1], offset, reach)?;
+            file.read(&mut slices[1..], offset + skipped as u64, reach)?;
+        } else {
+            let (front, blocks) = slices.split_at_mut(1);
+            let front = &mut *front[0];
+            if span.start - head_length < WORTH_SKIPPING_BYTES {
+                file.read(&mut [IoSliceMut::new(front)], offset, reach)?;
+            } else {
+                file.read(&mut [IoSliceMut::new(&mut front[..head_length])], offset, reach)?;
+                let rows = IoSliceMut::new(&mut front[span.clone()]);
+                file.read(&mut [rows], offset + span.start as u64, reach)?;
+            }
+            let rows = record::rows(sealed, &front[span.clone()]);
+            let slots: Vec<_> = rows.map(|row| row.slot).collect();
+            heap::read(&self.files, &slots, blocks, reach)?;
+        }
+
+        let position = Head::parse(sealed, &front).ok_or_else(mismatch)?.position;
+        let rows = record::rows(sealed, &front[span]);
+        let verify = |((buffer, number), Row { checksum, .. }): ((&mut _, u32), Row)| {
+            let bytes = &Buffer::bytes(buffer)[..length(number)];
+            let filled = Filled { length: bytes.len(), checksum };
+            chunk::matches(position, number, bytes, checksum).then_some(filled).ok_or_else(mismatch)
+        };
+        buffers.iter_mut().zip(numbers).zip(rows).map(verify).collect()
+    }
+
+    /// The first `length` bytes of a chunk's record, unchecked.
+    pub(super) fn read_record(&self, sealed: &Sealed, length: usize) -> io::Result<Vec<u8>> {
+        let file = self.files.reader(sealed.file(), Reach::Device)?;
+        file.read_vec(sealed.offset.into(), length, Reach::Device)
+    }
+}
+
+pub(super) fn mismatch() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "checksum mismatch")
+}
+
+/// Running out of memory or descriptors is not damage.
+fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+}
+
+/// Runs reads on the caller's thread if the page cache has their bytes, and otherwise on a bounded
+/// number of others.
+pub(super) struct Readers {
+    /// For each [`Urgency`], the blocks that may be waiting on threads.
+    queues: [Arc<Semaphore>; 3],
+    cache_misses: Counter,
+}
+
+impl Readers {
+    /// A read counts as at least this many blocks, which bounds the threads at 32 + 32 + 8.
+    const LEAST_BLOCKS: u32 = 8;
+    const MOST_BLOCKS: u32 = 64;
+
+    pub(super) fn new(cache_misses: Counter) -> Self {
+        Self { queues: [256, 256, 64].map(|blocks| Arc::new(Semaphore::new(blocks))), cache_misses }
+    }
+
+    pub(super) async fn run<M: Send + 'static, T: Send + 'static>(
+        &self,
+        urgency: Urgency,
+        blocks: u32,
+        mut memory: M,
+        read: impl Fn(&mut M, Reach) -> io::Result<T> + Send + 'static,
+    ) -> Result<(M, T), Error> {
+        // Trying the cache sets the device to work, which background reads must wait their turn for.
+        if urgency != Urgency::Background {
+            match read(&mut memory, Reach::Cache) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.cache_misses.inc(),
+                outcome => return Ok((memory, outcome?)),
+            };
+        }
+        let queue = Arc::clone(&self.queues[urgency as usize]);
+        let turn = queue.acquire_many_owned(blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS));
+        let turn = turn.await.map_err(|_| Error::Closed)?;
+        let waiting = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            let value = read(&mut memory, Reach::Device)?;
+            Ok((memory, value))
+        });
+        waiting.await.unwrap_or(Err(Error::Closed))
+    }
+}

@@ -1,0 +1,204 @@
+//! Giving the space of deleted chunks back to the filesystem.
+//!
+//! Garbage is let lie until there is a fair amount of it, since that makes for longer holes and
+//! emptier segments. The limits here keep a node within 1.3 times its live bytes plus 256 MiB.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::files::{FileId, Kind};
+use super::heap::{self, Garbage, SLOT_BYTES};
+use super::index::{Sealed, SegmentUse};
+use super::record::{self, Record};
+use super::segment::{ENTRY_BYTES, SegmentWriter};
+use super::{Core, Error, Store};
+
+/// Padding adds up to 6% to the heap's live bytes.
+const HEAP_GARBAGE_PERCENT: u64 = 15;
+const SEGMENT_GARBAGE_PERCENT: u64 = 20;
+
+/// A segment with less garbage than this is never worth copying.
+const LEAST_VICTIM_GARBAGE_PERCENT: u64 = 10;
+const MAX_VICTIMS: usize = 32;
+
+/// Compaction writes and syncs this much at a time, so that commits can pass it.
+const COPY_BATCH_BYTES: u64 = 512 << 10;
+const COPY_BATCH_RECORDS: usize = 512;
+
+/// How many chunks are looked at before others get a turn at the index's lock.
+const INDEX_BATCH: usize = 1024;
+
+impl Store {
+    /// Does one bounded step of reclaiming, and says whether there may be more to do.
+    pub(crate) async fn reclaim(&self) -> Result<bool, Error> {
+        self.blocking(|core| {
+            let _alone = core.alone()?;
+            core.space.observe(core.files.disk.free_bytes()?);
+            core.remove_empty_segments()?;
+            let heap = core.reclaim_heap();
+            let segments = core.compact();
+            Ok(heap? | segments?)
+        })
+        .await
+    }
+
+    pub(crate) fn forget_idle_chunks(&self, lifetime: Duration) {
+        let forgotten = self.core.open.expire(&self.core.heap, lifetime);
+        self.core.metrics.expired_chunks.inc_by(forgotten as u64);
+    }
+}
+
+impl Core {
+    pub(super) fn remove_empty_segments(&self) -> Result<(), Error> {
+        let empty = self.closed_segments(|usage| usage.live == 0);
+        if empty.is_empty() {
+            return Ok(());
+        }
+        let removed = empty.iter().try_for_each(|&(id, _)| self.files.remove(id));
+        self.noting_failure(removed.and_then(|()| self.files.disk.sync()))?;
+        for (id, usage) in empty {
+            self.index.write().segments.remove(&id);
+            self.space.release(usage.size);
+        }
+        Ok(())
+    }
+
+    fn closed_segments(&self, wanted: impl Fn(&SegmentUse) -> bool) -> Vec<(FileId, SegmentUse)> {
+        let index = self.index.read();
+        let closed = index.segments.iter().filter(|(_, usage)| usage.closed && wanted(usage));
+        closed.map(|(&id, &usage)| (id, usage)).collect()
+    }
+
+    fn tolerates(&self, garbage: u64, live: u64, percent: u64) -> bool {
+        let slack = self.tuning.garbage_slack_bytes.min(self.space.limit() / 32);
+        !self.space.is_full() && garbage <= slack + live / 100 * percent
+    }
+
+    fn reclaim_heap(&self) -> Result<bool, Error> {
+        let (live, garbage) = self.heap.usage();
+        let due = || !self.tolerates(garbage, live, HEAP_GARBAGE_PERCENT);
+        let found = self.heap.dead_file().or_else(|| due().then(|| self.heap.dirtiest_file())?);
+        let Some(garbage) = found else { return Ok(false) };
+        self.noting_failure(self.give_back(&garbage))?;
+        self.heap.reclaimed(&garbage);
+        self.space.release(u64::from(garbage.slots) * SLOT_BYTES);
+        Ok(true)
+    }
+
+    /// Nothing is synced: if a crash undoes this, recovery finds the same garbage again.
+    fn give_back(&self, garbage: &Garbage) -> std::io::Result<()> {
+        let id = heap::file_id(garbage.file);
+        let Some(holes) = &garbage.holes else { return self.files.remove(id) };
+        match self.files.writer(id) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            opened => opened.and_then(|file| holes.iter().try_for_each(|h| file.punch(h.clone()))),
+        }
+    }
+
+    /// Copies what is live in the emptiest segments into a new one, and removes them. After a crash
+    /// in between, recovery finds two records of a chunk, and kills one.
+    fn compact(self: &Arc<Self>) -> Result<bool, Error> {
+        let victims = self.choose_victims();
+        let Some(&FileId { kind, .. }) = victims.first() else { return Ok(false) };
+        let mut chunks = self.chunks_in(&victims);
+        chunks.sort_unstable_by_key(|(_, sealed)| (sealed.segment, sealed.offset));
+        match self.copy(kind, &chunks) {
+            Ok(()) => self.remove_empty_segments().map(|()| true),
+            Err(error) => {
+                self.note_failure(&error);
+                if matches!(error, Error::Full) {
+                    // Somebody else has used up the reserve. This makes room for the next attempt.
+                    victims.iter().try_for_each(|&id| self.punch_around(id, &chunks))?;
+                }
+                Err(error)
+            }
+        }
+    }
+
+    fn choose_victims(&self) -> BTreeSet<FileId> {
+        let mut segments = self.closed_segments(|usage| usage.live > 0 && !usage.pinned);
+        let garbage =
+            |usage: &SegmentUse| usage.size.saturating_sub(SegmentWriter::size_for(usage.live));
+        let total_garbage = segments.iter().map(|(_, usage)| garbage(usage)).sum();
+        let total_live = segments.iter().map(|(_, usage)| usage.live).sum();
+        if self.tolerates(total_garbage, total_live, SEGMENT_GARBAGE_PERCENT) {
+            return BTreeSet::new();
+        }
+        segments.retain(|(_, u)| garbage(u) * 100 >= u.size.max(1) * LEAST_VICTIM_GARBAGE_PERCENT);
+        segments.sort_by_key(|(_, usage)| usage.live * 1000 / usage.size);
+
+        let (mut victims, mut copied) = (BTreeSet::new(), 0);
+        let of_one_kind = segments.iter().filter(|(id, _)| id.kind == segments[0].0.kind);
+        for (id, usage) in of_one_kind.take(MAX_VICTIMS) {
+            copied += usage.live;
+            if copied > self.max_segment_bytes() && !victims.is_empty() {
+                break;
+            }
+            victims.insert(*id);
+        }
+        victims
+    }
+
+    /// Asks the index rather than the segments' tables, which may have been damaged since the start.
+    fn chunks_in(&self, segments: &BTreeSet<FileId>) -> Vec<(u32, Sealed)> {
+        let mut found = Vec::new();
+        let groups = self.index.read().groups();
+        for group in groups {
+            let mut after = None;
+            loop {
+                let page = self.index.read().page(group, after, INDEX_BATCH);
+                let Some(last) = page.last() else { break };
+                after = Some(last.key);
+                let inside = page.into_iter().filter(|sealed| segments.contains(&sealed.file()));
+                found.extend(inside.map(|sealed| (group, sealed)));
+            }
+        }
+        found
+    }
+
+    /// Moves all of the chunks to a new segment, or none.
+    fn copy(self: &Arc<Self>, kind: Kind, chunks: &[(u32, Sealed)]) -> Result<(), Error> {
+        let size = SegmentWriter::size_for(chunks.iter().map(|(_, s)| s.footprint()).sum());
+        self.space.overdraw(size);
+        let mut segment = SegmentWriter::create(self, self.files.next_id(kind), size)?;
+        let mut moved = Vec::with_capacity(chunks.len());
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        for (&(group, sealed), count) in chunks.iter().zip(1..) {
+            let bytes = self.read_record(&sealed, record::length(&sealed)).inspect_err(|_| {
+                self.index.write().segments.entry(sealed.file()).or_default().pinned = true;
+            })?;
+            batch.push(Record { group, sealed, parts: [bytes, Vec::new()] });
+            batch_bytes += sealed.footprint();
+            let is_full = batch_bytes >= COPY_BATCH_BYTES || batch.len() == COPY_BATCH_RECORDS;
+            if is_full || count == chunks.len() {
+                segment.commit(&mut batch)?;
+                moved.extend(batch.drain(..).map(|record| (record.group, record.sealed)));
+                batch_bytes = 0;
+            }
+        }
+        for batch in moved.chunks(INDEX_BATCH) {
+            let mut index = self.index.write();
+            batch.iter().for_each(|&(group, sealed)| index.relocate(group, sealed));
+        }
+        self.metrics.compacted_bytes.inc_by(size);
+        Ok(())
+    }
+
+    /// Punches out the gaps between a segment's live records, which are in order of offset.
+    fn punch_around(&self, id: FileId, chunks: &[(u32, Sealed)]) -> Result<(), Error> {
+        let file = self.files.writer(id)?;
+        let live = || chunks.iter().map(|(_, sealed)| sealed).filter(|sealed| sealed.file() == id);
+        // Entries past the last live one are of no more use either.
+        let entries = live().map(|sealed| u64::from(sealed.entry) + 1).max().unwrap_or(0);
+        let mut start = entries * ENTRY_BYTES as u64;
+        let records = live().map(|sealed| (sealed.offset.into(), record::length(sealed) as u64));
+        for (offset, length) in records.chain([(file.size()?, 0)]) {
+            if start < offset {
+                file.punch(start..offset)?;
+            }
+            start = offset + length;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! Rebuilding the index and the heap's bookkeeping from the segments' tables.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
+use parking_lot::Mutex;
+
+use super::Core;
+use super::files::{FileId, Kind};
+use super::index::{Sealed, SegmentUse};
+use super::record;
+use super::segment::{self, Table};
+use crate::disk::{File, Reach};
+
+/// Enough to keep a solid-state disk busy.
+const THREADS: usize = 8;
+
+/// What the segments hold. A chunk may be here twice.
+#[derive(Default)]
+struct Findings {
+    groups: BTreeMap<u32, Vec<Sealed>>,
+    damaged: Vec<(u32, Sealed)>,
+}
+
+pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
+    // The last process may have been killed between making or removing a file and syncing that.
+    core.files.disk.sync()?;
+    let (heap_files, segments): (Vec<FileId>, Vec<FileId>) =
+        files.iter().partition(|id| id.kind == Kind::Heap);
+    files.iter().for_each(|id| core.files.skip_past(id.number));
+    for id in heap_files {
+        let file = core.files.writer(id)?;
+        core.heap.adopt(id.number, file.size()?, file.footprint()?);
+    }
+
+    let findings = Mutex::default();
+    let next = AtomicUsize::new(0);
+    let scan_some = || {
+        while let Some(&id) = segments.get(next.fetch_add(1, Ordering::Relaxed)) {
+            scan(core, id, &findings)?;
+        }
+        io::Result::Ok(())
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = segments.iter().take(THREADS).map(|_| scope.spawn(scan_some)).collect();
+        threads.into_iter().try_for_each(|thread| {
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    })?;
+    build_index(core, findings.into_inner())?;
+
+    let (live, garbage) = core.heap.usage();
+    core.space.overdraw(live + garbage);
+    core.space.observe(core.files.disk.free_bytes()?);
+    Ok(())
+}
+
+fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
+    let file = core.files.writer(id)?;
+    // What is found here counts as durable from now on. The first sync may only be passing on a
+    // failure that the last process did not live to hear of; reading past the cache deals with that.
+    file.sync().or_else(|_| file.sync())?;
+    let size = file.size()?;
+    core.space.overdraw(size);
+    let usage = SegmentUse { size, closed: true, ..SegmentUse::default() };
+    core.index.write().segments.insert(id, usage);
+
+    let mut table = Table::read(&*file, core.disk_id, id.number)?;
+    if table.chunks.last().is_some_and(|(_, sealed)| sealed.entry >= table.synced) {
+        // The last batch may have failed its sync, and be whole only in the cache.
+        file.evict()?;
+        table = Table::read(&*file, core.disk_id, id.number)?;
+    }
+    let Table { chunks, synced, lost } = table;
+    if lost > 0 {
+        tracing::error!(segment = id.name(), lost, "entries are damaged, and their chunks lost");
+        core.metrics.damage_found.inc_by(lost.into());
+    }
+    // Records of large chunks are all needed, to learn which slots are live.
+    let to_read = |sealed: &Sealed| !sealed.is_small() || sealed.entry >= synced;
+    let records = Records::read(&*file, chunks.iter().map(|(_, s)| s).filter(|s| to_read(s)))?;
+
+    let (mut found, mut damaged) = (Vec::with_capacity(chunks.len()), Vec::new());
+    for (group, sealed) in chunks {
+        if to_read(&sealed) {
+            let bytes = records.get(&sealed);
+            let is_intact = bytes.is_some_and(|bytes| record::is_intact(&sealed, bytes));
+            if !is_intact && sealed.entry >= synced {
+                tracing::info!(chunk = ?sealed.key, "dropping a seal whose write was torn");
+                continue;
+            }
+            let has_blocks = bytes.is_some_and(|bytes| revive(core, &sealed, bytes, is_intact));
+            if !(is_intact && has_blocks) {
+                damaged.push((group, sealed));
+            }
+        }
+        found.push((group, sealed));
+    }
+    let mut findings = findings.lock();
+    findings.damaged.append(&mut damaged);
+    found.into_iter().for_each(|(group, s)| findings.groups.entry(group).or_default().push(s));
+    Ok(())
+}
+
+/// Keeps a chunk's slots, and returns whether the heap has them all. Even a damaged table is
+/// mostly right, and this copy may be the last.
+fn revive(core: &Core, sealed: &Sealed, bytes: &[u8], is_intact: bool) -> bool {
+    if sealed.is_small() {
+        return true;
+    }
+    let slots = || record::rows(sealed, record::table(sealed, bytes)).map(|row| row.slot);
+    if is_intact {
+        // If a heap file has gone missing, a new one must not take its number.
+        core.files.skip_past(slots().max().unwrap_or_default().file());
+    }
+    core.heap.revive(slots())
+}
+
+fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
+    let mut index = core.index.write();
+    let mut duplicates: BTreeMap<FileId, Vec<u32>> = BTreeMap::new();
+    for (group, mut chunks) in findings.groups {
+        // Either of two records will do. Keeping the earlier undoes an unfinished compaction.
+        chunks.sort_unstable_by_key(|sealed| (sealed.key, sealed.segment));
+        for records in chunks.chunk_by(|a, b| a.key == b.key) {
+            index.insert(group, records[0]);
+            records[1..].iter().for_each(|s| duplicates.entry(s.file()).or_default().push(s.entry));
+        }
+    }
+    for (group, sealed) in findings.damaged {
+        tracing::warn!(chunk = ?sealed.key, group, "a chunk is damaged");
+        core.metrics.damage_found.inc_by(index.mark_damaged(group, &sealed).into());
+    }
+    // Left alone, a second record would bring its chunk back after it had been deleted.
+    for (id, entries) in duplicates {
+        if index.segments.get(&id).is_some_and(|usage| usage.live > 0) {
+            segment::kill(&*core.files.writer(id)?, entries)?;
+        }
+    }
+    Ok(())
+}
+
+/// The stretch of a segment that holds some records.
+struct Records {
+    start: u64,
+    bytes: Vec<u8>,
+}
+
+impl Records {
+    fn read<'a>(file: &dyn File, chunks: impl Iterator<Item = &'a Sealed>) -> io::Result<Self> {
+        let (mut start, mut end) = (u64::MAX, 0);
+        for sealed in chunks {
+            start = start.min(sealed.offset.into());
+            end = end.max(u64::from(sealed.offset) + record::length(sealed) as u64);
+        }
+        let bytes = match end.min(file.size()?).checked_sub(start) {
+            Some(length) => file.read_vec(start, length as usize, Reach::Device)?,
+            None => Vec::new(),
+        };
+        Ok(Self { start, bytes })
+    }
+
+    /// `None` if the file ends too soon.
+    fn get(&self, sealed: &Sealed) -> Option<&[u8]> {
+        let start = (u64::from(sealed.offset) - self.start) as usize;
+        self.bytes.get(start..start + record::length(sealed))
+    }
+}

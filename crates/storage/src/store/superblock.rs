@@ -1,0 +1,154 @@
+//! The file that says whose folder this is, in what format, and which groups are fenced.
+//!
+//! ```text
+//! "KEELHAUL" | format u32 | length u32 | protobuf | CRC-32C of all before | zeros to a whole page
+//! ```
+//!
+//! It holds that twice over, because a node that cannot read it cannot start. Its format number
+//! governs every other file in the folder too.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::{Buf, BufMut};
+use keelhaul_model::checksum::crc32c;
+use prost::Message;
+
+use super::OpenError;
+use crate::disk::{Disk, Mode, Reach};
+
+pub(super) const NAME: &str = "superblock";
+const NEXT_NAME: &str = "superblock.next";
+const MAGIC: &[u8] = b"KEELHAUL";
+const FORMAT: u32 = 1;
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Superblock {
+    #[prost(string, tag = "1")]
+    pub(super) cluster_id: String,
+    #[prost(string, tag = "2")]
+    pub(super) node_name: String,
+    #[prost(fixed64, tag = "3")]
+    pub(super) disk_id: u64,
+    /// For each fenced group, the earliest epoch at which it may be sealed into.
+    #[prost(btree_map = "uint32, uint64", tag = "4")]
+    pub(super) fences: BTreeMap<u32, u64>,
+}
+
+impl Superblock {
+    /// Reads the superblock and checks that it is this node's, or formats a folder that has no data.
+    pub(super) fn claim(
+        disk: &dyn Disk,
+        cluster_id: &str,
+        node_name: &str,
+        has_data: bool,
+    ) -> Result<Self, OpenError> {
+        let file = match disk.open(NAME, Mode::Existing) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if has_data {
+                    return Err(OpenError::BadSuperblock);
+                }
+                let (cluster_id, node_name) = (cluster_id.to_owned(), node_name.to_owned());
+                let new = Self { cluster_id, node_name, disk_id: rand::random(), ..Self::default() };
+                new.save(disk)?;
+                return Ok(new);
+            }
+            opened => opened?,
+        };
+        let bytes = file.read_vec(0, file.size()? as usize, Reach::Device)?;
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        let (format, payload) =
+            unwrap(first).or_else(|| unwrap(second)).ok_or(OpenError::BadSuperblock)?;
+        if format > FORMAT {
+            return Err(OpenError::NewerFormat(format));
+        }
+        let found = Self::decode(payload).map_err(|_| OpenError::BadSuperblock)?;
+        if found.cluster_id != cluster_id {
+            return Err(OpenError::OtherCluster(found.cluster_id));
+        }
+        if found.node_name != node_name {
+            return Err(OpenError::OtherNode(found.node_name));
+        }
+        if first != second
+            && let Err(error) = found.save(disk)
+        {
+            tracing::warn!(%error, "cannot mend the superblock's damaged half");
+        }
+        Ok(found)
+    }
+
+    /// Replaces the superblock, durably and all at once.
+    pub(super) fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        let file = disk.open(NEXT_NAME, Mode::Create)?;
+        file.write_slice(&wrap(FORMAT, &self.encode_to_vec()).repeat(2), 0)?;
+        file.sync()?;
+        disk.rename(NEXT_NAME, NAME)?;
+        disk.sync()
+    }
+}
+
+fn wrap(format: u32, payload: &[u8]) -> Vec<u8> {
+    let mut bytes = MAGIC.to_vec();
+    bytes.put_u32(format);
+    bytes.put_u32(payload.len() as u32);
+    bytes.put_slice(payload);
+    bytes.put_u32(crc32c(&bytes));
+    bytes.resize(bytes.len().next_multiple_of(4096), 0);
+    bytes
+}
+
+fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let mut rest = bytes.strip_prefix(MAGIC)?;
+    let format = rest.try_get_u32().ok()?;
+    let length = rest.try_get_u32().ok()?;
+    let (payload, mut rest) = rest.split_at_checked(length as usize)?;
+    let covered = &bytes[..bytes.len() - rest.len()];
+    (rest.try_get_u32().ok()? == crc32c(covered)).then_some((format, payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::simulated::SimulatedDisk;
+
+    fn claim(disk: &dyn Disk) -> Result<Superblock, OpenError> {
+        Superblock::claim(disk, "ours", "storage-0", false)
+    }
+
+    #[test]
+    fn a_folder_serves_only_the_node_that_formatted_it() {
+        let disk = SimulatedDisk::new(0);
+        assert_eq!(claim(&disk).unwrap(), claim(&disk).unwrap());
+        let other = Superblock::claim(&disk, "theirs", "storage-0", false);
+        assert!(matches!(other, Err(OpenError::OtherCluster(id)) if id == "ours"));
+        let other = Superblock::claim(&disk, "ours", "storage-1", false);
+        assert!(matches!(other, Err(OpenError::OtherNode(name)) if name == "storage-0"));
+    }
+
+    #[test]
+    fn a_newer_format_is_refused() {
+        let disk = SimulatedDisk::new(0);
+        let file = disk.open(NAME, Mode::Create).unwrap();
+        file.write_slice(&wrap(FORMAT + 1, b"who knows").repeat(2), 0).unwrap();
+        assert!(matches!(claim(&disk), Err(OpenError::NewerFormat(2))));
+    }
+
+    #[test]
+    fn data_with_no_superblock_is_not_adopted() {
+        let claimed = Superblock::claim(&SimulatedDisk::new(0), "ours", "storage-0", true);
+        assert!(matches!(claimed, Err(OpenError::BadSuperblock)));
+    }
+
+    #[test]
+    fn one_damaged_half_is_mended_and_two_are_refused() {
+        let disk = SimulatedDisk::new(0);
+        let original = claim(&disk).unwrap();
+        for offset in [9, 4096 + 20] {
+            disk.flip(NAME, offset);
+            assert_eq!(claim(&disk).unwrap(), original);
+        }
+        disk.flip(NAME, 20);
+        disk.flip(NAME, 4096 + 20);
+        assert!(matches!(claim(&disk), Err(OpenError::BadSuperblock)));
+    }
+}

@@ -1,0 +1,198 @@
+//! Failed syncs, kills and power cuts at every turn, against a model of what was promised.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use keelhaul_model::chunk::Health;
+use proptest::prelude::*;
+
+use super::*;
+
+#[tokio::test]
+async fn p1_e_a_failed_write_or_sync_is_no_success_and_the_store_carries_on() {
+    for size in [KIB, 300 * KIB] {
+        for step in 0.. {
+            let (disk, store) = fresh();
+            let [before, struck, after] = [1, 2, 3].map(|number| Sample::new(number, size));
+            before.put(&store, 1).await.unwrap();
+            disk.plan(Fault::Error, step);
+            if struck.put(&store, 1).await.is_ok() {
+                assert!(step >= 3, "two writes and a sync must each be able to fail it");
+                break;
+            }
+            assert_eq!(store.status().health(), Health::Failing);
+            assert!(matches!(struck.read_all(&store).await, Err(Error::Missing)));
+            after.put(&store, 1).await.unwrap();
+            struck.put(&store, 1).await.unwrap();
+            kill(&disk, store);
+            let store = cut_power(&disk, open(&disk));
+            for sample in [before, struck, after] {
+                sample.read_all(&store).await.unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn p1_e_a_failed_sync_dooms_every_open_chunk_that_it_covered() {
+    let (disk, store) = fresh();
+    let [first, bystander] = [1, 2].map(|number| Sample::new(number, 300 * KIB));
+    bystander.append_all(&store).await.unwrap();
+    first.append_all(&store).await.unwrap();
+    disk.plan(Fault::Error, 0);
+    assert!(matches!(first.seal(&store, 1).await, Err(Error::Unsynced)));
+    Sample::new(3, 300 * KIB).put(&store, 1).await.unwrap();
+    assert!(matches!(bystander.seal(&store, 1).await, Err(Error::Unsynced)));
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// Writes chunks of these sizes at once, the small ones in pieces if `true`.
+    Put(Vec<(usize, bool)>),
+    /// Writes again every chunk whose seal failed.
+    Retry,
+    /// Removes the chunks whose numbers' bits are set in this mask, while reclaiming.
+    Remove(u64),
+    Reclaim,
+    Fence,
+    Plan(Fault, u32),
+    /// `fault` may strike during recovery, which is then tried again.
+    Restart { loses_power: bool, fault: u32 },
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let size = prop_oneof![4 => 0..3 * KIB, 3 => 0..40 * KIB, 1 => SMALL - 1..SMALL + 40 * KIB];
+    let fault = prop_oneof![Just(Fault::Halt), Just(Fault::Error), Just(Fault::Error)];
+    let step = prop_oneof![
+        6 => prop::collection::vec((size, any::<bool>()), 1..8).prop_map(Step::Put),
+        2 => Just(Step::Retry),
+        3 => any::<u64>().prop_map(Step::Remove),
+        3 => Just(Step::Reclaim),
+        1 => Just(Step::Fence),
+        5 => (fault, 0..14u32).prop_map(|(fault, after)| Step::Plan(fault, after)),
+        4 => (any::<bool>(), 0..20u32).prop_map(|(loses_power, fault)| Step::Restart { loses_power, fault }),
+    ];
+    prop::collection::vec(step, 1..50)
+}
+
+struct Tracked {
+    sample: Sample,
+    /// Whether the store has promised that it is there, or that it is not.
+    promise: Option<bool>,
+    /// A seal of it has failed since the last restart, so a restart may find it even if removed.
+    may_return: bool,
+}
+
+#[derive(Default)]
+struct Model {
+    chunks: Vec<Tracked>,
+    epoch: u64,
+    fence: u64,
+}
+
+impl Model {
+    async fn put(&mut self, store: &Store, chunks: Vec<(usize, bool)>) {
+        let puts = chunks.iter().map(async |&(number, in_pieces)| {
+            let sample = &self.chunks[number].sample;
+            if !in_pieces {
+                return sample.put(store, self.epoch).await;
+            }
+            sample.append_all(store).await?;
+            sample.seal(store, self.epoch).await
+        });
+        for (outcome, (number, _)) in join_all(puts).await.into_iter().zip(&chunks) {
+            let chunk = &mut self.chunks[*number];
+            chunk.promise = outcome.is_ok().then_some(true);
+            chunk.may_return |= outcome.is_err();
+        }
+    }
+
+    async fn remove(&mut self, store: &Store, mask: u64) {
+        let chosen = self.chunks.iter_mut().enumerate().filter(|(n, _)| mask >> (n % 64) & 1 == 1);
+        let chosen: Vec<_> = chosen.map(|(_, chunk)| chunk).collect();
+        let keys = chosen.iter().map(|chunk| chunk.sample.label.key).collect();
+        let (outcome, _) = tokio::join!(store.remove(0, keys), store.reclaim());
+        for chunk in chosen.into_iter().filter(|chunk| chunk.promise != Some(false)) {
+            chunk.promise = (outcome.is_ok() && !chunk.may_return).then_some(false);
+        }
+    }
+
+    /// Whatever a restarted store shows must be whole, and is a promise from then on.
+    async fn check(&mut self, store: &Store) {
+        for Tracked { sample, promise, may_return } in &mut self.chunks {
+            let is_there = match sample.read_all(store).await {
+                Err(Error::Missing) => false,
+                outcome => outcome.map(|()| true).unwrap(),
+            };
+            assert_eq!(is_there, promise.unwrap_or(is_there), "{:?}", sample.label);
+            (*promise, *may_return) = (Some(is_there), false);
+        }
+        let present = self.chunks.iter().filter(|chunk| chunk.promise == Some(true));
+        let listed = list(store, 0).await;
+        assert!(listed.iter().map(key_of).eq(present.map(|chunk| chunk.sample.label.key)));
+        assert_eq!(store.status().damaged_chunks, 0);
+        assert!(self.fence == 0 || store.core.epochs.check(0, self.fence - 1).is_err());
+    }
+}
+
+fn restart(disk: &SimulatedDisk, store: Store, loses_power: bool, fault: u32) -> Store {
+    kill(disk, store);
+    if loses_power {
+        disk.lose_power();
+    }
+    disk.plan(Fault::Halt, fault);
+    let recovered = try_open(disk, u64::MAX);
+    disk.resume();
+    recovered.map(ready).unwrap_or_else(|_| {
+        disk.lose_power();
+        open(disk)
+    })
+}
+
+async fn play(seed: u64, steps: Vec<Step>) {
+    let disk = SimulatedDisk::new(seed);
+    let mut store = open(&disk);
+    let mut model = Model::default();
+    let last = Step::Restart { loses_power: true, fault: u32::MAX };
+    for step in steps.into_iter().chain([last]) {
+        match step {
+            Step::Put(chunks) => {
+                let numbered = chunks.into_iter().map(|(size, in_pieces)| {
+                    let sample = Sample::new(model.chunks.len() as u64, size);
+                    model.chunks.push(Tracked { sample, promise: None, may_return: false });
+                    (model.chunks.len() - 1, in_pieces)
+                });
+                let numbered = numbered.collect();
+                model.put(&store, numbered).await;
+            }
+            Step::Retry => {
+                let failed = model.chunks.iter().enumerate().filter(|(_, c)| c.promise.is_none());
+                model.put(&store, failed.map(|(number, _)| (number, false)).collect()).await;
+            }
+            Step::Remove(mask) => model.remove(&store, mask).await,
+            Step::Reclaim => while matches!(store.reclaim().await, Ok(true)) {},
+            Step::Fence => {
+                model.epoch += 1;
+                if store.fence(BTreeMap::from([(0, model.epoch)])).await.is_ok() {
+                    model.fence = model.epoch;
+                }
+            }
+            Step::Plan(fault, after) => disk.plan(fault, after),
+            Step::Restart { loses_power, fault } => {
+                store = restart(&disk, store, loses_power, fault);
+                model.check(&store).await;
+            }
+        }
+    }
+    store.drop_group(0, model.epoch).await.unwrap();
+    reclaim_all(&store).await;
+    assert_eq!(store.status().used_bytes, 0);
+    assert!(disk.names().unwrap().iter().all(|name| name.starts_with(superblock::NAME)));
+}
+
+proptest! {
+    #[test]
+    fn p1_a_every_answer_holds_through_any_mix_of_faults(seed: u64, steps in steps()) {
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(play(seed, steps));
+    }
+}

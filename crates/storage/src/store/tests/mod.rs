@@ -1,0 +1,178 @@
+//! The store on a simulated disk.
+
+mod crashes;
+mod damage;
+mod sealing;
+mod space;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::checksum::{ChunkSum, Position};
+use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
+use keelhaul_model::cluster::ClusterMap;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+
+use super::*;
+use crate::disk::simulated::{Fault, SimulatedDisk};
+
+const KIB: usize = 1024;
+const SMALL: usize = SMALL_BYTES as usize;
+
+const TINY_FILES: Tuning = Tuning {
+    heap_writes: HeapWrites::Buffered,
+    heap_file_slots: 96,
+    first_segment_bytes: 32 << 10,
+    max_segment_bytes: 512 << 10,
+    garbage_slack_bytes: 16 << 10,
+};
+
+fn try_open(disk: &SimulatedDisk, capacity_bytes: u64) -> Result<Store, OpenError> {
+    let options = Options { cluster_id: "c", node_name: "n", capacity_bytes, tuning: TINY_FILES };
+    Store::open(Arc::new(disk.clone()), &options)
+}
+
+fn open(disk: &SimulatedDisk) -> Store {
+    ready(try_open(disk, u64::MAX).unwrap())
+}
+
+fn ready(store: Store) -> Store {
+    store.learn(&ClusterMap { epoch: 1, ..ClusterMap::default() });
+    store
+}
+
+fn fresh() -> (SimulatedDisk, Store) {
+    let disk = SimulatedDisk::new(rand::random());
+    let store = open(&disk);
+    (disk, store)
+}
+
+/// Ends the process without a chance to tidy up.
+fn kill(disk: &SimulatedDisk, store: Store) {
+    disk.halt();
+    drop(store);
+    disk.resume();
+}
+
+fn cut_power(disk: &SimulatedDisk, store: Store) -> Store {
+    kill(disk, store);
+    disk.lose_power();
+    open(disk)
+}
+
+async fn reclaim_all(store: &Store) {
+    while store.reclaim().await.unwrap() {}
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    for _ in 0..60_000 {
+        if condition() {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    panic!("it never came to pass");
+}
+
+async fn list(store: &Store, group: u32) -> Vec<Holding> {
+    let mut holdings: Vec<Holding> = Vec::new();
+    loop {
+        let after = holdings.last().map(key_of);
+        let page = store.inventory(group, after, 7).await.unwrap();
+        holdings.extend(page.holdings);
+        if !page.more {
+            return holdings;
+        }
+    }
+}
+
+fn key_of(holding: &Holding) -> Key {
+    holding.chunk.unwrap().id.try_into().unwrap()
+}
+
+impl Blocks for Vec<(Vec<u8>, u32)> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    fn block(&self, index: usize) -> (&[u8], u32) {
+        (&self[index].0, self[index].1)
+    }
+}
+
+/// A chunk of random bytes, and ways to send it.
+#[derive(Clone)]
+struct Sample {
+    label: Label,
+    blocks: Vec<(Vec<u8>, u32)>,
+}
+
+impl Sample {
+    fn new(number: u64, size: usize) -> Self {
+        let mut bytes = vec![0; size];
+        SmallRng::seed_from_u64(number).fill_bytes(&mut bytes);
+        let position = Position { salt: !number, offset: number << 25 };
+        let mut sum = ChunkSum::default();
+        let blocks = bytes.chunks(BLOCK_SIZE).zip((0..).step_by(BLOCK_SIZE)).map(|(block, at)| {
+            let checksum = position.advance(at).checksum(block);
+            sum.update(checksum);
+            (block.to_vec(), checksum)
+        });
+        let blocks = blocks.collect();
+        let id = ChunkId { upload: Some(UploadId { started_ms: number, random: 7 }), sequence: 0 };
+        let owner = Owner { bucket_id: 9, name: format!("object number {number}.") };
+        let key = Some(id).try_into().unwrap();
+        Self { label: Label { key, group: 0, size: size as u32, checksum: sum.0, position, owner }, blocks }
+    }
+
+    fn draft(&self) -> Draft {
+        Draft::by_writer(self.label.key)
+    }
+
+    async fn append(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
+        let first = blocks.start as u32;
+        store.append(self.draft(), self.label.position, first, self.blocks[blocks].to_vec()).await
+    }
+
+    /// Sends every block, a few at a time and the last first.
+    async fn append_all(&self, store: &Store) -> Result<(), Error> {
+        for start in (0..self.blocks.len()).step_by(5).rev() {
+            self.append(store, start..self.blocks.len().min(start + 5)).await?;
+        }
+        Ok(())
+    }
+
+    async fn seal(&self, store: &Store, epoch: u64) -> Result<(), Error> {
+        store.seal(self.draft(), &self.label, epoch).await
+    }
+
+    /// Writes and seals it by the quickest way.
+    async fn put(&self, store: &Store, epoch: u64) -> Result<(), Error> {
+        let Some(mut staged) = store.stage(self.label.size) else {
+            self.append_all(store).await?;
+            return self.seal(store, epoch).await;
+        };
+        self.blocks.iter().try_for_each(|(bytes, checksum)| staged.push(bytes, *checksum))?;
+        store.seal_staged(self.draft(), &self.label, epoch, staged).await
+    }
+
+    /// Reads some blocks. An error is passed on, and a wrong byte panics.
+    async fn read(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
+        let Label { group, key, .. } = self.label;
+        let buffers = vec![Box::new([0; BLOCK_SIZE]); blocks.len()];
+        let read = store.read(group, key, blocks.start as u32, buffers, Urgency::Bulk).await?;
+        let read: Vec<_> = read.map(|(bytes, f)| (bytes[..f.length].to_vec(), f.checksum)).collect();
+        assert!(read == self.blocks[blocks], "wrong bytes in {key:?}");
+        Ok(())
+    }
+
+    async fn read_all(&self, store: &Store) -> Result<(), Error> {
+        self.read(store, 0..self.blocks.len()).await
+    }
+
+    async fn remove(&self, store: &Store) -> Result<(), Error> {
+        store.remove(self.label.group, vec![self.label.key]).await
+    }
+}

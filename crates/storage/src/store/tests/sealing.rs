@@ -1,0 +1,231 @@
+//! Appends, seals, fences, and what may wait for what.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use futures::future::try_join_all;
+use futures::poll;
+use keelhaul_model::cluster::Group;
+use keelhaul_model::limits::MAX_CHUNK_BYTES;
+
+use super::*;
+
+#[tokio::test]
+async fn p1_g_sizes_around_every_boundary_survive_a_power_cut() {
+    let (disk, store) = fresh();
+    let edges = [1, BLOCK_SIZE, SMALL, 96 * BLOCK_SIZE];
+    let sizes = edges.iter().flat_map(|edge| [edge - 1, *edge, edge + 1]);
+    let mut samples = Vec::new();
+    for (size, number) in sizes.chain([MAX_CHUNK_BYTES as usize]).zip(0..) {
+        let sample = Sample::new(number, size);
+        sample.put(&store, 1).await.unwrap();
+        samples.push(sample);
+        if size <= SMALL {
+            let in_pieces = Sample::new(number + 100, size);
+            in_pieces.append_all(&store).await.unwrap();
+            in_pieces.seal(&store, 1).await.unwrap();
+            samples.push(in_pieces);
+        }
+    }
+    let store = cut_power(&disk, store);
+    for sample in samples {
+        let count = sample.blocks.len();
+        sample.read_all(&store).await.unwrap();
+        sample.read(&store, count / 2..count.min(count / 2 + 3)).await.unwrap();
+        sample.read(&store, count.saturating_sub(1)..count).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn p2_c_only_the_exact_chunk_is_sealed_and_nothing_shows_before() {
+    for size in [40 * KIB, 400 * KIB + 5] {
+        let (_disk, store) = fresh();
+        let sample = Sample::new(1, size);
+        let count = sample.blocks.len();
+        sample.append(&store, 0..1).await.unwrap();
+        sample.append(&store, 2..count).await.unwrap();
+        assert!(matches!(sample.seal(&store, 1).await, Err(Error::Incomplete)));
+        sample.append(&store, 0..2).await.unwrap();
+
+        let seal_as = async |label: Label| store.seal(sample.draft(), &label, 1).await;
+        let Label { size, checksum, .. } = sample.label;
+        let shorter = Label { size: size - 1, ..sample.label.clone() };
+        assert!(matches!(seal_as(shorter).await, Err(Error::WrongSize)));
+        let a_prefix = Label { size: 2 * BLOCK_SIZE as u32, ..sample.label.clone() };
+        assert!(matches!(seal_as(a_prefix).await, Err(Error::WrongSize)));
+        let other_bytes = Label { checksum: checksum ^ 1, ..sample.label.clone() };
+        assert!(matches!(seal_as(other_bytes.clone()).await, Err(Error::WrongChecksum)));
+        assert!(matches!(sample.read_all(&store).await, Err(Error::Missing)));
+        assert_eq!(store.status().chunks, 0);
+
+        sample.seal(&store, 1).await.unwrap();
+        sample.seal(&store, 1).await.unwrap();
+        assert!(matches!(seal_as(other_bytes).await, Err(Error::Conflict)));
+        store.abandon(sample.draft());
+        sample.read_all(&store).await.unwrap();
+        assert_eq!((store.status().chunks, store.status().open_chunks), (1, 0));
+    }
+}
+
+#[tokio::test]
+async fn p4_g_a_block_that_is_damaged_or_out_of_place_is_refused() {
+    let (_disk, store) = fresh();
+    let mut sample = Sample::new(1, 40 * KIB);
+    sample.blocks.swap(0, 1);
+    assert!(matches!(sample.append(&store, 0..2).await, Err(Error::BadBlock(0))));
+    sample.blocks.swap(0, 1);
+    sample.blocks[2].0[5] ^= 1;
+    assert!(matches!(sample.append(&store, 1..3).await, Err(Error::BadBlock(2))));
+    assert!(matches!(sample.put(&store, 1).await, Err(Error::BadBlock(2))));
+}
+
+#[tokio::test]
+async fn an_idle_or_abandoned_chunk_is_forgotten() {
+    let (_disk, store) = fresh();
+    let [abandoned, idle] = [1, 2].map(|number| Sample::new(number, 300 * KIB));
+    abandoned.append_all(&store).await.unwrap();
+    idle.append_all(&store).await.unwrap();
+    store.abandon(abandoned.draft());
+    store.forget_idle_chunks(Duration::from_secs(3600));
+    assert_eq!(store.status().open_chunks, 1);
+    store.forget_idle_chunks(Duration::ZERO);
+    assert!(matches!(abandoned.seal(&store, 1).await, Err(Error::Incomplete)));
+    assert!(matches!(idle.seal(&store, 1).await, Err(Error::Incomplete)));
+    assert_eq!(store.core.heap.usage().0, 0);
+}
+
+#[tokio::test]
+async fn p4_h_a_restarted_node_seals_nothing_before_it_has_a_map() {
+    let (disk, store) = fresh();
+    let [old, new] = [1, 2].map(|number| Sample::new(number, KIB));
+    old.put(&store, 1).await.unwrap();
+    drop(store);
+    let store = try_open(&disk, u64::MAX).unwrap();
+    old.read_all(&store).await.unwrap();
+    assert!(matches!(new.put(&store, 1).await, Err(Error::NoMap)));
+    assert!(matches!(store.drop_group(0, 1).await, Err(Error::NoMap)));
+
+    let groups = vec![Group { epoch: 4, ..Group::default() }];
+    store.learn(&ClusterMap { epoch: 9, groups, ..ClusterMap::default() });
+    assert!(matches!(new.seal(&store, 3).await, Err(Error::StaleEpoch { known: 4, .. })));
+    // The blocks that came with the refused seal need not be sent again.
+    new.seal(&store, 4).await.unwrap();
+    new.read_all(&store).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_fence_waits_for_seals_under_way_and_outlives_a_power_cut() {
+    let (disk, store) = fresh();
+    let [early, late] = [1, 2].map(|number| Sample::new(number, KIB));
+    {
+        disk.stall_syncs(Some(".small"));
+        let mut sealing = pin!(early.put(&store, 1));
+        assert!(poll!(&mut sealing).is_pending());
+        let mut fencing = pin!(store.fence(BTreeMap::from([(0, 2)])));
+        let waited = tokio::time::timeout(Duration::from_millis(100), &mut fencing).await;
+        disk.stall_syncs(None);
+        assert!(waited.is_err());
+        fencing.await.unwrap();
+        assert_eq!(list(&store, 0).await.len(), 1);
+    }
+    let store = cut_power(&disk, store);
+    assert!(matches!(late.put(&store, 1).await, Err(Error::StaleEpoch { .. })));
+    late.put(&store, 2).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_late_order_to_drop_a_group_spares_it() {
+    let (disk, store) = fresh();
+    let [first, mut elsewhere] = [1, 2].map(|number| Sample::new(number, KIB));
+    elsewhere.label.group = 1;
+    elsewhere.put(&store, 1).await.unwrap();
+    first.put(&store, 3).await.unwrap();
+    assert!(matches!(store.drop_group(0, 2).await, Err(Error::StaleEpoch { .. })));
+    first.read_all(&store).await.unwrap();
+
+    store.drop_group(0, 4).await.unwrap();
+    let store = cut_power(&disk, store);
+    assert!(matches!(first.read_all(&store).await, Err(Error::Missing)));
+    assert!(matches!(first.put(&store, 3).await, Err(Error::StaleEpoch { .. })));
+    elsewhere.read_all(&store).await.unwrap();
+}
+
+#[tokio::test]
+async fn digests_agree_exactly_when_the_chunks_do() {
+    let ((_, one), (_, other)) = (fresh(), fresh());
+    let digest = async |store: &Store, skipped| store.digests(BTreeSet::new(), skipped).await.unwrap();
+    let samples: Vec<_> = (0..20).map(|number| Sample::new(number, 100)).collect();
+    for (forwards, backwards) in samples.iter().zip(samples.iter().rev()) {
+        forwards.put(&one, 1).await.unwrap();
+        backwards.put(&other, 1).await.unwrap();
+    }
+    assert_eq!(digest(&one, 0..0).await, digest(&other, 0..0).await);
+
+    samples[5].remove(&one).await.unwrap();
+    samples[6].remove(&other).await.unwrap();
+    for (skipped, agree) in [(0..0, false), (5..6, false), (6..7, false), (5..7, true), (0..9, true)] {
+        assert_eq!(digest(&one, skipped.clone()).await == digest(&other, skipped).await, agree);
+    }
+    let owners: Vec<_> = list(&one, 0).await.into_iter().map(|h| h.owner.unwrap()).collect();
+    let expected = samples.iter().enumerate().filter(|&(number, _)| number != 5);
+    assert!(owners.iter().eq(expected.map(|(_, sample)| &sample.label.owner)));
+}
+
+#[tokio::test]
+async fn p5_e_small_chunks_and_reads_pass_a_heap_that_cannot_sync() {
+    let (disk, store) = fresh();
+    let [earlier, bulk] = [Sample::new(1, 300 * KIB), Sample::new(2, 24 << 20)];
+    earlier.put(&store, 1).await.unwrap();
+    disk.stall_syncs(Some(".heap"));
+    let mut writing = pin!(bulk.put(&store, 1));
+    let small_work = async {
+        until(|| store.core.heap.usage().0 > 16 << 20).await;
+        let [whole, in_pieces] = [3, 4].map(|number| Sample::new(number, SMALL));
+        whole.put(&store, 1).await.unwrap();
+        in_pieces.append_all(&store).await.unwrap();
+        in_pieces.seal(&store, 1).await.unwrap();
+        earlier.read_all(&store).await.unwrap();
+        store.core.heap.usage().0
+    };
+    let written = tokio::select! {
+        _ = &mut writing => None,
+        written = small_work => Some(written),
+    };
+    disk.stall_syncs(None);
+    assert!(written.expect("sealed with no sync") < 17 << 20, "dirty bytes are not bounded");
+    writing.await.unwrap();
+}
+
+#[tokio::test]
+async fn seals_that_wait_together_share_a_sync() {
+    let (disk, store) = fresh();
+    let samples: Vec<_> = (0..40).map(|number| Sample::new(number, 10)).collect();
+    samples[0].put(&store, 1).await.unwrap();
+    let before = disk.syncs();
+    disk.stall_syncs(Some(".small"));
+    let mut sealing = pin!(try_join_all(samples.chunks(20).map(|some| {
+        try_join_all(some.iter().map(|sample| sample.put(&store, 1)))
+    })));
+    assert!(poll!(&mut sealing).is_pending());
+    until(|| disk.stalled_syncs() == 1).await;
+    disk.stall_syncs(None);
+    sealing.await.unwrap();
+    assert!(disk.syncs() - before <= 2);
+}
+
+#[tokio::test]
+async fn thousands_of_interleaved_uploads_share_a_few_files_and_syncs() {
+    let disk = SimulatedDisk::new(0);
+    let tuning = Tuning::default();
+    let options = Options { cluster_id: "c", node_name: "n", capacity_bytes: u64::MAX, tuning };
+    let store = ready(Store::open(Arc::new(disk.clone()), &options).unwrap());
+    let samples: Vec<_> = (0..2000).map(|number| Sample::new(number, BLOCK_SIZE + 1)).collect();
+    for block in 0..2 {
+        try_join_all(samples.iter().map(|s| s.append(&store, block..block + 1))).await.unwrap();
+    }
+    assert_eq!(store.status().open_chunks, 2000);
+    assert_eq!(disk.names().unwrap().len(), 2);
+    assert!(disk.syncs() < 40);
+    try_join_all(samples.iter().map(|sample| sample.seal(&store, 1))).await.unwrap();
+    try_join_all(samples.iter().map(|sample| sample.read_all(&store))).await.unwrap();
+}

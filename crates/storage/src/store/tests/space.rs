@@ -1,0 +1,130 @@
+//! Full disks, and getting space back.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::try_join_all;
+use keelhaul_model::chunk::Health;
+
+use super::*;
+
+/// Two spare or open segments for each lane, and the garbage that is let lie.
+const FIXED_OVERHEAD: u64 = 2 * (512 + 32 + 16) * 1024 + (64 << 10);
+
+/// Stores chunks until one is refused.
+async fn fill(store: &Store, size: usize) -> Vec<Sample> {
+    let mut samples = Vec::new();
+    loop {
+        let sample = Sample::new(samples.len() as u64, size);
+        match sample.put(store, 1).await {
+            Ok(()) => samples.push(sample),
+            Err(Error::Full) => {
+                assert!(matches!(sample.read_all(store).await, Err(Error::Missing)));
+                store.abandon(sample.draft());
+                return samples;
+            }
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_fresh_store_takes_next_to_nothing() {
+    let (disk, _store) = fresh();
+    assert_eq!(disk.used_bytes(), 8192);
+}
+
+#[tokio::test]
+async fn p2_f_churn_gives_its_space_back_while_reads_go_on() {
+    for size in [9 * KIB, SMALL + 1] {
+        let (disk, store) = fresh();
+        let mut kept = Vec::new();
+        let count = (4 << 20) / size as u64;
+        for round in 0..6 {
+            let samples: Vec<_> = (0..count).map(|n| Sample::new(round * count + n, size)).collect();
+            try_join_all(samples.iter().map(|sample| sample.put(&store, 1))).await.unwrap();
+            let (keep, discard): (Vec<_>, Vec<_>) = samples.into_iter().zip(0..).partition(|s| s.1 % 3 == 0);
+            kept.extend(keep.into_iter().map(|(sample, _)| sample));
+            store.remove(0, discard.iter().map(|(s, _)| s.label.key).collect()).await.unwrap();
+
+            let is_done = AtomicBool::new(false);
+            let reclaiming = async {
+                reclaim_all(&store).await;
+                is_done.store(true, Ordering::Relaxed);
+            };
+            let reading = async {
+                for sample in kept.iter().rev().cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                    sample.read_all(&store).await.unwrap();
+                    tokio::task::yield_now().await;
+                }
+            };
+            tokio::join!(reclaiming, reading);
+            let live = store.status().live_bytes;
+            assert!(disk.used_bytes() <= live * 13 / 10 + FIXED_OVERHEAD, "{live} are live");
+        }
+        let store = cut_power(&disk, store);
+        try_join_all(kept.iter().map(|sample| sample.read_all(&store))).await.unwrap();
+        store.drop_group(0, 1).await.unwrap();
+        reclaim_all(&store).await;
+        assert_eq!((disk.used_bytes(), store.status().used_bytes), (8192, 0));
+    }
+}
+
+#[tokio::test]
+async fn p2_f_blocks_that_were_open_at_a_crash_are_reclaimed() {
+    let (disk, store) = fresh();
+    let [sealed, unsealed] = [Sample::new(1, 300 * KIB), Sample::new(2, 4 << 20)];
+    unsealed.append_all(&store).await.unwrap();
+    sealed.put(&store, 1).await.unwrap();
+    let store = cut_power(&disk, store);
+    reclaim_all(&store).await;
+    assert!(disk.used_bytes() < 400 << 10);
+    sealed.read_all(&store).await.unwrap();
+}
+
+#[tokio::test]
+async fn p1_e_a_full_disk_refuses_and_can_restart_delete_and_write_again() {
+    const LIMIT: u64 = 8 << 20;
+    for (size, is_configured) in [(20 * KIB, true), (300 * KIB, true), (20 * KIB, false), (300 * KIB, false)] {
+        let disk = SimulatedDisk::new(0);
+        let capacity = if is_configured { LIMIT } else { u64::MAX };
+        let store = ready(try_open(&disk, capacity).unwrap());
+        if !is_configured {
+            // Behind the store's back, so it has no reserve.
+            disk.set_capacity(LIMIT);
+        }
+        let samples = fill(&store, size).await;
+        assert_eq!(store.status().health(), Health::Full);
+        assert!(disk.used_bytes() <= LIMIT + (64 << 10));
+        assert!(store.status().live_bytes > LIMIT * 3 / 4);
+
+        kill(&disk, store);
+        if !is_configured {
+            disk.set_capacity(disk.used_bytes());
+        }
+        let store = ready(try_open(&disk, capacity).unwrap());
+        let every_other = samples.iter().step_by(2).map(|sample| sample.label.key);
+        store.remove(0, every_other.collect()).await.unwrap();
+        for _ in 0..100 {
+            let _ = store.reclaim().await;
+        }
+        for number in 0..(1 << 20) / size as u64 {
+            Sample::new(10_000 + number, size).put(&store, 1).await.unwrap();
+        }
+        let store = cut_power(&disk, store);
+        for sample in samples.iter().skip(1).step_by(2) {
+            sample.read_all(&store).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restart_reads_the_tables_and_not_the_data() {
+    let (disk, store) = fresh();
+    for number in 0..60 {
+        Sample::new(number, [200 * KIB, 900 * KIB][number as usize % 2]).put(&store, 1).await.unwrap();
+    }
+    let before = disk.bytes_read();
+    let store = cut_power(&disk, store);
+    assert_eq!(store.status().chunks, 60);
+    assert!(disk.bytes_read() - before < store.status().live_bytes / 10);
+}

@@ -1,0 +1,221 @@
+//! What the keeper asks of a store: to report, list, fence and delete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use keelhaul_model::chunk::{Chunk, Damage, GroupDigest, Health, Holding, InventoryPage, NodeStatus};
+
+use super::chunk::Key;
+use super::files::FileId;
+use super::heap::Slot;
+use super::index::Sealed;
+use super::read::mismatch;
+use super::record::{self, Head};
+use super::{Core, Error, Store, segment};
+
+const MAX_DAMAGE_LISTED: usize = 1000;
+
+/// How long a node calls itself failing after a write or a sync has failed.
+const FAILURE_MEMORY: Duration = Duration::from_secs(30);
+
+/// How many chunks of a dropped group go in one step.
+const DROP_BATCH: usize = 4096;
+
+/// How many chunks are taken out of the index before reads get a turn at its lock.
+const INDEX_BATCH: usize = 64;
+
+impl Store {
+    /// The store's part of a node's status, but for the digests.
+    pub(crate) fn status(&self) -> NodeStatus {
+        let core = &self.core;
+        let (digests, damage): (Vec<_>, _) = {
+            let index = core.index.read();
+            let digests = index.groups().into_iter().map(|group| index.digest(group, 0..0));
+            let damaged = index.damaged().take(MAX_DAMAGE_LISTED);
+            let damage = damaged.map(|(group, key)| Damage { group, id: Some(key.into()) });
+            (digests.collect(), damage.collect())
+        };
+        let health = if core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY) {
+            Health::Failing
+        } else if core.space.is_full() {
+            Health::Full
+        } else {
+            Health::Good
+        };
+        NodeStatus {
+            disk_id: core.disk_id,
+            map_epoch: core.epochs.map_epoch().unwrap_or(0),
+            capacity_bytes: core.space.limit(),
+            used_bytes: core.space.used(),
+            live_bytes: digests.iter().map(|digest| digest.bytes).sum(),
+            chunks: digests.iter().map(|digest| digest.chunks).sum(),
+            open_chunks: core.open.count() as u64,
+            damaged_chunks: digests.iter().map(|digest| digest.damaged_chunks).sum(),
+            damage,
+            health: health.into(),
+            scrub_passes: core.metrics.scrub_passes.get(),
+            ..NodeStatus::default()
+        }
+    }
+
+    /// The digests of `groups`, or of all if it is empty, less the chunks whose uploads began
+    /// within `skipped_ms`.
+    pub(crate) async fn digests(
+        &self,
+        groups: BTreeSet<u32>,
+        skipped_ms: Range<u64>,
+    ) -> Result<Vec<GroupDigest>, Error> {
+        self.blocking(move |core| {
+            let fences = core.superblock.lock().fences.clone();
+            let mut numbers = BTreeSet::from_iter(core.index.read().groups());
+            numbers.extend(fences.keys());
+            numbers.retain(|group| groups.is_empty() || groups.contains(group));
+            let digest = |group| GroupDigest {
+                fence: fences.get(&group).copied().unwrap_or(0),
+                ..core.index.read().digest(group, skipped_ms.clone())
+            };
+            Ok(numbers.into_iter().map(digest).collect())
+        })
+        .await
+    }
+
+    pub(crate) async fn inventory(
+        &self,
+        group: u32,
+        after: Option<Key>,
+        limit: usize,
+    ) -> Result<InventoryPage, Error> {
+        self.blocking(move |core| core.inventory(group, after, limit)).await
+    }
+
+    /// Durably refuses seals from before each group's epoch, and waits for those under way.
+    pub(crate) async fn fence(&self, fences: BTreeMap<u32, u64>) -> Result<(), Error> {
+        self.blocking(move |core| core.fence(&fences)).await
+    }
+
+    /// Durably deletes those of the chunks that are here.
+    pub(crate) async fn remove(&self, group: u32, keys: Vec<Key>) -> Result<(), Error> {
+        self.blocking(move |core| core.remove(group, &keys)).await
+    }
+
+    /// Fences a group and deletes its chunks, for as long as `epoch` is its latest.
+    pub(crate) async fn drop_group(&self, group: u32, epoch: u64) -> Result<(), Error> {
+        self.core.epochs.check(group, epoch)?;
+        self.fence(BTreeMap::from([(group, epoch)])).await?;
+        while self.blocking(move |core| core.drop_some(group, epoch)).await? {}
+        Ok(())
+    }
+}
+
+impl Core {
+    fn inventory(
+        &self,
+        group: u32,
+        mut after: Option<Key>,
+        limit: usize,
+    ) -> Result<InventoryPage, Error> {
+        let mut holdings = Vec::new();
+        // If a whole page is removed while it is being read, the caller would have no id to go on from.
+        loop {
+            let page = self.index.read().page(group, after, limit + 1);
+            for sealed in page.iter().take(limit) {
+                holdings.extend(self.holding(group, sealed)?);
+                after = Some(sealed.key);
+            }
+            let more = page.len() > limit;
+            if !more || !holdings.is_empty() {
+                return Ok(InventoryPage { holdings, more });
+            }
+        }
+    }
+
+    /// `None` if the chunk has just been removed.
+    fn holding(&self, group: u32, sealed: &Sealed) -> Result<Option<Holding>, Error> {
+        let Sealed { key, size, checksum, .. } = *sealed;
+        let mut chunk = Chunk { id: Some(key.into()), group, size, checksum, ..Chunk::default() };
+        let owner = self.with_chunk(group, key, |sealed| {
+            let bytes = self.read_record(sealed, sealed.head_length.into())?;
+            let head = Head::parse(sealed, &bytes).ok_or_else(mismatch)?;
+            (chunk.salt, chunk.origin) = (head.position.salt, head.position.offset);
+            Ok(head.owner())
+        })?;
+        if matches!(owner, Err(Error::Missing)) {
+            return Ok(None);
+        }
+        let damaged = owner.is_err() || self.index.read().is_damaged(group, key);
+        Ok(Some(Holding { chunk: Some(chunk), owner: owner.ok(), damaged }))
+    }
+
+    fn fence(&self, fences: &BTreeMap<u32, u64>) -> Result<(), Error> {
+        self.epochs.shut_out(fences);
+        let _alone = self.alone()?;
+        let current = self.superblock.lock().clone();
+        let mut next = current.clone();
+        for (&group, &epoch) in fences {
+            let fence = next.fences.entry(group).or_default();
+            *fence = epoch.max(*fence);
+        }
+        if next != current {
+            self.noting_failure(next.save(&*self.files.disk))?;
+            *self.superblock.lock() = next;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there may be more.
+    fn drop_some(&self, group: u32, epoch: u64) -> Result<bool, Error> {
+        let _alone = self.alone()?;
+        let page = self.index.read().page(group, None, DROP_BATCH);
+        // A later seal raises the epoch before its chunk is listed, so none of these is from one.
+        self.epochs.check(group, epoch)?;
+        self.delete(group, &page)?;
+        Ok(!page.is_empty())
+    }
+
+    pub(super) fn remove(&self, group: u32, keys: &[Key]) -> Result<(), Error> {
+        let _alone = self.alone()?;
+        let found: Vec<_> = keys.iter().filter_map(|&key| self.index.read().get(group, key)).collect();
+        self.delete(group, &found)
+    }
+
+    fn delete(&self, group: u32, chunks: &[Sealed]) -> Result<(), Error> {
+        // A compaction that failed half way may have left second records of these chunks.
+        self.remove_empty_segments()?;
+        let mut by_segment: BTreeMap<FileId, Vec<&Sealed>> = BTreeMap::new();
+        chunks.iter().for_each(|sealed| by_segment.entry(sealed.file()).or_default().push(sealed));
+        for (id, chunks) in by_segment {
+            let entries = chunks.iter().map(|sealed| sealed.entry);
+            let killed = match self.files.writer(id) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+                opened => opened.and_then(|file| segment::kill(&*file, entries)),
+            };
+            if let Err(error) = self.noting_failure(killed) {
+                // They may or may not be there after a restart, so they no longer count as copies.
+                let mut index = self.index.write();
+                chunks.iter().for_each(|sealed| _ = index.mark_damaged(group, sealed));
+                return Err(error);
+            }
+            for batch in chunks.chunks(INDEX_BATCH) {
+                let mut index = self.index.write();
+                batch.iter().for_each(|sealed| index.remove(group, sealed.key));
+            }
+            chunks.iter().for_each(|sealed| self.heap.free(self.slots_of(sealed)));
+            self.metrics.removed_chunks.inc_by(chunks.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// A damaged table might name another chunk's slots, so its own are left until a restart.
+    fn slots_of(&self, sealed: &Sealed) -> Vec<Slot> {
+        if sealed.is_small() {
+            return Vec::new();
+        }
+        match self.read_record(sealed, record::length(sealed)) {
+            Ok(bytes) if record::is_intact(sealed, &bytes) => {
+                record::rows(sealed, record::table(sealed, &bytes)).map(|row| row.slot).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Appending and sealing.
+
+use std::io::IoSliceMut;
+use std::sync::Arc;
+
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::checksum::Position;
+use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::chunk::{self, Blocks, Label, SMALL_BYTES};
+use super::epochs::Claim;
+use super::heap::{self, HeldSlots, Slot};
+use super::lane::Escort;
+use super::open::{self, Draft, Piece};
+use super::read::Urgency;
+use super::record::{Record, Row};
+use super::{Error, Store};
+
+/// The blocks of a small chunk that comes with its seal, copied end to end.
+///
+/// The copy lets the blocks' own memory go at once, so nobody holds pages while waiting for more
+/// (P5.g), and it is the very buffer that is written.
+pub(crate) struct Staged {
+    data: Vec<u8>,
+    checksums: Vec<u32>,
+    size: u32,
+    memory: OwnedSemaphorePermit,
+}
+
+impl Staged {
+    pub(crate) fn push(&mut self, block: &[u8], checksum: u32) -> Result<(), Error> {
+        let follows_full_blocks = self.data.len() == self.checksums.len() * BLOCK_SIZE;
+        let fits = block.len() <= BLOCK_SIZE.min(self.size as usize - self.data.len());
+        if block.is_empty() || !follows_full_blocks || !fits {
+            return Err(Error::WrongSize);
+        }
+        self.data.extend_from_slice(block);
+        self.checksums.push(checksum);
+        Ok(())
+    }
+}
+
+impl Blocks for Staged {
+    fn count(&self) -> usize {
+        self.checksums.len()
+    }
+
+    fn block(&self, index: usize) -> (&[u8], u32) {
+        let rest = &self.data[index * BLOCK_SIZE..];
+        (&rest[..rest.len().min(BLOCK_SIZE)], self.checksums[index])
+    }
+}
+
+impl Store {
+    /// Verifies blocks and adds them to an open chunk, whose first block is at `position`.
+    pub(crate) async fn append(
+        &self,
+        draft: Draft,
+        position: Position,
+        first_block: u32,
+        blocks: impl Blocks,
+    ) -> Result<(), Error> {
+        if blocks.count() > MAX_TRANSFER_BLOCKS as usize {
+            return Err(Error::Invalid("too many blocks in one append"));
+        }
+        chunk::verify(&blocks, position, first_block)?;
+        if blocks.count() == 0 {
+            return Ok(());
+        }
+        self.appender.append(draft, position, first_block, Box::new(blocks)).await
+    }
+
+    pub(crate) fn abandon(&self, draft: Draft) {
+        self.core.open.forget(&self.core.heap, draft);
+    }
+
+    /// Room for a chunk that can skip the heap. It never waits: with no room, append the blocks.
+    pub(crate) fn stage(&self, size: u32) -> Option<Staged> {
+        if size > SMALL_BYTES {
+            return None;
+        }
+        let memory = Arc::clone(&self.staging).try_acquire_many_owned(size).ok()?;
+        Some(Staged { data: Vec::with_capacity(size as usize), checksums: Vec::new(), size, memory })
+    }
+
+    /// The same as appending `staged` at block 0 and then sealing, but if it is the whole chunk
+    /// it is written only once.
+    pub(crate) async fn seal_staged(
+        &self,
+        draft: Draft,
+        label: &Label,
+        epoch: u64,
+        staged: Staged,
+    ) -> Result<(), Error> {
+        // After a refusal, the writer may send the seal again without the blocks.
+        let is_whole = staged.data.len() == label.size as usize;
+        let Some(claim) = is_whole.then(|| self.claim(label, epoch).ok()).flatten() else {
+            self.append(draft, label.position, 0, staged).await?;
+            return self.seal(draft, label, epoch).await;
+        };
+        chunk::verify(&staged, label.position, 0)?;
+        open::check_sum(staged.checksums.iter().copied(), label)?;
+        self.abandon(draft);
+        if self.holds(label)? {
+            return Ok(());
+        }
+        let rows = staged.checksums.iter().map(|&checksum| Row { checksum, slot: Slot::default() });
+        let escort = Escort { _claim: claim, _memory: Some(staged.memory), slots: None };
+        self.commit(Record::new(label, rows, staged.data), escort).await
+    }
+
+    /// Makes an open chunk durable and readable, if it is exactly what `label` describes. A good
+    /// copy that is already here will do instead, and a damaged one is replaced.
+    pub(crate) async fn seal(&self, draft: Draft, label: &Label, epoch: u64) -> Result<(), Error> {
+        let claim = self.claim(label, epoch)?;
+        if self.holds(label)? {
+            self.abandon(draft);
+            return Ok(());
+        }
+        let pieces = self.core.open.take(draft, label)?;
+        let slots = pieces.iter().map(|piece| piece.slot).collect();
+        let held = HeldSlots { core: Arc::clone(&self.core), slots };
+        let rows = pieces.iter().map(|&Piece { checksum, slot, .. }| Row { checksum, slot });
+        if label.size <= SMALL_BYTES {
+            // Copying it into its record is quicker than waiting for the heap to be synced.
+            let (data, memory) = self.gather(label, &pieces, held).await?;
+            let escort = Escort { _claim: claim, _memory: Some(memory), slots: None };
+            self.commit(Record::new(label, rows, data), escort).await
+        } else {
+            // The blocks are durable before the record is written, so a record vouches for them.
+            self.appender.sync(&held.slots).await?;
+            let escort = Escort { _claim: claim, _memory: None, slots: Some(held) };
+            self.commit(Record::new(label, rows, Vec::new()), escort).await
+        }
+    }
+
+    /// Whether a good copy of the chunk is sealed here.
+    pub(crate) fn holds(&self, label: &Label) -> Result<bool, Error> {
+        let index = self.core.index.read();
+        match index.get(label.group, label.key) {
+            None => Ok(false),
+            Some(sealed) if (sealed.size, sealed.checksum) != (label.size, label.checksum) => {
+                Err(Error::Conflict)
+            }
+            Some(_) => Ok(!index.is_damaged(label.group, label.key)),
+        }
+    }
+
+    fn claim(&self, label: &Label, epoch: u64) -> Result<Claim, Error> {
+        self.core.epochs.claim(label.key, label.group, epoch)
+    }
+
+    /// Reads a small chunk back from the heap.
+    async fn gather(
+        &self,
+        label: &Label,
+        pieces: &[Piece],
+        held: HeldSlots,
+    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Error> {
+        let memory = Arc::clone(&self.gathering).acquire_many_owned(label.size).await;
+        let memory = memory.map_err(|_| Error::Closed)?;
+        let data = vec![0; label.size as usize];
+        let (data, ()) = self
+            .readers
+            .run(Urgency::Small, pieces.len() as u32, data, move |data, reach| {
+                let mut buffers: Vec<_> = data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).collect();
+                heap::read(&held.core.files, &held.slots, &mut buffers, reach)
+            })
+            .await?;
+        let mut blocks = data.chunks(BLOCK_SIZE).zip(pieces).zip(0..);
+        if !blocks.all(|((bytes, piece), n)| chunk::matches(label.position, n, bytes, piece.checksum))
+        {
+            return Err(Error::Unsynced);
+        }
+        Ok((data, memory))
+    }
+
+    async fn commit(&self, record: Record, escort: Escort) -> Result<(), Error> {
+        let (group, key) = (record.group, record.sealed.key);
+        let has_damaged_copy = self.core.index.read().get(group, key).is_some();
+        let escort = if has_damaged_copy {
+            // The old copy goes first, so that a restart never has to choose between the two. The
+            // claim goes along, so that if this is cancelled it cannot remove a later seal's copy.
+            self.blocking(move |core| core.remove(group, &[key]).map(|()| escort)).await?
+        } else {
+            escort
+        };
+        let lane = if record.sealed.is_small() { &self.small_lane } else { &self.large_lane };
+        lane.commit(record, escort).await
+    }
+}
