@@ -1,3 +1,168 @@
-//! x
+//! The storage node: immutable, checksummed chunks on one disk.
+//!
+//! Gateways append blocks to open chunks, seal them, and read them back. The keeper compares,
+//! fences, copies and deletes them. The requests are those of [`keelhaul_model::chunk`].
+//!
+//! There are three layers. `service` speaks to the network, `store` keeps chunks safe through
+//! crashes, and `disk` is all the file I/O that the store does. `journal/storage-layout.md` says
+//! why the files are laid out as they are.
+
+mod chores;
+mod config;
 mod disk;
+mod service;
 mod store;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use keelhaul_catalog::Catalog;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_mux::Server;
+use keelhaul_node::{Node, Role, Shutdown};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+pub use crate::config::Config;
+use crate::disk::{FolderLock, LocalDisk};
+use crate::service::StorageService;
+pub use crate::store::{HeapWrites, OpenError};
+use crate::store::{Options, Store, Tuning};
+
+/// Why a storage node cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its credentials or addresses are no good.
+    #[error(transparent)]
+    Node(#[from] keelhaul_node::Error),
+    /// Its data folder is no good.
+    #[error("cannot use the data folder {}: {reason}", path.display())]
+    Folder {
+        /// The folder.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: OpenError,
+    },
+    /// It has nowhere to read the cluster map.
+    #[error("catalog.endpoints is empty")]
+    NoCatalog,
+}
+
+/// Runs a cluster's storage node until `shutdown`.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let endpoints = config.catalog.endpoints.clone();
+    if endpoints.is_empty() {
+        return Err(Error::NoCatalog);
+    }
+    let storage = Storage::start(config).await?;
+    let catalog = Catalog::etcd(endpoints, &storage.node.client_tls());
+    storage.serve(catalog.watch_map(), shutdown).await;
+    Ok(())
+}
+
+/// Runs a storage node that reads the cluster map from `catalog`, until `shutdown`.
+pub async fn run_on(config: Config, catalog: Catalog, shutdown: Shutdown) -> Result<(), Error> {
+    Storage::start(config).await?.serve(catalog.watch_map(), shutdown).await;
+    Ok(())
+}
+
+/// A storage node that has recovered its disk and bound its address.
+pub struct Storage {
+    config: Config,
+    node: Node,
+    listener: TcpListener,
+    address: SocketAddr,
+    store: Arc<Store>,
+    /// Last, so that it outlives the store.
+    lock: FolderLock,
+}
+
+impl Storage {
+    /// Locks the data folder, and formats or recovers it.
+    pub async fn start(config: Config) -> Result<Self, Error> {
+        let node = Node::start(&config.node, Role::Storage).await?;
+        let opening = spawn_blocking({
+            let config = config.clone();
+            move || open_store(&config)
+        });
+        let (lock, store) = opening
+            .await
+            .unwrap_or_else(|failure| Err(io::Error::other(failure).into()))
+            .map_err(|reason| Error::Folder { path: config.data_dir.to_path_buf(), reason })?;
+        // Only now, so that during a long recovery callers are refused rather than kept waiting.
+        let listener = node.listen()?;
+        let address = listener.local_addr().unwrap_or(config.node.listen);
+        Ok(Self { config, node, listener, address, store: Arc::new(store), lock })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until `shutdown`, then drains and unlocks the folder.
+    ///
+    /// Reads are served at once. Seals are refused until `maps` resolves, and its first map must
+    /// have been read after this node started.
+    pub async fn serve(
+        self,
+        maps: impl Future<Output = watch::Receiver<Arc<ClusterMap>>>,
+        shutdown: Shutdown,
+    ) {
+        let Self { config, node, listener, store, lock, .. } = self;
+        let service = Arc::new(StorageService::new(&node, Arc::clone(&store)));
+        let server = Server {
+            tls: node.server_tls(),
+            budget: node.budget().clone(),
+            config: service::link_config(),
+        };
+        let following = async {
+            let mut maps = maps.await;
+            loop {
+                service.learn(Arc::clone(&maps.borrow_and_update()));
+                node.set_ready(!shutdown.is_cancelled());
+                if maps.changed().await.is_err() {
+                    break;
+                }
+            }
+        };
+        let background = async {
+            tokio::join!(following, chores::tidy(&store, &config), chores::scrub(&store, &config))
+        };
+        let stopping = async {
+            shutdown.cancelled().await;
+            node.set_ready(false);
+        };
+        tokio::select! {
+            // A map that is at hand is learnt before the first request is let in.
+            biased;
+            _ = background => {}
+            () = server.serve(listener, Arc::clone(&service), stopping) => {}
+        }
+        let _ = spawn_blocking(move || {
+            store.close();
+            drop(lock);
+        })
+        .await;
+    }
+}
+
+fn open_store(config: &Config) -> Result<(FolderLock, Store), OpenError> {
+    let started = Instant::now();
+    let lock = FolderLock::take(&config.data_dir)?.ok_or(OpenError::InUse)?;
+    let options = Options {
+        cluster_id: &config.node.cluster_id,
+        node_name: &config.node.name,
+        capacity_bytes: config.capacity.map_or(u64::MAX, |capacity| capacity.0),
+        tuning: Tuning { heap_writes: config.heap_writes, ..Tuning::default() },
+    };
+    let store = Store::open(Arc::new(LocalDisk::new(&config.data_dir)?), &options)?;
+    let status = store.status();
+    let (chunks, used_bytes, took) = (status.chunks, status.used_bytes, started.elapsed());
+    tracing::info!(chunks, used_bytes, ?took, "opened the data folder");
+    Ok((lock, store))
+}

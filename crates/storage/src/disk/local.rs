@@ -69,7 +69,9 @@ impl Disk for LocalDisk {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
         let file = match rustix::fs::openat(&self.folder, name, flags, 0o600.into()) {
             // Not every filesystem has direct I/O, and nothing but speed depends on it.
-            Err(Errno::INVAL) if mode == Mode::CreateDirect => return self.open(name, Mode::Create),
+            Err(Errno::INVAL) if mode == Mode::CreateDirect => {
+                return self.open(name, Mode::Create);
+            }
             opened => opened?,
         };
         // What follows a chunk in a file is some other chunk, so read-ahead is wasted.
@@ -115,7 +117,9 @@ impl File for LocalFile {
         IoSliceMut::advance_slices(&mut buffers, 0);
         while !buffers.is_empty() {
             let outcome = match reach {
-                Reach::Cache => rustix::io::preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT),
+                Reach::Cache => {
+                    rustix::io::preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT)
+                }
                 Reach::Device | Reach::PastCache => rustix::io::preadv(&self.0, buffers, offset),
             };
             match outcome {

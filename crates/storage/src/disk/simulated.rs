@@ -305,7 +305,8 @@ impl File for SimulatedFile {
         }
         let range = offset as usize..offset as usize + bytes.len();
         let touched = sectors(range.clone());
-        let needed = touched.len() - state.inodes[self.inode].allocated.range(touched.clone()).count();
+        let needed =
+            touched.len() - state.inodes[self.inode].allocated.range(touched.clone()).count();
         if needed > 0 && state.used_bytes() + (needed * SECTOR) as u64 > state.capacity {
             return Err(Errno::NOSPC.into());
         }
@@ -324,7 +325,8 @@ impl File for SimulatedFile {
         // Like the real thing, it promises nothing about writes that come after it has begun.
         let covered = state.inodes[self.inode].dirty.clone();
         state.waiting += 1;
-        let is_stalled = |state: &mut State| state.stalled.is_some_and(|end| self.name.ends_with(end));
+        let is_stalled =
+            |state: &mut State| state.stalled.is_some_and(|end| self.name.ends_with(end));
         self.disk.0.resumed.wait_while(&mut state, is_stalled);
         state.waiting -= 1;
         state.syncs += 1;

@@ -286,7 +286,8 @@ impl Writer<'_> {
         let Core { heap, files, tuning, .. } = self.core;
         loop {
             if let Some(tail) = &self.tail
-                && let Some(first) = heap.extend(tail.number, count, tuning.heap_file_slots.max(count))
+                && let Some(first) =
+                    heap.extend(tail.number, count, tuning.heap_file_slots.max(count))
             {
                 return Ok((tail.clone(), first));
             }

@@ -108,7 +108,7 @@ pub(crate) trait Blocks: Send + 'static {
 }
 
 /// Checks blocks that claim to start at `first_block` of the chunk at `position`.
-pub(super) fn verify(
+pub(crate) fn verify(
     blocks: &impl Blocks,
     position: Position,
     first_block: u32,

@@ -57,7 +57,12 @@ impl Epochs {
         self.state.lock().check(group, epoch)
     }
 
-    pub(super) fn claim(self: &Arc<Self>, key: Key, group: u32, epoch: u64) -> Result<Claim, Error> {
+    pub(super) fn claim(
+        self: &Arc<Self>,
+        key: Key,
+        group: u32,
+        epoch: u64,
+    ) -> Result<Claim, Error> {
         let mut state = self.state.lock();
         state.check(group, epoch)?;
         if state.claims.contains_key(&key) {

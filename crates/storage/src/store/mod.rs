@@ -50,7 +50,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
 use self::appender::Appender;
-pub(crate) use self::chunk::{Blocks, Key, Label, SMALL_BYTES, block_count};
+pub(crate) use self::chunk::{Blocks, Key, Label, SMALL_BYTES, block_count, verify};
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;
@@ -190,6 +190,10 @@ impl Store {
     /// Takes the groups' epochs from a map. No seal is accepted before the first.
     pub(crate) fn learn(&self, map: &ClusterMap) {
         self.core.epochs.learn(map);
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.core.space.is_full()
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {

@@ -116,7 +116,8 @@ impl Core {
         // The head, and the table up to the rows that are needed. A gap may be left unread.
         let span = record::rows_span(sealed, numbers.clone());
         let head_length = usize::from(sealed.head_length);
-        let mut front = vec![0; if sealed.is_small() { record::data_start(sealed) } else { span.end }];
+        let mut front =
+            vec![0; if sealed.is_small() { record::data_start(sealed) } else { span.end }];
         let mut slices = vec![IoSliceMut::new(&mut front)];
         let blocks = buffers.iter_mut().zip(numbers.clone());
         slices.extend(blocks.map(|(buffer, n)| IoSliceMut::new(&mut buffer.bytes()[..length(n)])));

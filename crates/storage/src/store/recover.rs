@@ -44,7 +44,8 @@ pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
         io::Result::Ok(())
     };
     thread::scope(|scope| {
-        let threads: Vec<_> = segments.iter().take(THREADS).map(|_| scope.spawn(scan_some)).collect();
+        let threads: Vec<_> =
+            segments.iter().take(THREADS).map(|_| scope.spawn(scan_some)).collect();
         threads.into_iter().try_for_each(|thread| {
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })

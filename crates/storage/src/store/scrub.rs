@@ -61,7 +61,8 @@ impl Scrub {
         buffers: &mut [Box<[u8; BLOCK_SIZE]>],
     ) -> io::Result<Option<u32>> {
         let Some(&group) = self.groups.front() else { return Ok(None) };
-        let Some(Sealed { key, size, .. }) = core.index.read().page(group, self.after, 1).pop() else {
+        let Some(Sealed { key, size, .. }) = core.index.read().page(group, self.after, 1).pop()
+        else {
             self.groups.pop_front();
             self.after = None;
             return Ok(Some(0));
@@ -73,11 +74,15 @@ impl Scrub {
             if first == 0 && !core.is_listed(&*segment, sealed)? {
                 return Err(mismatch());
             }
-            core.metrics.scrubbed_bytes.inc_by(filled.iter().map(|block| block.length as u64).sum());
+            core.metrics
+                .scrubbed_bytes
+                .inc_by(filled.iter().map(|block| block.length as u64).sum());
             Ok(filled.len() as u32)
         })?;
         match checked {
-            Ok(count) if first + count < block_count(size) => self.progress = Some((key, first + count)),
+            Ok(count) if first + count < block_count(size) => {
+                self.progress = Some((key, first + count))
+            }
             _ => self.after = Some(key),
         }
         Ok(Some(checked.unwrap_or(0).max(1)))

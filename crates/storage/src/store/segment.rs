@@ -38,8 +38,8 @@ const TYPE_CHUNK: u16 = 1;
 /// The last entry of a segment that was closed in good order. It only carries `synced`.
 const TYPE_CLOSING: u16 = 2;
 
-/// How much of a table recovery reads at a time.
-const SCAN_BYTES: usize = 64 << 10;
+/// Recovery reads a table in pieces that double from the one size to the other.
+const SCAN_BYTES: (u64, u64) = (4 << 10, 1 << 20);
 
 /// The kernel sizes its folios by the write that makes them, and a commit pays for the size of
 /// each folio that it touches.
@@ -179,9 +179,10 @@ impl Table {
         let mut floor = file.size()?;
         let mut number = 0;
         while entry_offset(number + 1) <= floor {
-            let length = (floor - entry_offset(number)).min(SCAN_BYTES as u64) as usize;
+            let start = entry_offset(number);
+            let length = (floor - start).min(start.clamp(SCAN_BYTES.0, SCAN_BYTES.1)) as usize;
             // A deletion that failed its sync may have left marks in the cache that the disk lacks.
-            let window = file.read_vec(entry_offset(number), length, Reach::PastCache)?;
+            let window = file.read_vec(start, length, Reach::PastCache)?;
             for bytes in window.chunks_exact(ENTRY_BYTES) {
                 if let Some(entry) = Entry::decode(bytes, disk_id, segment, number) {
                     table.synced = table.synced.max(entry.synced);

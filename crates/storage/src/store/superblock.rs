@@ -49,7 +49,8 @@ impl Superblock {
                     return Err(OpenError::BadSuperblock);
                 }
                 let (cluster_id, node_name) = (cluster_id.to_owned(), node_name.to_owned());
-                let new = Self { cluster_id, node_name, disk_id: rand::random(), ..Self::default() };
+                let new =
+                    Self { cluster_id, node_name, disk_id: rand::random(), ..Self::default() };
                 new.save(disk)?;
                 return Ok(new);
             }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use keelhaul_model::chunk::{Chunk, Damage, GroupDigest, Health, Holding, InventoryPage, NodeStatus};
+use keelhaul_model::chunk::{
+    Chunk, Damage, GroupDigest, Health, Holding, InventoryPage, NodeStatus,
+};
 
 use super::chunk::Key;
 use super::files::FileId;
@@ -175,7 +177,8 @@ impl Core {
 
     pub(super) fn remove(&self, group: u32, keys: &[Key]) -> Result<(), Error> {
         let _alone = self.alone()?;
-        let found: Vec<_> = keys.iter().filter_map(|&key| self.index.read().get(group, key)).collect();
+        let found: Vec<_> =
+            keys.iter().filter_map(|&key| self.index.read().get(group, key)).collect();
         self.delete(group, &found)
     }
 

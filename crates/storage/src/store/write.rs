@@ -81,7 +81,12 @@ impl Store {
             return None;
         }
         let memory = Arc::clone(&self.staging).try_acquire_many_owned(size).ok()?;
-        Some(Staged { data: Vec::with_capacity(size as usize), checksums: Vec::new(), size, memory })
+        Some(Staged {
+            data: Vec::with_capacity(size as usize),
+            checksums: Vec::new(),
+            size,
+            memory,
+        })
     }
 
     /// The same as appending `staged` at block 0 and then sealing, but if it is the whole chunk
@@ -164,12 +169,14 @@ impl Store {
         let (data, ()) = self
             .readers
             .run(Urgency::Small, pieces.len() as u32, data, move |data, reach| {
-                let mut buffers: Vec<_> = data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).collect();
+                let mut buffers: Vec<_> =
+                    data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).collect();
                 heap::read(&held.core.files, &held.slots, &mut buffers, reach)
             })
             .await?;
         let mut blocks = data.chunks(BLOCK_SIZE).zip(pieces).zip(0..);
-        if !blocks.all(|((bytes, piece), n)| chunk::matches(label.position, n, bytes, piece.checksum))
+        if !blocks
+            .all(|((bytes, piece), n)| chunk::matches(label.position, n, bytes, piece.checksum))
         {
             return Err(Error::Unsynced);
         }

@@ -57,7 +57,10 @@ enum Step {
     Fence,
     Plan(Fault, u32),
     /// `fault` may strike during recovery, which is then tried again.
-    Restart { loses_power: bool, fault: u32 },
+    Restart {
+        loses_power: bool,
+        fault: u32,
+    },
 }
 
 fn steps() -> impl Strategy<Value = Vec<Step>> {

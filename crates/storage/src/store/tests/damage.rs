@@ -49,7 +49,8 @@ async fn p4_f_a_flipped_bit_is_never_served_and_a_good_copy_replaces_it() {
 
 #[tokio::test]
 async fn p4_f_the_scrubber_finds_damage_in_any_part_of_a_chunk() {
-    for (size, part) in [40 * KIB, 1500 * KIB].into_iter().flat_map(|s| (0..4).map(move |p| (s, p))) {
+    for (size, part) in [40 * KIB, 1500 * KIB].into_iter().flat_map(|s| (0..4).map(move |p| (s, p)))
+    {
         let (disk, store) = fresh();
         let victim = &stock(&store, size).await[1];
         scrub(&store).await;
@@ -84,7 +85,11 @@ async fn a_bad_last_record_is_torn_after_a_crash_and_damaged_after_a_clean_stop(
     for (crashes, expected) in [(true, (2, 0)), (false, (2, 1))] {
         let (disk, store) = fresh();
         let samples = stock(&store, KIB).await;
-        if crashes { kill(&disk, store) } else { drop(store) }
+        if crashes {
+            kill(&disk, store)
+        } else {
+            drop(store)
+        }
         flip_near(&disk, &samples[2].blocks[0].0[..32], 0);
         let store = open(&disk);
         assert!(samples[2].read_all(&store).await.is_err());

@@ -124,7 +124,10 @@ impl Sample {
         let id = ChunkId { upload: Some(UploadId { started_ms: number, random: 7 }), sequence: 0 };
         let owner = Owner { bucket_id: 9, name: format!("object number {number}.") };
         let key = Some(id).try_into().unwrap();
-        Self { label: Label { key, group: 0, size: size as u32, checksum: sum.0, position, owner }, blocks }
+        Self {
+            label: Label { key, group: 0, size: size as u32, checksum: sum.0, position, owner },
+            blocks,
+        }
     }
 
     fn draft(&self) -> Draft {
@@ -163,7 +166,8 @@ impl Sample {
         let Label { group, key, .. } = self.label;
         let buffers = vec![Box::new([0; BLOCK_SIZE]); blocks.len()];
         let read = store.read(group, key, blocks.start as u32, buffers, Urgency::Bulk).await?;
-        let read: Vec<_> = read.map(|(bytes, f)| (bytes[..f.length].to_vec(), f.checksum)).collect();
+        let read: Vec<_> =
+            read.map(|(bytes, f)| (bytes[..f.length].to_vec(), f.checksum)).collect();
         assert!(read == self.blocks[blocks], "wrong bytes in {key:?}");
         Ok(())
     }

@@ -153,7 +153,8 @@ async fn a_late_order_to_drop_a_group_spares_it() {
 #[tokio::test]
 async fn digests_agree_exactly_when_the_chunks_do() {
     let ((_, one), (_, other)) = (fresh(), fresh());
-    let digest = async |store: &Store, skipped| store.digests(BTreeSet::new(), skipped).await.unwrap();
+    let digest =
+        async |store: &Store, skipped| store.digests(BTreeSet::new(), skipped).await.unwrap();
     let samples: Vec<_> = (0..20).map(|number| Sample::new(number, 100)).collect();
     for (forwards, backwards) in samples.iter().zip(samples.iter().rev()) {
         forwards.put(&one, 1).await.unwrap();
@@ -163,7 +164,9 @@ async fn digests_agree_exactly_when_the_chunks_do() {
 
     samples[5].remove(&one).await.unwrap();
     samples[6].remove(&other).await.unwrap();
-    for (skipped, agree) in [(0..0, false), (5..6, false), (6..7, false), (5..7, true), (0..9, true)] {
+    for (skipped, agree) in
+        [(0..0, false), (5..6, false), (6..7, false), (5..7, true), (0..9, true)]
+    {
         assert_eq!(digest(&one, skipped.clone()).await == digest(&other, skipped).await, agree);
     }
     let owners: Vec<_> = list(&one, 0).await.into_iter().map(|h| h.owner.unwrap()).collect();
@@ -203,9 +206,11 @@ async fn seals_that_wait_together_share_a_sync() {
     samples[0].put(&store, 1).await.unwrap();
     let before = disk.syncs();
     disk.stall_syncs(Some(".small"));
-    let mut sealing = pin!(try_join_all(samples.chunks(20).map(|some| {
-        try_join_all(some.iter().map(|sample| sample.put(&store, 1)))
-    })));
+    let mut sealing = pin!(try_join_all(
+        samples
+            .chunks(20)
+            .map(|some| { try_join_all(some.iter().map(|sample| sample.put(&store, 1))) })
+    ));
     assert!(poll!(&mut sealing).is_pending());
     until(|| disk.stalled_syncs() == 1).await;
     disk.stall_syncs(None);

@@ -40,9 +40,11 @@ async fn p2_f_churn_gives_its_space_back_while_reads_go_on() {
         let mut kept = Vec::new();
         let count = (4 << 20) / size as u64;
         for round in 0..6 {
-            let samples: Vec<_> = (0..count).map(|n| Sample::new(round * count + n, size)).collect();
+            let samples: Vec<_> =
+                (0..count).map(|n| Sample::new(round * count + n, size)).collect();
             try_join_all(samples.iter().map(|sample| sample.put(&store, 1))).await.unwrap();
-            let (keep, discard): (Vec<_>, Vec<_>) = samples.into_iter().zip(0..).partition(|s| s.1 % 3 == 0);
+            let (keep, discard): (Vec<_>, Vec<_>) =
+                samples.into_iter().zip(0..).partition(|s| s.1 % 3 == 0);
             kept.extend(keep.into_iter().map(|(sample, _)| sample));
             store.remove(0, discard.iter().map(|(s, _)| s.label.key).collect()).await.unwrap();
 
@@ -52,7 +54,9 @@ async fn p2_f_churn_gives_its_space_back_while_reads_go_on() {
                 is_done.store(true, Ordering::Relaxed);
             };
             let reading = async {
-                for sample in kept.iter().rev().cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                for sample in
+                    kept.iter().rev().cycle().take_while(|_| !is_done.load(Ordering::Relaxed))
+                {
                     sample.read_all(&store).await.unwrap();
                     tokio::task::yield_now().await;
                 }
@@ -84,7 +88,9 @@ async fn p2_f_blocks_that_were_open_at_a_crash_are_reclaimed() {
 #[tokio::test]
 async fn p1_e_a_full_disk_refuses_and_can_restart_delete_and_write_again() {
     const LIMIT: u64 = 8 << 20;
-    for (size, is_configured) in [(20 * KIB, true), (300 * KIB, true), (20 * KIB, false), (300 * KIB, false)] {
+    for (size, is_configured) in
+        [(20 * KIB, true), (300 * KIB, true), (20 * KIB, false), (300 * KIB, false)]
+    {
         let disk = SimulatedDisk::new(0);
         let capacity = if is_configured { LIMIT } else { u64::MAX };
         let store = ready(try_open(&disk, capacity).unwrap());
@@ -121,10 +127,14 @@ async fn p1_e_a_full_disk_refuses_and_can_restart_delete_and_write_again() {
 async fn a_restart_reads_the_tables_and_not_the_data() {
     let (disk, store) = fresh();
     for number in 0..60 {
-        Sample::new(number, [200 * KIB, 900 * KIB][number as usize % 2]).put(&store, 1).await.unwrap();
+        Sample::new(number, [200 * KIB, 900 * KIB][number as usize % 2])
+            .put(&store, 1)
+            .await
+            .unwrap();
     }
     let before = disk.bytes_read();
-    let store = cut_power(&disk, store);
+    kill(&disk, store);
+    let store = open(&disk);
     assert_eq!(store.status().chunks, 60);
     assert!(disk.bytes_read() - before < store.status().live_bytes / 10);
 }

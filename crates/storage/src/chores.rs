@@ -1,0 +1,57 @@
+//! What a node does unasked: reclaiming space, forgetting idle chunks, and scrubbing.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::Config;
+use crate::store::{Error, Store};
+
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+/// Never returns.
+pub(crate) async fn tidy(store: &Store, config: &Config) {
+    let lifetime = config.open_chunk_lifetime.0;
+    let mut swept = Instant::now();
+    loop {
+        let started = Instant::now();
+        if started - swept >= lifetime / 8 {
+            store.forget_idle_chunks(lifetime);
+            swept = started;
+        }
+        let rest = match store.reclaim().await {
+            // Clients get at least half of the disk's time, unless only this can make room for them.
+            Ok(true) if store.is_full() => Duration::ZERO,
+            Ok(true) => started.elapsed(),
+            Ok(false) => TIDY_EVERY,
+            Err(error) => {
+                tracing::warn!(%error, "cannot reclaim space");
+                TIDY_EVERY
+            }
+        };
+        sleep(rest).await;
+    }
+}
+
+/// Returns only if scrubbing is off.
+pub(crate) async fn scrub(store: &Store, config: &Config) {
+    let bytes_a_second = config.scrub_rate.0;
+    if bytes_a_second == 0 {
+        return;
+    }
+    loop {
+        sleep(config.scrub_pause.0.max(Duration::from_millis(10))).await;
+        if let Err(error) = scrub_once(store, bytes_a_second).await {
+            tracing::warn!(%error, "cannot finish scrubbing");
+        }
+    }
+}
+
+async fn scrub_once(store: &Store, bytes_a_second: u64) -> Result<(), Error> {
+    let mut pass = store.begin_scrub();
+    while let Some((rest, bytes)) = store.scrub(pass).await? {
+        pass = rest;
+        sleep(Duration::from_secs_f64(bytes as f64 / bytes_a_second as f64)).await;
+    }
+    Ok(())
+}

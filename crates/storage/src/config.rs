@@ -1,0 +1,68 @@
+//! A storage node's config file.
+
+use std::path::PathBuf;
+
+use keelhaul_model::units::{Rate, Size, Time};
+use keelhaul_node::{CatalogConfig, ConfigPath};
+use serde::Deserialize;
+
+use crate::HeapWrites;
+
+/// A storage node's settings.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Who it is and where it listens. Its `memory` is for streams. The disk engine takes up to
+    /// 40 MiB more, and 48 bytes for each chunk.
+    pub node: keelhaul_node::Config,
+    /// Where it reads the cluster map.
+    #[serde(default)]
+    pub catalog: CatalogConfig,
+    /// Where it keeps its chunks. A missing or empty folder is a new disk.
+    pub data_dir: ConfigPath,
+    /// The most disk that it may use. It leaves 64 MiB of the filesystem free in any case.
+    #[serde(default)]
+    pub capacity: Option<Size>,
+    /// How fast it reads its chunks back to look for damage. Zero turns that off.
+    #[serde(default = "default_scrub_rate")]
+    pub scrub_rate: Rate,
+    /// How long it rests before each pass over its chunks.
+    #[serde(default = "default_scrub_pause")]
+    pub scrub_pause: Time,
+    /// How long an open chunk is kept after its last append. Gateways seal idle ones much sooner,
+    /// so this is for those whose gateway has died.
+    #[serde(default = "default_open_chunk_lifetime")]
+    pub open_chunk_lifetime: Time,
+    /// Whether bulk data is written through the page cache.
+    #[serde(default)]
+    pub heap_writes: HeapWrites,
+}
+
+impl Config {
+    /// The default settings, with no catalog.
+    pub fn new(node: keelhaul_node::Config, data_dir: impl Into<PathBuf>) -> Self {
+        Self {
+            node,
+            catalog: CatalogConfig::default(),
+            data_dir: data_dir.into().into(),
+            capacity: None,
+            scrub_rate: default_scrub_rate(),
+            scrub_pause: default_scrub_pause(),
+            open_chunk_lifetime: default_open_chunk_lifetime(),
+            heap_writes: HeapWrites::default(),
+        }
+    }
+}
+
+/// A terabyte in a day and a half.
+fn default_scrub_rate() -> Rate {
+    Rate(8_000_000)
+}
+
+fn default_scrub_pause() -> Time {
+    Time::secs(60)
+}
+
+fn default_open_chunk_lifetime() -> Time {
+    Time::secs(180)
+}

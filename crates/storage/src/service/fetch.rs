@@ -1,0 +1,160 @@
+//! Repair: copying chunks from other nodes.
+//!
+//! A fetched chunk is written and sealed like any other, against the id, size and checksum that the
+//! keeper names. So repair cannot copy damage, and cannot get past a fence.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding, Read, Request};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Account, Block, Code, Connection, Credit, Open};
+use keelhaul_node::Role;
+use prost::Message;
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+
+use super::StorageService;
+use crate::store::{self, Draft, Label, Store, block_count};
+
+/// With [`STEP_BLOCKS`], this bounds what repair can have queued ahead of a client, to 2 MiB.
+pub(super) const CONCURRENT_CHUNKS: usize = 8;
+const STEP_BLOCKS: u32 = 16;
+
+/// For a source that answers pings while its disk hangs.
+const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A node to copy from. It is dialled at most once for a request.
+struct Source {
+    node: u32,
+    link: OnceCell<Result<Connection, Error>>,
+}
+
+/// Frees a chunk's blocks unless it has been sealed.
+struct Unfinished<'a>(&'a Store, Draft);
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        self.0.abandon(self.1);
+    }
+}
+
+impl StorageService {
+    pub(super) async fn fetch(&self, fetch: Fetch) -> Fetched {
+        let source = |&node| Source { node, link: OnceCell::new() };
+        let sources: Vec<_> = fetch.sources.iter().map(source).collect();
+        let fetch_one = async |Holding { chunk, owner, .. }| {
+            let _turn = self.fetches.acquire().await;
+            let copying =
+                async { self.copy(Label::new(chunk, owner)?, fetch.epoch, &sources).await };
+            let Error { kind, reason, .. } = Box::pin(copying).await.err()?;
+            let id = chunk.and_then(|chunk| chunk.id);
+            Some(FetchFailure { id, code: kind.code().0.into(), reason })
+        };
+        let outcomes = join_all(fetch.holdings.into_iter().map(fetch_one)).await;
+        Fetched { failures: outcomes.into_iter().flatten().collect() }
+    }
+
+    async fn copy(&self, label: Label, epoch: u64, sources: &[Source]) -> Result<(), Error> {
+        let draft = Draft::by_repair(label.key);
+        let _unfinished = Unfinished(&self.store, draft);
+        if self.store.holds(&label)? {
+            // The epoch must still be checked.
+            return Ok(self.store.seal(draft, &label, epoch).await?);
+        }
+        let account = self.dialer.budget.account("repair");
+        let mut staged = self.store.stage(label.size);
+        let mut next = 0;
+        while next < block_count(label.size) {
+            let blocks = self.read_from_any(sources, &label, next, &account).await?;
+            let count = blocks.len() as u32;
+            match &mut staged {
+                Some(staged) => blocks.iter().try_for_each(|b| staged.push(b, b.checksum()))?,
+                None => self.store.append(draft, label.position, next, blocks).await?,
+            }
+            next += count;
+        }
+        match staged {
+            Some(staged) => self.store.seal_staged(draft, &label, epoch, staged).await?,
+            None => self.store.seal(draft, &label, epoch).await?,
+        }
+        self.metrics.fetched_bytes.inc_by(label.size.into());
+        Ok(())
+    }
+
+    /// At least one verified block, from `first` on.
+    async fn read_from_any(
+        &self,
+        sources: &[Source],
+        label: &Label,
+        first: u32,
+        account: &Account,
+    ) -> Result<Vec<Block>, Error> {
+        let mut failure = Error::new(ErrorKind::Invalid, "there is no source");
+        // Every copy may be damaged within a step, and yet each block be good in one of them.
+        for most in [STEP_BLOCKS.min(block_count(label.size) - first), 1] {
+            for source in sources {
+                let reading = self.read_from(source, label, first..first + most, account);
+                let error = match timeout(STEP_TIMEOUT, reading).await {
+                    Ok(Ok(blocks)) => return Ok(blocks),
+                    Ok(Err(error)) => error,
+                    Err(_) => Error::new(ErrorKind::Unavailable, "a source did not answer"),
+                };
+                if failure.kind != ErrorKind::ChunkDamaged {
+                    failure = error;
+                }
+            }
+            if failure.kind != ErrorKind::ChunkDamaged {
+                break;
+            }
+        }
+        Err(failure)
+    }
+
+    async fn read_from(
+        &self,
+        source: &Source,
+        label: &Label,
+        wanted: std::ops::Range<u32>,
+        account: &Account,
+    ) -> Result<Vec<Block>, Error> {
+        let link = source.link.get_or_init(|| self.dial(source.node)).await.clone()?;
+        let lease = account.lease(wanted.len() as u32).await;
+        let (first_block, count) = (wanted.start, lease.pages());
+        let read =
+            Read { id: Some(label.key.into()), group: label.group, first_block, blocks: count };
+        let request = Request { id: 0, operation: Some(Operation::Read(read)) }.encode_to_vec();
+        let open =
+            Open { end: Some(Bytes::new()), credit: Credit::Exactly(lease), ..Open::new(request) };
+        let stream = link.open(open).await.map_err(from_source)?;
+
+        // The lease has paid for every block, so holding some does not keep the rest from coming.
+        let mut blocks = Vec::new();
+        while stream.recv_many(&mut blocks, count as usize).await.map_err(from_source)? > 0 {}
+        if blocks.is_empty() || store::verify(&blocks, label.position, first_block).is_err() {
+            return Err(Error::new(ErrorKind::ChunkDamaged, "a source sent bad blocks"));
+        }
+        Ok(blocks)
+    }
+
+    async fn dial(&self, id: u32) -> Result<Connection, Error> {
+        let map = self.map.lock().clone();
+        let Some(node) = map.storage_nodes.iter().find(|node| node.id == id) else {
+            return Err(Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map")));
+        };
+        let name = Role::Storage.node_dns_name(&node.name);
+        let dialled = self.dialer.dial(&node.address, &name, Bytes::new()).await;
+        Ok(dialled.map_err(from_source)?.0)
+    }
+}
+
+fn from_source(error: keelhaul_mux::Error) -> Error {
+    match error {
+        keelhaul_mux::Error::Closed { code, payload } if code != Code::OK => {
+            Error::decode(code, &payload)
+        }
+        error => Error::new(ErrorKind::Unavailable, format!("a source failed: {error}")),
+    }
+}

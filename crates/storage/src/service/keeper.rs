@@ -1,0 +1,78 @@
+//! The requests that only the keeper may make.
+
+use std::collections::BTreeMap;
+
+use keelhaul_model::checksum::Position;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{Fence, GroupEpoch, Inventory, NodeStatus, Remove, Status};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_mux::Stream;
+use prost::Message;
+
+use super::transfer::pages_to_send;
+use super::{StorageService, cancelled};
+use crate::store::Key;
+
+const MAX_PAGE_HOLDINGS: u32 = 1000;
+
+impl StorageService {
+    pub(super) async fn upkeep(&self, operation: Operation, stream: &Stream) -> Result<(), Error> {
+        match operation {
+            Operation::Status(status) => send_result(stream, self.status(status).await?).await,
+            Operation::Inventory(Inventory { group, after, limit }) => {
+                let after = after.is_some().then(|| Key::try_from(after)).transpose()?;
+                let limit =
+                    if limit == 0 { MAX_PAGE_HOLDINGS } else { limit.min(MAX_PAGE_HOLDINGS) };
+                send_result(stream, self.store.inventory(group, after, limit as usize).await?).await
+            }
+            Operation::Fence(Fence { groups }) => {
+                let mut fences = BTreeMap::new();
+                for GroupEpoch { group, epoch } in groups {
+                    let fence = fences.entry(group).or_default();
+                    *fence = epoch.max(*fence);
+                }
+                Ok(self.store.fence(fences).await?)
+            }
+            Operation::Remove(Remove { group, ids }) => {
+                let keys = ids.into_iter().map(|id| Key::try_from(Some(id)));
+                Ok(self.store.remove(group, keys.collect::<Result<_, _>>()?).await?)
+            }
+            Operation::DropGroup(order) => {
+                Ok(self.store.drop_group(order.group, order.epoch).await?)
+            }
+            Operation::Fetch(fetch) => {
+                let fetched = tokio::select! {
+                    fetched = self.fetch(fetch) => fetched,
+                    error = stream.closed() => return Err(cancelled(error)),
+                };
+                send_result(stream, fetched).await
+            }
+            Operation::Append(_) | Operation::Read(_) | Operation::Abandon(_) => {
+                Err(ErrorKind::Unsupported.into())
+            }
+        }
+    }
+
+    async fn status(&self, request: Status) -> Result<NodeStatus, Error> {
+        let mut digests = Vec::new();
+        if request.digests {
+            let skipped_ms = request.skip_from_ms..request.skip_to_ms;
+            digests = self.store.digests(request.groups.into_iter().collect(), skipped_ms).await?;
+        }
+        let (incarnation, load) = (self.incarnation, self.metrics.load());
+        Ok(NodeStatus { incarnation, load, digests, ..self.store.status() })
+    }
+}
+
+/// Sends a message as the stream's body.
+async fn send_result(stream: &Stream, result: impl Message) -> Result<(), Error> {
+    let mut position = Position { salt: 0, offset: 0 };
+    for bytes in result.encode_to_vec().chunks(BLOCK_SIZE) {
+        for mut page in pages_to_send(stream, 1).await? {
+            page.extend(bytes);
+            stream.send(page.into_block(position.checksum(bytes))).map_err(cancelled)?;
+        }
+        position = position.advance(bytes.len() as u64);
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! The node's Prometheus metrics, all named `keelhaul_storage_*`.
+
+use std::fmt;
+use std::sync::{Arc, Weak};
+
+use keelhaul_model::ErrorKind;
+use keelhaul_model::chunk::request::Operation;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::store::Store;
+
+#[derive(Default)]
+pub(super) struct Metrics {
+    appends: Counter,
+    reads: Counter,
+    other_requests: Counter,
+    failures: Family<[(&'static str, String); 1], Counter>,
+    load: Gauge,
+    pub(super) received_bytes: Counter,
+    pub(super) sent_bytes: Counter,
+    pub(super) fetched_bytes: Counter,
+}
+
+/// Counts a request as load until it is dropped.
+pub(super) struct UnderWay<'a>(&'a Gauge);
+
+impl Metrics {
+    pub(super) fn register(registry: &mut Registry, store: &Arc<Store>) -> Self {
+        let registry = registry.sub_registry_with_prefix("storage");
+        let metrics = Self::default();
+        for (name, help, counter) in [
+            ("appends", "Append requests", &metrics.appends),
+            ("reads", "Read requests", &metrics.reads),
+            ("other_requests", "Requests of every other kind", &metrics.other_requests),
+            ("received_bytes", "Bytes received in appends", &metrics.received_bytes),
+            ("sent_bytes", "Bytes sent in reads", &metrics.sent_bytes),
+            ("fetched_bytes", "Bytes copied from other nodes", &metrics.fetched_bytes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        registry.register("failures", "Requests that failed", metrics.failures.clone());
+        registry.register("load", "Appends, reads and fetches under way", metrics.load.clone());
+        registry.register_collector(Box::new(Holdings(Arc::downgrade(store))));
+        store.metrics().register(registry);
+        metrics
+    }
+
+    pub(super) fn begin(&self, operation: &Operation) -> Option<UnderWay<'_>> {
+        let (counter, is_load) = match operation {
+            Operation::Append(_) => (&self.appends, true),
+            Operation::Read(_) => (&self.reads, true),
+            other => (&self.other_requests, matches!(other, Operation::Fetch(_))),
+        };
+        counter.inc();
+        is_load.then(|| {
+            self.load.inc();
+            UnderWay(&self.load)
+        })
+    }
+
+    pub(super) fn count_failure(&self, kind: ErrorKind) {
+        self.failures.get_or_create(&[("kind", format!("{kind:?}"))]).inc();
+    }
+
+    pub(super) fn load(&self) -> u32 {
+        self.load.get() as u32
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+/// What the store holds, worked out when it is asked for.
+#[derive(Debug)]
+struct Holdings(Weak<Store>);
+
+impl Collector for Holdings {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let Some(status) = self.0.upgrade().map(|store| store.status()) else { return Ok(()) };
+        for (name, help, value) in [
+            ("capacity_bytes", "The most disk that the node may use.", status.capacity_bytes),
+            ("used_bytes", "Disk in use, with overheads and garbage.", status.used_bytes),
+            ("live_bytes", "The sizes of the good chunks.", status.live_bytes),
+            ("chunks", "Sealed chunks that are not known to be damaged.", status.chunks),
+            ("open_chunks", "Chunks that are being written.", status.open_chunks),
+            ("damaged_chunks", "Chunks that await repair.", status.damaged_chunks),
+            ("health", "0 if good, 1 if full, 2 if the disk is failing.", status.health as u64),
+        ] {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        Ok(())
+    }
+}

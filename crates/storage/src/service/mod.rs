@@ -1,0 +1,151 @@
+//! The store on the network: who may ask for what, and one task for each request.
+
+mod fetch;
+mod keeper;
+mod metrics;
+mod transfer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::chunk::Request;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_mux::{Admitted, Block, Code, Dialer, Hello, Page, Service, Stream};
+use keelhaul_node::{Node, Peer, Role};
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::sync::Semaphore;
+
+use self::metrics::Metrics;
+use crate::store::{Blocks, Buffer, Draft, Store};
+
+/// The settings of a storage node's end of a link.
+pub(crate) fn link_config() -> keelhaul_mux::Config {
+    keelhaul_mux::Config {
+        max_streams: 1024,
+        stream_charge: 4 << 10,
+        // No body is longer, so no append need wait for credit twice.
+        first_window: MAX_TRANSFER_BLOCKS,
+        max_window: MAX_TRANSFER_BLOCKS,
+        opening_allowance: 256,
+        handshake_timeout: Duration::from_secs(5),
+        drain_timeout: Duration::from_secs(3),
+        ..keelhaul_mux::Config::default()
+    }
+}
+
+pub(crate) struct StorageService {
+    store: Arc<Store>,
+    incarnation: u64,
+    /// For finding the nodes to fetch from.
+    map: Mutex<Arc<ClusterMap>>,
+    dialer: Dialer,
+    fetches: Semaphore,
+    metrics: Metrics,
+}
+
+impl StorageService {
+    pub(crate) fn new(node: &Node, store: Arc<Store>) -> Self {
+        Self {
+            metrics: node.register(|registry| Metrics::register(registry, &store)),
+            store,
+            incarnation: rand::random(),
+            map: Mutex::default(),
+            dialer: node.dialer(link_config()),
+            fetches: Semaphore::new(fetch::CONCURRENT_CHUNKS),
+        }
+    }
+
+    pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
+        self.store.learn(&map);
+        *self.map.lock() = map;
+    }
+
+    async fn perform(
+        &self,
+        role: Role,
+        operation: Operation,
+        stream: &Stream,
+    ) -> Result<(), Error> {
+        match operation {
+            Operation::Append(append) => self.append(append, stream).await,
+            Operation::Read(read) => self.read(role, read, stream).await,
+            Operation::Abandon(abandon) => {
+                self.store.abandon(Draft::by_writer(abandon.id.try_into()?));
+                Ok(())
+            }
+            // Boxed, so that appends and reads do not carry these larger futures.
+            operation if role == Role::Keeper => Box::pin(self.upkeep(operation, stream)).await,
+            _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),
+        }
+    }
+}
+
+impl Service for StorageService {
+    type Session = Role;
+
+    fn admit(&self, hello: &Hello) -> Result<Admitted<Role>, (Code, Bytes)> {
+        match hello.certificate.as_ref().map(Peer::from_certificate) {
+            Some(Ok(Peer {
+                role: role @ (Role::Gateway | Role::Keeper | Role::Storage),
+                name,
+            })) => {
+                // Each node has its own share of the memory, however many links it opens.
+                Ok(Admitted {
+                    tenant: format!("{name}.{role}"),
+                    session: role,
+                    welcome: Bytes::new(),
+                })
+            }
+            _ => {
+                let reason = "only gateways, keepers and storage nodes may call";
+                Err(Error::new(ErrorKind::Unauthenticated, reason).encode())
+            }
+        }
+    }
+
+    async fn serve(self: Arc<Self>, role: Arc<Role>, request: Bytes, stream: Stream) {
+        let (id, outcome) = match Request::decode(request) {
+            Ok(Request { id, operation: Some(operation) }) => {
+                let _counted = self.metrics.begin(&operation);
+                (id, self.perform(*role, operation, &stream).await)
+            }
+            Ok(Request { id, operation: None }) => (id, Err(ErrorKind::Unsupported.into())),
+            Err(error) => (0, Err(Error::new(ErrorKind::Invalid, error.to_string()))),
+        };
+        match outcome {
+            Ok(()) => stream.finish(Code::OK, Bytes::new()),
+            Err(error) => {
+                tracing::debug!(request = format_args!("{id:016x}"), %error, "request failed");
+                self.metrics.count_failure(error.kind);
+                let (code, payload) = error.encode();
+                stream.finish(code, payload);
+            }
+        }
+    }
+}
+
+/// The caller has gone, so nobody will see this.
+fn cancelled(error: keelhaul_mux::Error) -> Error {
+    Error::new(ErrorKind::Cancelled, error.to_string())
+}
+
+impl Blocks for Vec<Block> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    fn block(&self, index: usize) -> (&[u8], u32) {
+        (&self[index], self[index].checksum())
+    }
+}
+
+impl Buffer for Page {
+    fn bytes(&mut self) -> &mut [u8; BLOCK_SIZE] {
+        self.buffer()
+    }
+}

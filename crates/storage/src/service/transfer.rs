@@ -1,0 +1,115 @@
+//! Appends and reads.
+
+use keelhaul_model::checksum::Position;
+use keelhaul_model::chunk::{Append, Read};
+use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Block, Page, Stream};
+use keelhaul_node::Role;
+
+use super::{StorageService, cancelled};
+use crate::store::{Draft, Key, Label, SMALL_BYTES, Urgency, block_count};
+
+/// How much of a read is done in one go. From the page cache, that is some tens of microseconds
+/// for which the thread serves nobody else.
+const READ_STEP_BLOCKS: u32 = 16;
+
+impl StorageService {
+    pub(super) async fn append(&self, append: Append, stream: &Stream) -> Result<(), Error> {
+        let key = Key::try_from(append.id)?;
+        let draft = Draft::by_writer(key);
+        let position = Position { salt: append.salt, offset: append.origin };
+        let seal = match append.seal {
+            Some(seal) => Some((Label::new(seal.chunk, seal.owner)?, seal.epoch)),
+            None => None,
+        };
+        if seal.as_ref().is_some_and(|(label, _)| label.key != key) {
+            return Err(Error::new(ErrorKind::Invalid, "the seal is for another chunk"));
+        }
+
+        let mut blocks = self.receive(stream).await?;
+        if let Some((label, epoch)) = &seal
+            && (append.first_block, position) == (0, label.position)
+            && !blocks.is_empty()
+            && let Some(mut staged) = self.store.stage(label.size)
+        {
+            while !blocks.is_empty() {
+                blocks.into_iter().try_for_each(|block| staged.push(&block, block.checksum()))?;
+                blocks = self.receive(stream).await?;
+            }
+            return Ok(self.store.seal_staged(draft, label, *epoch, staged).await?);
+        }
+
+        // Whatever has arrived is written and let go before more is waited for (P5.g).
+        let mut next_block = append.first_block;
+        while !blocks.is_empty() {
+            let count = blocks.len() as u32;
+            self.store.append(draft, position, next_block, blocks).await?;
+            next_block += count;
+            blocks = self.receive(stream).await?;
+        }
+        if let Some((label, epoch)) = &seal {
+            self.store.seal(draft, label, *epoch).await?;
+        }
+        Ok(())
+    }
+
+    /// The blocks that have arrived: at least one, until the body has ended.
+    async fn receive(&self, stream: &Stream) -> Result<Vec<Block>, Error> {
+        let mut blocks = Vec::new();
+        stream.recv_many(&mut blocks, MAX_TRANSFER_BLOCKS as usize).await.map_err(cancelled)?;
+        self.metrics.received_bytes.inc_by(blocks.iter().map(|block| block.len() as u64).sum());
+        Ok(blocks)
+    }
+
+    pub(super) async fn read(&self, role: Role, read: Read, stream: &Stream) -> Result<(), Error> {
+        let key = Key::try_from(read.id)?;
+        if read.blocks > MAX_TRANSFER_BLOCKS {
+            return Err(Error::new(ErrorKind::Invalid, "too many blocks in one read"));
+        }
+        let size = self.store.size_of(read.group, key)?;
+        let end = read.first_block.saturating_add(read.blocks).min(block_count(size));
+        if read.blocks > 0 && read.first_block >= end {
+            return Err(ErrorKind::BadRange.into());
+        }
+        let urgency = match role {
+            Role::Gateway if size <= SMALL_BYTES => Urgency::Small,
+            Role::Gateway => Urgency::Bulk,
+            _ => Urgency::Background,
+        };
+
+        let mut next = read.first_block;
+        while next < end {
+            if next > read.first_block {
+                tokio::task::yield_now().await;
+            }
+            let pages = pages_to_send(stream, READ_STEP_BLOCKS.min(end - next)).await?;
+            let count = pages.len() as u32;
+            for (mut page, filled) in self.store.read(read.group, key, next, pages, urgency).await?
+            {
+                page.set_len(filled.length);
+                stream.send(page.into_block(filled.checksum)).map_err(cancelled)?;
+                self.metrics.sent_bytes.inc_by(filled.length as u64);
+            }
+            next += count;
+        }
+        Ok(())
+    }
+}
+
+/// Waits for between one and `most` pages whose blocks could leave soon.
+pub(super) async fn pages_to_send(stream: &Stream, most: u32) -> Result<Vec<Page>, Error> {
+    let room = loop {
+        match stream.room(0).await.map_err(cancelled)? {
+            0 => stream.flushed().await.map_err(cancelled)?,
+            room => break room,
+        }
+    };
+    tokio::select! {
+        biased;
+        mut lease = stream.account().lease(most.min(room)) => {
+            Ok(std::iter::from_fn(|| lease.page()).collect())
+        }
+        error = stream.closed() => Err(cancelled(error)),
+    }
+}

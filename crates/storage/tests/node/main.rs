@@ -1,0 +1,249 @@
+//! A storage node as its callers see it.
+
+#![allow(clippy::unwrap_used, reason = "the harness is test code too")]
+
+mod harness;
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{
+    Abandon, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Health, Inventory, InventoryPage,
+    NodeStatus, Remove,
+};
+use keelhaul_model::units::{Size, Time};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_mux::Open;
+use keelhaul_node::Role;
+use keelhaul_storage::{Config, Error, HeapWrites, OpenError, Storage};
+
+use crate::harness::{Caller, Running, Sample, Site, kind};
+
+const KIB: usize = 1024;
+
+/// Inverts a bit of one block, wherever the node has put it.
+fn flip(node: &Running, sample: &Sample, block: usize) {
+    let wanted = &sample.bytes[block * BLOCK_SIZE..][..32];
+    for entry in fs::read_dir(&node.data_dir).unwrap() {
+        let path = entry.unwrap().path();
+        if let Some(at) = fs::read(&path).unwrap().windows(32).position(|bytes| bytes == wanted) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            return file.write_all_at(&[wanted[0] ^ 1], at as u64).unwrap();
+        }
+    }
+    panic!("the block is not on the disk");
+}
+
+fn disk_usage(node: &Running) -> u64 {
+    let files =
+        fs::read_dir(&node.data_dir).unwrap().filter_map(|entry| entry.ok()?.metadata().ok());
+    files.map(|file| file.blocks() * 512).sum()
+}
+
+async fn until(keeper: &Caller, condition: impl Fn(&NodeStatus) -> bool) {
+    for _ in 0..3000 {
+        if condition(&keeper.status().await) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    panic!("it never came to pass: {:?}", keeper.status().await);
+}
+
+async fn fetch(
+    keeper: &Caller,
+    samples: &[&Sample],
+    sources: &[u32],
+    epoch: u64,
+) -> Vec<ErrorKind> {
+    let holdings = samples.iter().map(|sample| sample.holding()).collect();
+    let fetch = Operation::Fetch(Fetch { holdings, sources: sources.to_vec(), epoch });
+    let failures = keeper.ask::<Fetched>(fetch).await.unwrap().failures;
+    failures.iter().map(|f| ErrorKind::from_code(keelhaul_mux::Code(f.code as u16))).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_g_chunks_of_every_size_read_back_after_a_restart() {
+    for heap_writes in [HeapWrites::Buffered, HeapWrites::Direct] {
+        let site = Site::new();
+        let config = Config { heap_writes, ..site.config("a") };
+        let node = site.start(config.clone()).await;
+        let gateway = site.call(Role::Gateway, &node).await;
+        let edges = [1, 16 * KIB, 256 * KIB, 1024 * KIB];
+        let sizes = edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]).chain([32 << 20]);
+        let samples: Vec<_> = sizes.zip(0..).map(|(size, n)| Sample::new(n, size)).collect();
+        try_join_all(samples.iter().map(|sample| gateway.put(sample))).await.unwrap();
+        let before = site.call(Role::Keeper, &node).await.status().await;
+        node.stop().await;
+
+        let node = site.start(config).await;
+        let gateway = site.call(Role::Gateway, &node).await;
+        try_join_all(samples.iter().map(|sample| gateway.get(sample))).await.unwrap();
+        gateway.read(&samples[12], 2040..2060).await.unwrap();
+        assert_eq!(gateway.read(&samples[12], 2048..2049).await, Err(ErrorKind::BadRange));
+        let after = site.call(Role::Keeper, &node).await.status().await;
+        assert_eq!((after.disk_id, after.chunks), (before.disk_id, 13));
+        assert_eq!(after.digests, before.digests);
+        assert_ne!(after.incarnation, before.incarnation);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_c_an_open_chunk_is_never_served_and_can_be_abandoned() {
+    let site = Site::new();
+    let node = site.start(site.config("a")).await;
+    let gateway = site.call(Role::Gateway, &node).await;
+    let [kept, abandoned] = [1, 2].map(|number| Sample::new(number, 60 * KIB));
+    for sample in [&kept, &abandoned] {
+        gateway.append(sample, 2..4, None).await.unwrap();
+        assert_eq!(gateway.append(sample, 0..1, Some(1)).await, Err(ErrorKind::ChunkMissing));
+        gateway.append(sample, 1..2, None).await.unwrap();
+        assert_eq!(gateway.get(sample).await, Err(ErrorKind::ChunkMissing));
+    }
+    gateway.ask::<()>(Operation::Abandon(Abandon { id: abandoned.chunk.id })).await.unwrap();
+    assert_eq!(gateway.append(&abandoned, 0..0, Some(1)).await, Err(ErrorKind::ChunkMissing));
+    gateway.append(&kept, 0..0, Some(1)).await.unwrap();
+    gateway.get(&kept).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_many_appends_get_through_a_tiny_budget() {
+    let site = Site::new();
+    let mut config = site.config("a");
+    config.node.memory = Some(Size::mib(2));
+    let node = site.start(config).await;
+    let gateway = site.call(Role::Gateway, &node).await;
+    let samples: Vec<_> =
+        (0..200).map(|n| Sample::new(n, [250, 700][n as usize % 2] * KIB)).collect();
+    try_join_all(samples.iter().map(|sample| gateway.put(sample))).await.unwrap();
+    try_join_all(samples.iter().map(|sample| gateway.get(sample))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn callers_may_do_only_what_their_role_allows() {
+    let site = Site::new();
+    let node = site.start(site.config("a")).await;
+    assert_eq!(site.try_call(Role::Catalog, &node).await.err(), Some(ErrorKind::Unauthenticated));
+    for role in [Role::Gateway, Role::Storage] {
+        let caller = site.call(role, &node).await;
+        let order = Operation::DropGroup(DropGroup { group: 3, epoch: 1 });
+        assert_eq!(caller.ask::<()>(order).await, Err(ErrorKind::Forbidden));
+        for (request, expected) in [
+            (&b"\xff\xff"[..], ErrorKind::Invalid),
+            (b"", ErrorKind::Unsupported),
+            (b"\x12\x00", ErrorKind::Invalid),
+        ] {
+            let open = Open { end: Some(Bytes::new()), ..Open::new(request) };
+            let answer = caller.link.open(open).await.unwrap().answer().await;
+            assert_eq!(answer.map_err(kind), Err(expected));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_in_use_or_of_another_cluster_is_refused() {
+    let site = Site::new();
+    let mut config = site.config("a");
+    let node = site.start(config.clone()).await;
+    let second = Storage::start(config.clone()).await;
+    assert!(matches!(second, Err(Error::Folder { reason: OpenError::InUse, .. })));
+    node.stop().await;
+    config.node.cluster_id = "another".into();
+    let stranger = Storage::start(config).await;
+    assert!(matches!(stranger, Err(Error::Folder { reason: OpenError::OtherCluster(_), .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_f_repair_makes_a_good_copy_out_of_damaged_ones() {
+    let site = Site::new();
+    let mut nodes = Vec::new();
+    for name in ["a", "b", "c"] {
+        nodes.push(site.start(Config { scrub_pause: Time::millis(10), ..site.config(name) }).await);
+    }
+    let keepers = try_join_all(nodes.iter().map(|n| site.try_call(Role::Keeper, n))).await.unwrap();
+    let [small, large, doomed] =
+        [(1, 100), (2, 900), (3, 20)].map(|(n, kib)| Sample::new(n, kib * KIB));
+    for (node, block) in [(0, 2), (1, 3)] {
+        for (sample, block) in [(&small, block), (&large, block), (&doomed, 0)] {
+            keepers[node].put(sample).await.unwrap();
+            flip(&nodes[node], sample, block);
+        }
+        until(&keepers[node], |status| (status.chunks, status.damage.len()) == (0, 3)).await;
+    }
+    assert_eq!(keepers[0].get(&small).await, Err(ErrorKind::ChunkDamaged));
+
+    let sources = [99, nodes[0].id, nodes[1].id];
+    let failures = fetch(&keepers[2], &[&small, &large, &doomed], &sources, 1).await;
+    assert_eq!(failures, [ErrorKind::ChunkDamaged]);
+    assert_eq!(keepers[2].get(&doomed).await, Err(ErrorKind::ChunkMissing));
+    assert_eq!(fetch(&keepers[0], &[&small, &large], &[nodes[2].id], 1).await, []);
+    for keeper in [&keepers[0], &keepers[2]] {
+        keeper.get(&small).await.unwrap();
+        keeper.get(&large).await.unwrap();
+    }
+    let [mended, new] = [keepers[0].status().await, keepers[2].status().await];
+    assert_eq!((mended.digests[0].digest, mended.damaged_chunks), (new.digests[0].digest, 1));
+    assert_eq!(new.open_chunks, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_keeper_lists_fences_removes_and_drops() {
+    let site = Site::new();
+    let node = site.start(site.config("a")).await;
+    let keeper = site.call(Role::Keeper, &node).await;
+    let samples: Vec<_> = (0..1001).map(|number| Sample::new(number, 100)).collect();
+    try_join_all(samples.iter().map(|sample| keeper.put(sample))).await.unwrap();
+    let list = async |after| {
+        let inventory = Operation::Inventory(Inventory { group: 3, after, limit: 0 });
+        keeper.ask::<InventoryPage>(inventory).await.unwrap()
+    };
+    let holdings: Vec<_> = samples.iter().map(Sample::holding).collect();
+    assert!(list(None).await == InventoryPage { holdings: holdings[..1000].to_vec(), more: true });
+    let last_page = list(samples[999].chunk.id).await;
+    assert_eq!(last_page, InventoryPage { holdings: holdings[1000..].to_vec(), more: false });
+
+    let groups = vec![GroupEpoch { group: 3, epoch: 2 }];
+    keeper.ask::<()>(Operation::Fence(Fence { groups })).await.unwrap();
+    assert_eq!(keeper.put(&Sample::new(2000, 1)).await, Err(ErrorKind::StaleEpoch));
+    assert_eq!(fetch(&keeper, &[&samples[0]], &[], 1).await, [ErrorKind::StaleEpoch]);
+
+    let ids = [0, 0, 7].map(|number| samples[number].chunk.id.unwrap()).to_vec();
+    keeper.ask::<()>(Operation::Remove(Remove { group: 3, ids })).await.unwrap();
+    assert_eq!(keeper.get(&samples[7]).await, Err(ErrorKind::ChunkMissing));
+    let digest = keeper.status().await.digests[0];
+    assert_eq!((digest.chunks, digest.bytes, digest.fence), (999, 99_900, 2));
+
+    keeper.ask::<()>(Operation::DropGroup(DropGroup { group: 3, epoch: 2 })).await.unwrap();
+    assert_eq!(list(None).await, InventoryPage::default());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_e_a_full_node_refuses_and_gets_real_space_back_by_deleting() {
+    let site = Site::new();
+    let node = site.start(Config { capacity: Some(Size::mib(40)), ..site.config("a") }).await;
+    assert!(disk_usage(&node) < 64 << 10);
+    let keeper = site.call(Role::Keeper, &node).await;
+    let mut samples = Vec::new();
+    let refusal = loop {
+        let number = samples.len();
+        let sample = Sample::new(number as u64, [100, 500, 900][number % 3] * KIB);
+        match keeper.put(&sample).await {
+            Ok(()) => samples.push(sample),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!((refusal, keeper.status().await.health()), (ErrorKind::StorageFull, Health::Full));
+    assert!((35 << 20..42 << 20).contains(&disk_usage(&node)));
+
+    let (kept, removed): (Vec<_>, Vec<_>) = samples.iter().partition(|s| s.chunk.salt % 4 == 0);
+    let ids = removed.iter().map(|sample| sample.chunk.id.unwrap()).collect();
+    keeper.ask::<()>(Operation::Remove(Remove { group: 3, ids })).await.unwrap();
+    until(&keeper, |status| status.used_bytes < 17 << 20).await;
+    assert!(disk_usage(&node) < 17 << 20);
+    try_join_all(kept.iter().map(|sample| keeper.get(sample))).await.unwrap();
+    keeper.put(&Sample::new(1000, 5 << 20)).await.unwrap();
+}
