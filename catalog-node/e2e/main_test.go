@@ -3,9 +3,11 @@ package e2e
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 )
 
@@ -23,6 +25,12 @@ func TestMain(m *testing.M) {
 	build(defectiveProgram, "defects")
 	m.Run()
 }
+
+// noteSources lists the program's source folders. "go test" knows nothing of
+// the builds above, and would reuse a cached pass unless a test did this.
+var noteSources = sync.OnceValue(func() error {
+	return filepath.WalkDir("..", func(_ string, _ fs.DirEntry, err error) error { return err })
+})
 
 func build(output, tags string) {
 	command := exec.Command("go", "build", "-ldflags=-s -w", "-tags", tags, "-o", output, "..")

@@ -49,6 +49,9 @@ func newShard(t testing.TB) *shard {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
+	if err := noteSources(); err != nil {
+		t.Fatal(err)
+	}
 	s := &shard{t: t, ca: newAuthority(), program: program, settings: *settings}
 	for _, name := range []string{"a", "b", "c"} {
 		s.members = append(s.members, s.newNode(name))
