@@ -1,6 +1,7 @@
 //! The commands, one module each.
 
 mod admin;
+mod bench;
 mod cat;
 mod cp;
 mod ls;
@@ -36,6 +37,8 @@ pub(crate) enum Command {
     Rm(rm::Args),
     /// Look after a cluster
     Admin(admin::Args),
+    /// Run a workload, check every byte, and report
+    Bench(bench::Args),
     /// Issue a client token
     Token(token::Args),
 }
@@ -51,6 +54,7 @@ impl Command {
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
             Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),
+            Self::Bench(args) => bench::run(args),
             Self::Token(args) => runtime::block_on(Some(1), async { token::run(args) }),
         }
     }

@@ -25,6 +25,10 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn connect(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(self.config()?)?)
+    }
+
+    pub(crate) fn config(&self) -> anyhow::Result<Config> {
         let path = self.config.as_ref();
         let path =
             path.context("no cluster is named: give --config FILE, or set KEELHAUL_CONFIG")?;
@@ -32,6 +36,6 @@ impl Cluster {
         if let Some(Time(timeout)) = self.timeout {
             config.timeout = timeout;
         }
-        Ok(Client::new(config)?)
+        Ok(config)
     }
 }

@@ -1,0 +1,155 @@
+//! What the lines of a history hold.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+
+use crate::content::OpId;
+use crate::store::{Condition, Failure, Object, Page};
+use crate::timeline::unix_time;
+use crate::workload::{Op, Part};
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub(crate) enum Line<'a> {
+    Start(&'a Header),
+    Attempt {
+        #[serde(flatten)]
+        subject: &'a Subject<'a>,
+        attempt: usize,
+        #[serde(flatten)]
+        details: &'a Attempt,
+        /// On the last attempt of a call.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        result: Option<&'a Verdict<'a>>,
+    },
+    End,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub format: u32,
+    pub bucket: String,
+    /// Nothing was in the bucket before.
+    pub new_bucket: bool,
+    pub part: Part,
+    pub seed: u64,
+    /// The text of the workload file.
+    pub workload: String,
+}
+
+/// What the application asked for.
+#[derive(Serialize)]
+pub(crate) struct Subject<'a> {
+    pub id: OpId,
+    pub resend: bool,
+    pub class: &'a str,
+    pub client: u32,
+    pub op: Op,
+    pub key: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub size: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub range: Option<[u64; 2]>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub condition: Option<Condition>,
+    pub intended_ns: Moment,
+}
+
+/// One try, on one stream.
+#[derive(Serialize)]
+pub(crate) struct Attempt {
+    pub connection: u32,
+    pub gateway: Option<String>,
+    pub request_id: Option<String>,
+    pub idempotency_key: Option<String>,
+    pub start_ns: Moment,
+    pub last_byte_ns: Option<Moment>,
+    pub end_mark_ns: Option<Moment>,
+    pub end_ns: Moment,
+    pub bytes_sent: u64,
+    pub outcome: Outcome,
+    pub error: Option<String>,
+    pub version: Option<u64>,
+}
+
+impl Attempt {
+    /// An attempt that ends now, without having reached a gateway.
+    pub(crate) fn never_sent(connection: u32, started: Instant) -> Self {
+        Self {
+            connection,
+            gateway: None,
+            request_id: None,
+            idempotency_key: None,
+            start_ns: started.into(),
+            last_byte_ns: None,
+            end_mark_ns: None,
+            end_ns: Instant::now().into(),
+            bytes_sent: 0,
+            outcome: Outcome::Failure,
+            error: Some("NotSent".to_owned()),
+            version: None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Outcome {
+    Success,
+    Failure,
+    Unknown,
+}
+
+/// What the application learned. A download that fails may still have learned something.
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub(crate) struct Answer {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub object: Option<Object>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes_checked: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub removed: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub page: Option<Page>,
+}
+
+/// How a call ended, after all its attempts.
+#[derive(Serialize)]
+pub(crate) struct Verdict<'a> {
+    status: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
+    end_ns: Moment,
+    #[serde(flatten)]
+    answer: &'a Answer,
+}
+
+impl<'a> Verdict<'a> {
+    pub(crate) fn new(failure: Option<&'a Failure>, answer: &'a Answer) -> Self {
+        let (status, reason) = match failure {
+            None => ("ok", None),
+            Some(Failure::NotFound) => ("not_found", None),
+            Some(Failure::ConditionFailed) => ("condition_failed", None),
+            Some(Failure::Aborted) => ("aborted", None),
+            Some(Failure::Cancelled) => ("cancelled", None),
+            Some(Failure::Unfinished) => ("unfinished", None),
+            Some(Failure::Error { reason, outcome_unknown: false }) => ("failed", Some(&**reason)),
+            Some(Failure::Error { reason, outcome_unknown: true }) => ("unknown", Some(&**reason)),
+            Some(Failure::Wrong(reason)) => ("wrong", Some(&**reason)),
+        };
+        Self { status, reason, end_ns: Instant::now().into(), answer }
+    }
+}
+
+/// Nanoseconds since 1970.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct Moment(u64);
+
+impl From<Instant> for Moment {
+    fn from(moment: Instant) -> Self {
+        Self(unix_time(moment).as_nanos() as u64)
+    }
+}

@@ -1,0 +1,122 @@
+//! What a run's operations share: the clients, the keys and the history.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::RngCore;
+
+use crate::Error;
+use crate::dice::Dice;
+use crate::history::{Header, History};
+use crate::keys::Keys;
+use crate::meter::StreamGauge;
+use crate::store::{Client, Connection, Connector, Target};
+use crate::timeline::unix_time;
+use crate::workload::{Part, Workload};
+
+const HISTORY_FORMAT: u32 = 1;
+
+/// How many connections are brought up at a time.
+const CONCURRENT_DIALS: usize = 32;
+
+pub(crate) struct Session {
+    pub workload: Workload,
+    pub part: Part,
+    pub bucket: String,
+    pub new_bucket: bool,
+    /// 0 for the run that made the bucket, so that the seed alone fixes what it writes. A later
+    /// run must not repeat those writes.
+    pub run: u64,
+    /// This part's. Never empty.
+    pub clients: Vec<Client>,
+    pub sets: Vec<Keys>,
+    pub gauge: Arc<StreamGauge>,
+    pub history: Option<History>,
+}
+
+/// Whether a session may make its bucket.
+pub(crate) enum Bucket {
+    Make(String),
+    Existing(String),
+}
+
+impl Session {
+    pub(crate) async fn open(
+        workload: Workload,
+        part: Part,
+        target: &Target,
+        bucket: Bucket,
+        history: Option<&Path>,
+    ) -> Result<Self, Error> {
+        let (Bucket::Make(name) | Bucket::Existing(name)) = &bucket;
+        let gauge = Arc::<StreamGauge>::default();
+        let connector = Connector::new(target, name, gauge.clone())?;
+        let places = workload.connections_per_client;
+        let client = |number| connector.client(number, places, workload.streams_of(number));
+        let clients: Vec<_> = part.share(workload.clients).map(client).collect::<Result<_, _>>()?;
+        let first = &clients.first().ok_or(Error::NoClients(part))?.connections[0];
+        let new_bucket = match bucket {
+            Bucket::Make(_) => {
+                first.make_bucket().await.map_err(Error::store("make the bucket"))?
+            }
+            Bucket::Existing(_) => false,
+        };
+        let header = Header {
+            format: HISTORY_FORMAT,
+            bucket: name.clone(),
+            new_bucket,
+            part,
+            seed: workload.seed,
+            workload: workload.text.clone(),
+        };
+        Ok(Self {
+            part,
+            bucket: name.clone(),
+            new_bucket,
+            run: if new_bucket { 0 } else { unix_time(Instant::now()).as_micros() as u64 },
+            clients,
+            sets: (0..workload.sets.len()).map(|set| Keys::new(&workload, set, part)).collect(),
+            gauge,
+            history: history.map(|path| History::append(path, &header)).transpose()?,
+            workload,
+        })
+    }
+
+    pub(crate) fn clients_picked(&self, share: f64) -> impl Iterator<Item = &Client> {
+        self.clients.iter().filter(move |client| self.workload.picks(share, client.number))
+    }
+
+    /// The connections in turn, for work that belongs to none of them.
+    pub(crate) fn connection(&self, turn: usize) -> &Connection {
+        let connections = &self.clients[turn % self.clients.len()].connections;
+        &connections[turn / self.clients.len() % connections.len()]
+    }
+
+    /// Waits until every connection is up.
+    pub(crate) async fn ready(&self) -> Result<(), Error> {
+        let connections = self.clients.iter().flat_map(|client| &client.connections);
+        let dials = stream::iter(connections).map(Connection::ready);
+        dials
+            .buffer_unordered(CONCURRENT_DIALS)
+            .try_collect()
+            .await
+            .map_err(Error::store("connect"))
+    }
+
+    pub(crate) fn close(&self) -> Result<(), Error> {
+        self.history.as_ref().map_or(Ok(()), History::finish)
+    }
+}
+
+/// The same for every run whose keys have the same names and sizes, and so can share objects.
+pub(crate) fn bucket_name(workload: &Workload) -> String {
+    let mut dice = Dice::new(workload.seed).named(&workload.name);
+    for set in &workload.sets {
+        dice = dice.named(&set.name).fork(set.count.into()).named(&format!("{:?}", set.size));
+    }
+    let plain = |c: char| if c.is_ascii_alphanumeric() { c.to_ascii_lowercase() } else { '-' };
+    let name: String = workload.name.chars().take(40).map(plain).collect();
+    format!("bench-{name}-{:08x}", dice.next_u32())
+}

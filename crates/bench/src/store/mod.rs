@@ -1,0 +1,270 @@
+//! The store under test, behind one face: a Keelhaul cluster, or anything that speaks S3.
+
+mod keelhaul;
+mod s3;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::BoxFuture;
+use serde::Serialize;
+
+pub use self::s3::S3Config;
+use crate::Error;
+use crate::body::{Consumer, Producer};
+use crate::content::OpId;
+use crate::history::Trace;
+use crate::keys::Key;
+use crate::meter::StreamGauge;
+
+/// What to run against.
+#[derive(Clone)]
+pub enum Target {
+    /// A Keelhaul cluster. Each client of the workload gets a copy of these settings, with its own
+    /// label and the workload's number of connections.
+    Keelhaul(keelhaul_client::Config),
+    /// S3 endpoints.
+    S3(S3Config),
+}
+
+/// Why an operation did not do all that its kind can do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("not found")]
+    NotFound,
+    #[error("condition failed")]
+    ConditionFailed,
+    /// The workload gave up in mid-body.
+    #[error("aborted")]
+    Aborted,
+    /// It was paced or stalled when its time was up.
+    #[error("cancelled")]
+    Cancelled,
+    #[error("unfinished 10 s after the end of the run")]
+    Unfinished,
+    #[error("{reason}")]
+    Error { reason: String, outcome_unknown: bool },
+    /// The store gave an answer that cannot be right.
+    #[error("WRONG: {0}")]
+    Wrong(String),
+}
+
+impl Failure {
+    pub(crate) fn error(reason: impl ToString) -> Self {
+        Self::Error { reason: reason.to_string(), outcome_unknown: false }
+    }
+
+    /// Whether the store is to blame.
+    pub(crate) fn is_fault(&self) -> bool {
+        matches!(self, Self::Unfinished | Self::Error { .. } | Self::Wrong(_))
+    }
+}
+
+/// An object, as the store describes it. S3 tells less than Keelhaul.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub(crate) struct Object {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
+    pub size: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub modified_ms: Option<u64>,
+    /// The attribute that names the write. Puts and lists do not return it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub write: Option<String>,
+}
+
+impl Object {
+    /// Checks that this can be the object at `key`, and says which write made it.
+    pub(crate) fn check(&self, key: &Key<'_>) -> Result<OpId, Failure> {
+        self.check_size(key)?;
+        let write = self.write.as_ref().and_then(|write| write.parse().ok());
+        write.ok_or_else(|| Failure::Wrong("the object does not name a write".to_owned()))
+    }
+
+    pub(crate) fn check_size(&self, key: &Key<'_>) -> Result<(), Failure> {
+        if self.size == key.size {
+            return Ok(());
+        }
+        Err(Failure::Wrong(format!("the size is {}, and should be {}", self.size, key.size)))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct Page {
+    pub entries: Vec<Entry>,
+    /// There may be names after the last.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(crate) struct Entry {
+    pub name: String,
+    #[serde(flatten)]
+    pub object: Object,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Condition {
+    Absent,
+    Version(u64),
+}
+
+/// What every operation tells the store. S3 has no use for `key` and `condition`.
+#[derive(Clone, Default)]
+pub(crate) struct Request<'a> {
+    pub name: &'a str,
+    pub key: Option<keelhaul_client::Key>,
+    pub condition: Option<Condition>,
+    pub trace: Option<Arc<Trace>>,
+}
+
+/// One of a workload's clients.
+pub(crate) struct Client {
+    /// Among the clients of all parts.
+    pub number: u32,
+    pub connections: Vec<Connection>,
+}
+
+/// One of a client's connections. Against S3 it stands for as many sockets as it has streams.
+#[derive(Clone)]
+pub(crate) struct Connection {
+    pub client: u32,
+    pub place: u32,
+    backend: Backend,
+}
+
+#[derive(Clone)]
+enum Backend {
+    Keelhaul(Arc<keelhaul::Connection>),
+    S3(Arc<s3::Connection>),
+}
+
+/// Makes the clients of one process.
+pub(crate) struct Connector {
+    service: Service,
+    bucket: Arc<str>,
+    gauge: Arc<StreamGauge>,
+}
+
+enum Service {
+    Keelhaul(keelhaul_client::Config),
+    S3(Arc<s3::Service>),
+}
+
+impl Connector {
+    pub(crate) fn new(
+        target: &Target,
+        bucket: &str,
+        gauge: Arc<StreamGauge>,
+    ) -> Result<Self, Error> {
+        let service = match target {
+            Target::Keelhaul(config) => Service::Keelhaul(config.clone()),
+            Target::S3(config) => Service::S3(Arc::new(s3::Service::new(config)?)),
+        };
+        Ok(Self { service, bucket: bucket.into(), gauge })
+    }
+
+    /// Its connections will run on the current runtime.
+    pub(crate) fn client(&self, number: u32, places: u32, streams: u32) -> Result<Client, Error> {
+        let Self { bucket, gauge, .. } = self;
+        let backends: Vec<_> = match &self.service {
+            Service::Keelhaul(config) => keelhaul::connect(config, number, places, bucket, gauge)?
+                .map(|connection| Backend::Keelhaul(Arc::new(connection)))
+                .collect(),
+            Service::S3(service) => (0..places)
+                .map(|place| service.connection(number, place, places, streams, bucket, gauge))
+                .map(|connection| Backend::S3(Arc::new(connection)))
+                .collect(),
+        };
+        let connection = |(place, backend)| Connection { client: number, place, backend };
+        Ok(Client { number, connections: (0..).zip(backends).map(connection).collect() })
+    }
+}
+
+impl Client {
+    /// Drops every connection with no goodbye. Each future tells when one is back.
+    pub(crate) fn reconnect(&self) -> Vec<BoxFuture<'static, Instant>> {
+        let returns = self.connections.iter().flat_map(|connection| match &connection.backend {
+            Backend::Keelhaul(keelhaul) => vec![keelhaul.next_welcome()],
+            Backend::S3(s3) => s3.reconnect(),
+        });
+        let returns = returns.collect();
+        if let Some(Backend::Keelhaul(keelhaul)) = self.connections.first().map(|c| &c.backend) {
+            keelhaul.drop_whole_pool();
+        }
+        returns
+    }
+}
+
+/// The S3 futures are boxed, so that they do not weigh on each of several hundred thousand
+/// Keelhaul streams.
+macro_rules! on_backend {
+    ($self:ident.$method:ident($($argument:expr),*)) => {
+        match &$self.backend {
+            Backend::Keelhaul(keelhaul) => keelhaul.$method($($argument),*).await,
+            Backend::S3(s3) => Box::pin(s3.$method($($argument),*)).await,
+        }
+    };
+}
+
+impl Connection {
+    /// Waits until no stream has to wait for a handshake.
+    pub(crate) async fn ready(&self) -> Result<(), Failure> {
+        on_backend!(self.ready())
+    }
+
+    /// Says whether the bucket is new.
+    pub(crate) async fn make_bucket(&self) -> Result<bool, Failure> {
+        on_backend!(self.make_bucket())
+    }
+
+    /// An idempotency key to use twice, if the store has such things.
+    pub(crate) async fn new_key(&self) -> Result<Option<keelhaul_client::Key>, Failure> {
+        match &self.backend {
+            Backend::Keelhaul(keelhaul) => keelhaul.new_key().await.map(Some),
+            Backend::S3(_) => Ok(None),
+        }
+    }
+
+    /// Stores `body`, with `write` as its attribute.
+    pub(crate) async fn put(
+        &self,
+        request: &Request<'_>,
+        write: &str,
+        body: &mut Producer<'_>,
+    ) -> Result<Object, Failure> {
+        on_backend!(self.put(request, write, body))
+    }
+
+    pub(crate) async fn get(
+        &self,
+        request: &Request<'_>,
+        range: Option<Range<u64>>,
+        body: &mut Consumer<'_>,
+    ) -> Result<(), Failure> {
+        on_backend!(self.get(request, range, body))
+    }
+
+    pub(crate) async fn head(&self, request: &Request<'_>) -> Result<Object, Failure> {
+        on_backend!(self.head(request))
+    }
+
+    /// Says which version was removed, if the store tells.
+    pub(crate) async fn delete(&self, request: &Request<'_>) -> Result<Option<u64>, Failure> {
+        on_backend!(self.delete(request))
+    }
+
+    /// The names that start with `prefix` and come after the request's.
+    pub(crate) async fn list(
+        &self,
+        request: &Request<'_>,
+        prefix: &str,
+        limit: u32,
+    ) -> Result<Page, Failure> {
+        on_backend!(self.list(request, prefix, limit))
+    }
+}
