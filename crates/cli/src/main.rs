@@ -2,7 +2,9 @@
 
 mod allocator;
 mod commands;
+mod deploy;
 mod exit;
+mod local;
 mod remote;
 mod runtime;
 

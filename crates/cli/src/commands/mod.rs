@@ -3,11 +3,16 @@
 mod admin;
 mod bench;
 mod cat;
+mod certificate;
+mod cluster;
 mod cp;
+mod generate;
 mod ls;
 mod mb;
 mod rb;
 mod rm;
+mod serve;
+mod server;
 mod stat;
 mod token;
 
@@ -39,6 +44,21 @@ pub(crate) enum Command {
     Admin(admin::Args),
     /// Run a workload, check every byte, and report
     Bench(bench::Args),
+    /// Run a whole store in one process, with one copy of each object
+    Serve(serve::Args),
+    /// Run a cluster on this machine, one process a node
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run a gateway
+    Gateway(server::Args),
+    /// Run a storage node
+    Storage(server::Args),
+    /// Run a keeper
+    Keeper(server::Args),
+    /// Make every node's config and certificates from a topology file
+    Generate(generate::Args),
+    /// Issue a node's certificate
+    Certificate(certificate::Args),
     /// Issue a client token
     Token(token::Args),
 }
@@ -56,11 +76,22 @@ impl Command {
             Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),
             Self::Bench(args) => bench::run(args),
             Self::Token(args) => runtime::block_on(Some(1), async { token::run(args) }),
+            Self::Serve(args) => serve::run(&args),
+            Self::Cluster(command) => cluster::run(command),
+            Self::Gateway(args) => server::gateway(&args),
+            Self::Storage(args) => server::storage(&args),
+            Self::Keeper(args) => server::keeper(&args),
+            Self::Generate(args) => generate::run(&args),
+            Self::Certificate(args) => certificate::run(args),
+            Self::Token(args) => token::run(args),
         }
     }
 
     /// Servers tell what they do. Other commands keep standard error for what went wrong.
     pub(crate) fn log_level(&self) -> Level {
-        Level::WARN
+        match self {
+            Self::Serve(_) | Self::Gateway(_) | Self::Storage(_) | Self::Keeper(_) => Level::INFO,
+            _ => Level::WARN,
+        }
     }
 }

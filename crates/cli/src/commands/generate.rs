@@ -1,0 +1,37 @@
+//! `keelhaul generate`
+
+use std::path::PathBuf;
+
+use keelhaul_node::{Role, config};
+
+use crate::deploy::{self, Setting, Topology};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The topology file; deploy/topology.toml is an example
+    topology: PathBuf,
+    /// Where to write. Keys that are there already are kept
+    dir: PathBuf,
+    /// Set a config field for every node of a role, such as `keeper.grace=1h`; may be repeated
+    #[arg(long, value_name = "ROLE.FIELD=VALUE")]
+    set: Vec<Setting>,
+}
+
+pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    let mut topology: Topology = config::load(&args.topology, &[])?;
+    args.set.iter().try_for_each(|setting| topology.set(setting))?;
+    deploy::generate(&topology, &args.dir)?;
+
+    println!("Copy each node's folder to its machine, and start the nodes in any order.");
+    println!("Keep ca.key and token.key off those machines. Clients need client.toml and ca.pem.");
+    println!("When a shard is first made, and never again, run each member once with --create.");
+    for (name, machine) in &topology.machines {
+        println!("\n{name} ({}):", machine.host);
+        for node in topology.nodes.iter().filter(|node| node.machine == *name) {
+            let separator = if node.role == Role::Catalog { '-' } else { ' ' };
+            let config = deploy::config_path(&args.dir, &node.name);
+            println!("    keelhaul{separator}{} --config {}", node.role, config.display());
+        }
+    }
+    Ok(())
+}

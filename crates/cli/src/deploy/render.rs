@@ -1,0 +1,140 @@
+//! One node's config file, as it follows from the topology.
+
+use std::path::Path;
+
+use anyhow::Context;
+use keelhaul_keeper::{Roster, Storage};
+use keelhaul_model::units::Size;
+use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
+use toml::{Table, Value, toml};
+
+use super::{Node, Topology};
+
+const HEADER: &str = "# Generated from the cluster's topology file. Make changes there.\n\n";
+
+/// The text of `node`'s config file, which its server is known to accept.
+pub(super) fn config(topology: &Topology, cluster_id: &str, node: &Node) -> anyhow::Result<String> {
+    let mut table = match node.role {
+        Role::Catalog => catalog_member(topology, cluster_id, node),
+        _ => server(topology, cluster_id, node)?,
+    };
+    for settings in [topology.settings.get(&node.role), node.settings.as_ref()] {
+        merge(&mut table, settings.cloned().unwrap_or_default());
+    }
+    let text = HEADER.to_owned() + &toml::to_string(&table)?;
+    let name = Path::new(&node.name);
+    match node.role {
+        Role::Gateway => config::parse::<keelhaul_gateway::Config>(&text, name, &[]).map(drop),
+        Role::Storage => config::parse::<keelhaul_storage::Config>(&text, name, &[]).map(drop),
+        Role::Keeper => config::parse::<keelhaul_keeper::Config>(&text, name, &[]).map(drop),
+        Role::Catalog => Ok(()),
+    }
+    .context("bad settings")?;
+    Ok(text)
+}
+
+fn server(topology: &Topology, cluster_id: &str, node: &Node) -> anyhow::Result<Table> {
+    let machine = topology.machine(node);
+    let common = Config {
+        name: node.name.clone(),
+        cluster_id: cluster_id.to_owned(),
+        listen: machine.bind(node.port),
+        metrics: Some(machine.bind(node.metrics_port())),
+        ca: ConfigPath("ca.pem".into()),
+        certificate: ConfigPath("node.pem".into()),
+        key: ConfigPath("node.key".into()),
+        memory: memory_share(topology, node),
+        threads: thread_share(topology, node),
+    };
+    let endpoints = shard_endpoints(topology).into_iter().next().unwrap_or_default();
+    let (field, value) = match node.role {
+        Role::Gateway => ("token_keys", vec!["token.pub"].into()),
+        Role::Keeper => ("roster", Value::try_from(roster(topology))?),
+        _ => ("data_dir", Value::try_from(node.data_dir())?),
+    };
+    Ok(Table::from_iter([
+        ("node".into(), Value::try_from(common)?),
+        ("catalog".into(), Value::try_from(CatalogConfig { endpoints })?),
+        (field.into(), value),
+    ]))
+}
+
+fn catalog_member(topology: &Topology, cluster_id: &str, node: &Node) -> Table {
+    let shard = node.shard.unwrap_or(0);
+    let member = |member: &&Node| {
+        let peer = topology.machine(member).address(member.peer_port());
+        Value::from(toml! { name = (member.name.as_str()) peer = peer })
+    };
+    let members: Vec<_> = topology.shards()[&shard].iter().map(member).collect();
+    let bind = |port| topology.machine(node).bind(port).to_string();
+    toml! {
+        cluster = cluster_id
+        shard = shard
+        name = (node.name.as_str())
+        data_dir = (node.data_dir().display().to_string())
+        client_listen = (bind(node.port))
+        peer_listen = (bind(node.peer_port()))
+        metrics_listen = (bind(node.metrics_port()))
+        ca = "ca.pem"
+        cert = "node.pem"
+        key = "node.key"
+        members = members
+    }
+}
+
+fn roster(topology: &Topology) -> Roster {
+    let addresses =
+        |role| topology.of(role).map(|n| (n.name.clone(), topology.address(n))).collect();
+    let storage = topology.of(Role::Storage).map(|node| {
+        let domain = topology.domain(node).to_owned();
+        (node.name.clone(), Storage { address: topology.address(node), domain, drain: false })
+    });
+    Roster {
+        copies: topology.copies(),
+        shards: shard_endpoints(topology),
+        gateways: addresses(Role::Gateway),
+        keepers: addresses(Role::Keeper),
+        storage: storage.collect(),
+    }
+}
+
+fn shard_endpoints(topology: &Topology) -> Vec<Vec<String>> {
+    let endpoints = |members: Vec<_>| members.into_iter().map(|m| topology.address(m)).collect();
+    topology.shards().into_values().map(endpoints).collect()
+}
+
+/// Gateways and storage nodes split half of their machine's memory, each up to what it can put to
+/// use. The other half is for the page cache, indexes and catalog members.
+fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
+    let sharers =
+        neighbours(topology, node, Role::Gateway) + neighbours(topology, node, Role::Storage);
+    let share = Size::mib((topology.machine(node).memory?.0 / 2 / sharers.max(1) as u64) >> 20);
+    let useful = if node.role == Role::Gateway { Size::gib(1) } else { Size::mib(256) };
+    Some(share.clamp(Size::mib(32), useful))
+}
+
+/// The nodes of one role split their machine's cores. Roles overlap, since they are seldom all
+/// busy at once. Past the caps, more threads mostly wake one another.
+fn thread_share(topology: &Topology, node: &Node) -> Option<usize> {
+    let cores = topology.machine(node).cores?;
+    let cap = match node.role {
+        Role::Gateway => 8,
+        Role::Storage => 4,
+        Role::Keeper | Role::Catalog => 2,
+    };
+    Some((cores / neighbours(topology, node, node.role)).clamp(2, cap).min(cores))
+}
+
+/// How many nodes of `role` are on `node`'s machine.
+fn neighbours(topology: &Topology, node: &Node, role: Role) -> usize {
+    topology.of(role).filter(|other| other.machine == node.machine).count()
+}
+
+fn merge(table: &mut Table, over: Table) {
+    for (field, value) in over {
+        match (table.get_mut(&field), value) {
+            (Some(Value::Table(inner)), Value::Table(over)) => merge(inner, over),
+            (_, value) => drop(table.insert(field, value)),
+        }
+    }
+}

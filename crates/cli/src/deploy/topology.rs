@@ -1,0 +1,232 @@
+//! The topology file: which machines there are, and which nodes run on each.
+
+use std::collections::{BTreeMap, HashSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{anyhow, bail, ensure};
+use keelhaul_model::units::Size;
+use keelhaul_node::Role;
+use keelhaul_node::config::Override;
+use serde::{Deserialize, Serialize};
+
+/// A node serves on its port, shows its metrics on the next, and, if it is a catalog member, meets
+/// its peers on the one after.
+pub(crate) const PORTS_PER_NODE: u16 = 3;
+
+/// The members of a catalog shard.
+pub(crate) const SHARD_MEMBERS: usize = 3;
+
+/// The copies of a chunk, in a cluster.
+const COPIES: usize = 3;
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Topology {
+    /// For `keelhaul serve`: one process, an embedded catalog and one copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) single_process: bool,
+    /// Fields for the config of every node of a role.
+    #[serde(default)]
+    pub(crate) settings: BTreeMap<Role, toml::Table>,
+    pub(crate) machines: BTreeMap<String, Machine>,
+    pub(crate) nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Machine {
+    /// The address or DNS name by which the others reach it.
+    pub(crate) host: String,
+    /// What it can fail together with, such as its rack. By default, nothing but itself.
+    pub(crate) domain: Option<String>,
+    /// If given, its nodes' threads and budgets are shares of these. If not, each node sizes
+    /// itself as though it were alone.
+    pub(crate) cores: Option<usize>,
+    pub(crate) memory: Option<Size>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Node {
+    pub(crate) name: String,
+    pub(crate) role: Role,
+    pub(crate) machine: String,
+    /// The first of [`PORTS_PER_NODE`].
+    pub(crate) port: u16,
+    /// In place of its machine's.
+    pub(crate) domain: Option<String>,
+    /// Which shard a catalog member belongs to. Shard 0 is the root.
+    pub(crate) shard: Option<u32>,
+    /// By default, `data` in the node's folder.
+    pub(crate) data_dir: Option<PathBuf>,
+    /// Fields for this node's config, over those of its role.
+    pub(crate) settings: Option<toml::Table>,
+}
+
+/// A field for every node of a role, written `ROLE.FIELD=VALUE`.
+#[derive(Clone, Debug)]
+pub(crate) struct Setting(Role, Override);
+
+impl FromStr for Setting {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (role, field) = text.split_once('.').ok_or("expected ROLE.FIELD=VALUE")?;
+        Ok(Self(role.parse()?, field.parse()?))
+    }
+}
+
+impl Machine {
+    /// Where its nodes listen: on loopback if that is the host, and otherwise everywhere, since
+    /// the host may be an address that is translated on the way.
+    pub(crate) fn bind(&self, port: u16) -> SocketAddr {
+        let address = match self.host.parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(address, port)
+    }
+
+    /// Where others dial.
+    pub(crate) fn address(&self, port: u16) -> String {
+        match self.host.parse() {
+            Ok(address) => SocketAddr::new(address, port).to_string(),
+            Err(_) => format!("{}:{port}", self.host),
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn metrics_port(&self) -> u16 {
+        self.port + 1
+    }
+
+    pub(crate) fn peer_port(&self) -> u16 {
+        self.port + 2
+    }
+
+    /// Relative to the node's folder.
+    pub(crate) fn data_dir(&self) -> PathBuf {
+        self.data_dir.clone().unwrap_or_else(|| "data".into())
+    }
+}
+
+impl Topology {
+    pub(crate) fn set(&mut self, Setting(role, field): &Setting) -> anyhow::Result<()> {
+        field.apply(self.settings.entry(*role).or_default()).map_err(|reason| anyhow!(reason))
+    }
+
+    pub(crate) fn of(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// The members of each shard, the root first.
+    pub(crate) fn shards(&self) -> BTreeMap<u32, Vec<&Node>> {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for member in self.of(Role::Catalog) {
+            shards.entry(member.shard.unwrap_or(0)).or_default().push(member);
+        }
+        shards
+    }
+
+    pub(crate) fn copies(&self) -> usize {
+        if self.single_process { 1 } else { COPIES }
+    }
+
+    /// Panics unless the topology has passed its [`check`](Self::check).
+    pub(crate) fn machine(&self, node: &Node) -> &Machine {
+        &self.machines[&node.machine]
+    }
+
+    pub(crate) fn address(&self, node: &Node) -> String {
+        self.machine(node).address(node.port)
+    }
+
+    pub(crate) fn domain<'a>(&'a self, node: &'a Node) -> &'a str {
+        node.domain.as_ref().or(self.machine(node).domain.as_ref()).unwrap_or(&node.machine)
+    }
+
+    /// Checks that this is a cluster which can keep its promises.
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        self.check_nodes()?;
+        for role in [Role::Gateway, Role::Keeper] {
+            ensure!(self.of(role).next().is_some(), "a cluster needs a {role}");
+        }
+        let (domains, copies) = (self.count_domains(self.of(Role::Storage)), self.copies());
+        ensure!(
+            domains >= copies,
+            "{copies} copies need storage nodes in {copies} failure domains, not {domains}; \
+             for one copy, use `keelhaul serve`"
+        );
+        let shards = self.shards();
+        ensure!(shards.is_empty() == self.single_process, "a cluster needs a catalog shard");
+        for (expected, (shard, members)) in (0..).zip(shards) {
+            ensure!(shard == expected, "there is a shard {shard}, but no shard {expected}");
+            ensure!(
+                members.len() == SHARD_MEMBERS
+                    && self.count_domains(members.into_iter()) == SHARD_MEMBERS,
+                "shard {shard} needs {SHARD_MEMBERS} members, each in a different failure domain"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_nodes(&self) -> anyhow::Result<()> {
+        let mut names = HashSet::new();
+        let mut ports = BTreeMap::new();
+        for Node { name, role, machine, port, shard, .. } in &self.nodes {
+            keelhaul_node::pki::check_name(name)?;
+            ensure!(names.insert(name), "two nodes are called {name}");
+            ensure!(self.machines.contains_key(machine), "{name}: there is no machine {machine:?}");
+            ensure!(shard.is_none() || *role == Role::Catalog, "{name}: a {role} has no shard");
+            ensure!((1..=u16::MAX - PORTS_PER_NODE).contains(port), "{name}: bad port {port}");
+            for port in *port..port + PORTS_PER_NODE {
+                if let Some(other) = ports.insert((machine, port), name) {
+                    bail!("{other} and {name} both use port {port}; each takes {PORTS_PER_NODE}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn count_domains<'a>(&'a self, nodes: impl Iterator<Item = &'a Node>) -> usize {
+        nodes.map(|node| self.domain(node)).collect::<HashSet<_>>().len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../../deploy/topology.toml");
+
+    fn problem(edit: impl FnOnce(&mut Topology)) -> String {
+        let mut topology: Topology = toml::from_str(EXAMPLE).unwrap();
+        topology.check().unwrap();
+        edit(&mut topology);
+        topology.check().unwrap_err().to_string()
+    }
+
+    fn node<'a>(topology: &'a mut Topology, name: &str) -> &'a mut Node {
+        topology.nodes.iter_mut().find(|node| node.name == name).unwrap()
+    }
+
+    #[test]
+    fn copies_and_shard_members_never_share_a_domain() {
+        let one_rack =
+            problem(|t| t.machines.values_mut().for_each(|m| m.domain = Some("r".into())));
+        assert!(one_rack.contains("3 failure domains, not 1"), "{one_rack}");
+        let shared = problem(|t| node(t, "catalog-0-1").domain = Some("one".into()));
+        assert!(shared.contains("shard 0"), "{shared}");
+    }
+
+    #[test]
+    fn overlapping_ports_are_refused() {
+        let overlap = problem(|t| node(t, "storage-0").port = 7402);
+        assert!(overlap.contains("gateway-0 and storage-0"), "{overlap}");
+    }
+}

@@ -1,0 +1,130 @@
+//! Finds a process again from a file, without mistaking a zombie or a reused pid for it.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
+
+/// `PF_EXITING` among the flags in `/proc/PID/stat`.
+const EXITING: u64 = 0x4;
+/// SIGKILL in a mask of signals.
+const KILL_BIT: u64 = 1 << 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    Running(i32),
+    Paused(i32),
+    /// It will do nothing more, but may still hold its ports and locks.
+    Dying,
+    Gone,
+}
+
+/// Holds a pid, the moment when that process began, and the id of that boot.
+pub(super) struct PidFile(PathBuf);
+
+impl PidFile {
+    pub(super) fn new(path: PathBuf) -> Self {
+        Self(path)
+    }
+
+    pub(super) fn record(&self, pid: u32) -> anyhow::Result<()> {
+        let stat = Stat::read(pid.cast_signed()).context("cannot read /proc")?;
+        Ok(keelhaul_node::files::write(&self.0, &stat.identity)?)
+    }
+
+    /// Records this process, unless the file stands for another that still runs.
+    pub(super) fn claim(&self) -> anyhow::Result<()> {
+        let own = std::process::id();
+        match self.pid() {
+            Some(pid) if pid.cast_unsigned() != own => bail!("process {pid} is running it already"),
+            _ => self.record(own),
+        }
+    }
+
+    pub(super) fn state(&self) -> State {
+        let recorded = fs::read_to_string(&self.0).unwrap_or_default();
+        let pid = recorded.split(' ').next().and_then(|pid| pid.parse().ok());
+        let stat = pid.and_then(Stat::read).filter(|stat| stat.identity == recorded);
+        stat.map_or(State::Gone, |stat| stat.state)
+    }
+
+    pub(super) fn pid(&self) -> Option<i32> {
+        match self.state() {
+            State::Running(pid) | State::Paused(pid) => Some(pid),
+            State::Dying | State::Gone => None,
+        }
+    }
+
+    /// Does nothing if the process has ended.
+    pub(super) fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.pid().and_then(Pid::from_raw) {
+            kill_process(pid, signal).ok();
+        }
+    }
+}
+
+/// Clears away this process's children that have ended.
+pub(super) fn reap_children() {
+    while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
+}
+
+struct Stat {
+    identity: String,
+    state: State,
+}
+
+impl Stat {
+    fn read(pid: i32) -> Option<Self> {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+        let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        // Numbered as in proc(5). The second field, the command, may itself hold anything.
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        let field = |number: usize| fields.get(number - 3).copied();
+        let (letter, threads, started) = (field(3)?, field(20)?, field(22)?);
+        let flags: u64 = field(9)?.parse().ok()?;
+
+        let state = match letter {
+            // The first thread shows as a zombie while the others are still ending.
+            "Z" | "X" if matches!(threads, "0" | "1") => State::Gone,
+            "Z" | "X" => State::Dying,
+            _ if flags & EXITING != 0 || pending.unwrap_or(0) & KILL_BIT != 0 => State::Dying,
+            "T" => State::Paused(pid),
+            _ => State::Running(pid),
+        };
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        Some(Self { identity: format!("{pid} {started} {boot}"), state })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn zombies_and_reused_pids_are_not_the_process() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = PidFile::new(dir.path().join("pid"));
+        let becomes = |state| crate::local::wait(Duration::from_secs(30), || file.state() == state);
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+        let pid = child.id().cast_signed();
+        file.record(child.id()).unwrap();
+        assert_eq!(file.state(), State::Running(pid));
+
+        let earlier = PidFile::new(dir.path().join("earlier"));
+        fs::write(&earlier.0, fs::read_to_string(&file.0).unwrap().replacen(' ', " 1", 1)).unwrap();
+        assert_eq!(earlier.state(), State::Gone);
+
+        file.signal(Signal::STOP);
+        assert!(becomes(State::Paused(pid)));
+        file.signal(Signal::KILL);
+        assert_eq!(file.pid(), None);
+        assert!(becomes(State::Gone), "nobody has waited for it, so it is a zombie");
+        child.wait().unwrap();
+    }
+}

@@ -1,0 +1,159 @@
+//! One process of a local cluster.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use keelhaul_node::Role;
+use serde::Serialize;
+
+use super::process::PidFile;
+use crate::deploy::{self, Node, Topology};
+
+const CATALOG_PROGRAM: &str = "keelhaul-catalog";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const LOG_TAIL_BYTES: u64 = 2000;
+
+pub(crate) struct Unit {
+    pub(super) name: String,
+    pub(super) role: Role,
+    pub(super) shard: Option<u32>,
+    pub(super) pid: PidFile,
+    arguments: Vec<PathBuf>,
+    address: String,
+    metrics: String,
+    home: PathBuf,
+    pub(super) data_dir: PathBuf,
+}
+
+/// An entry of `cluster status`.
+#[derive(Serialize)]
+pub(crate) struct Status {
+    pub(crate) name: String,
+    pub(crate) role: Role,
+    pub(crate) pid: Option<i32>,
+    pub(crate) address: String,
+    pub(crate) metrics: String,
+    pub(crate) data_dir: PathBuf,
+    pub(crate) log: PathBuf,
+}
+
+impl Unit {
+    pub(super) fn all(dir: &Path, topology: &Topology) -> Vec<Self> {
+        if !topology.single_process {
+            return topology.nodes.iter().map(|node| Self::new(dir, topology, node)).collect();
+        }
+        // The one process goes by its gateway's addresses, and keeps all its data in one folder.
+        let serve = |gateway| Self {
+            name: "serve".into(),
+            pid: PidFile::new(dir.join("serve.pid")),
+            arguments: vec!["serve".into(), dir.to_owned()],
+            home: dir.to_owned(),
+            data_dir: dir.join("data"),
+            ..Self::new(dir, topology, gateway)
+        };
+        topology.of(Role::Gateway).take(1).map(serve).collect()
+    }
+
+    fn new(dir: &Path, topology: &Topology, node: &Node) -> Self {
+        let home = deploy::node_dir(dir, &node.name);
+        let is_member = node.role == Role::Catalog;
+        let command = (!is_member).then(|| node.role.as_str().into());
+        let config = ["--config".into(), deploy::config_path(dir, &node.name)];
+        Self {
+            name: node.name.clone(),
+            role: node.role,
+            shard: is_member.then(|| node.shard.unwrap_or(0)),
+            pid: PidFile::new(home.join("pid")),
+            arguments: command.into_iter().chain(config).collect(),
+            address: topology.address(node),
+            metrics: topology.machine(node).address(node.metrics_port()),
+            data_dir: home.join(node.data_dir()),
+            home,
+        }
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        Status {
+            name: self.name.clone(),
+            role: self.role,
+            pid: self.pid.pid(),
+            address: self.address.clone(),
+            metrics: format!("http://{}/metrics", self.metrics),
+            data_dir: self.data_dir.clone(),
+            log: self.log(),
+        }
+    }
+
+    /// Makes the data folder of a node in a cluster that has never run.
+    pub(super) fn format(&self) -> anyhow::Result<()> {
+        if self.role != Role::Catalog {
+            return Ok(fs::create_dir_all(&self.data_dir)?);
+        }
+        if self.data_dir.exists() {
+            fs::remove_dir_all(&self.data_dir)?;
+        }
+        let status = self.command()?.arg("--create").status()?;
+        if status.success() { Ok(()) } else { Err(self.failure("could not be formatted")) }
+    }
+
+    /// Starts the process in a group of its own, so that it outlives this one and hears no Ctrl-C.
+    pub(super) fn spawn(&self) -> anyhow::Result<()> {
+        let child = self.command()?.process_group(0).spawn();
+        let mut child = child.with_context(|| format!("cannot start {}", self.name))?;
+        // A process that no file names could never be stopped.
+        self.pid.record(child.id()).inspect_err(|_| drop(child.kill()))
+    }
+
+    fn command(&self) -> anyhow::Result<Command> {
+        let mut program = std::env::current_exe()?;
+        if self.role == Role::Catalog {
+            program.set_file_name(CATALOG_PROGRAM);
+            ensure!(program.exists(), "{} is missing; `make build` makes it", program.display());
+        }
+        let log = File::options().create(true).append(true).open(self.log())?;
+        let mut command = Command::new(program);
+        command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    pub(super) fn is_alive(&self) -> bool {
+        self.probe("/healthz").unwrap_or(false)
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.probe("/readyz").unwrap_or(false)
+    }
+
+    fn probe(&self, path: &str) -> io::Result<bool> {
+        let address = self.metrics.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+        let mut socket = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
+        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+        let mut start = [0; "HTTP/1.0 200".len()];
+        socket.read_exact(&mut start)?;
+        Ok(start.ends_with(b" 200"))
+    }
+
+    /// An error that shows the end of the node's log, where the reason is.
+    pub(super) fn failure(&self, what: &str) -> anyhow::Error {
+        let read_tail = || -> io::Result<String> {
+            let mut log = File::open(self.log())?;
+            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+            let mut tail = Vec::new();
+            log.read_to_end(&mut tail)?;
+            Ok(String::from_utf8_lossy(tail.trim_ascii_end()).into_owned())
+        };
+        let tail = read_tail().unwrap_or_default();
+        anyhow!("{} {what}. The end of {}:\n{tail}", self.name, self.log().display())
+    }
+
+    fn log(&self) -> PathBuf {
+        self.home.join("log")
+    }
+}
