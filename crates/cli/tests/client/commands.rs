@@ -1,0 +1,224 @@
+//! The client commands, as a script would use them.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+
+use keelhaul_testkit::{Cluster, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{MIB, random_bytes};
+
+/// A cluster with the bucket `farm`, and a working folder.
+struct Shell {
+    cluster: Cluster,
+    folder: TempDir,
+}
+
+impl Shell {
+    fn new() -> Self {
+        let shell = Self { cluster: Cluster::builder().serve(), folder: TempDir::new().unwrap() };
+        shell.ok("mb kh://farm");
+        shell
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), bytes).unwrap();
+    }
+
+    /// Every file under `name`, hidden ones too, with its bytes.
+    fn tree(&self, name: &str) -> Vec<(PathBuf, Vec<u8>)> {
+        let root = self.path(name);
+        let entries = walkdir::WalkDir::new(&root).sort_by_file_name().into_iter().flatten();
+        let read =
+            |path: &Path| Some((path.strip_prefix(&root).ok()?.into(), fs::read(path).ok()?));
+        entries.filter_map(|entry| read(entry.path())).collect()
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = self.cluster.command();
+        command.args(line.split(' ')).current_dir(&self.folder);
+        command
+    }
+
+    fn spawn(&self, line: &str) -> Child {
+        self.command(line).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+    }
+
+    fn bytes(&self, line: &str) -> Vec<u8> {
+        let Output { status, stdout, stderr } = self.command(line).output().unwrap();
+        assert!(status.success() && stderr.is_empty(), "{line}: {}", stderr.escape_ascii());
+        stdout
+    }
+
+    fn ok(&self, line: &str) -> String {
+        String::from_utf8(self.bytes(line)).unwrap()
+    }
+
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.ok(line)).unwrap()
+    }
+
+    fn names(&self, line: &str) -> Vec<String> {
+        let name =
+            |line| serde_json::from_str::<Value>(line).unwrap()["name"].as_str().unwrap().into();
+        self.ok(&format!("{line} --json")).lines().map(name).collect()
+    }
+
+    /// Checks the exit code, and that standard error gives the `reason`.
+    fn fails(&self, line: &str, code: i32, reason: &str) {
+        let Output { status, stderr, .. } = self.command(line).output().unwrap();
+        let stderr = String::from_utf8(stderr).unwrap();
+        assert!(
+            status.code() == Some(code) && stderr.contains(reason),
+            "{line}: {status}: {stderr}"
+        );
+    }
+}
+
+#[test]
+fn a_file_goes_up_across_and_down() {
+    let shell = Shell::new();
+    shell.write("clip.ts", "123456789");
+    let put =
+        shell.json("cp clip.ts kh://farm/in/ --json --content-type video/mp2t --attribute a=b=c");
+    assert_eq!((&put["size"], &put["checksum"]), (&9.into(), &"ae8b14860a799888".into()));
+    let stat = shell.json("stat kh://farm/in/clip.ts --json");
+    assert_eq!((&stat["version"], &stat["attributes"]["a"]), (&put["version"], &"b=c".into()));
+
+    shell.ok("cp kh://farm/in/clip.ts kh://farm/copy");
+    assert!(shell.ok("stat kh://farm/copy").contains("video/mp2t"));
+    assert_eq!(shell.json("cp kh://farm/copy out/ --json")["checksum"], put["checksum"]);
+    assert_eq!(shell.tree("out"), [("copy".into(), b"123456789".into())]);
+    shell.ok("cp kh://farm/copy /dev/null");
+    assert_eq!(shell.ok("cp kh://farm/copy -"), "123456789");
+    for (range, expected) in [("2-4", "345"), ("7-99", "89"), ("6-", "789"), ("-2", "89")] {
+        assert_eq!(shell.ok(&format!("cat kh://farm/copy --range {range}")), expected);
+    }
+
+    assert_eq!(shell.names("ls kh://farm"), ["copy", "in/"]);
+    assert_eq!(shell.ok("ls -r kh://farm/in").lines().count(), 1);
+    assert_eq!(shell.names("ls"), ["farm"]);
+    shell.fails("rb kh://farm", 1, "not empty");
+    shell.ok("rm -r kh://farm");
+    shell.ok("rb kh://farm");
+    wait_until("it is healthy", || shell.json("admin status --json")["healthy"] == true);
+    assert!(shell.ok("admin status").contains("healthy"));
+}
+
+#[test]
+fn exit_codes_tell_scripts_what_happened() {
+    let shell = Shell::new();
+    shell.write("a", "first");
+    shell.write("b", "second");
+    for command in ["cat", "stat", "rm"] {
+        shell.fails(&format!("{command} kh://farm/none"), 3, "kh://farm/none");
+    }
+    shell.fails("cp kh://farm/none out", 3, "not found");
+    shell.fails("cp -r kh://farm/none out", 3, "not found");
+    shell.fails("cp a kh://nowhere/a", 3, "bucket not found");
+    shell.fails("ls kh://nowhere", 3, "bucket not found");
+
+    let first = shell.json("cp a kh://farm/x --if-absent --idempotency-key k --json");
+    shell.fails("cp b kh://farm/x --if-absent", 4, "condition");
+    shell.fails("cp b kh://farm/x --idempotency-key k", 4, "idempotency key");
+    shell.ok(&format!("cp b kh://farm/x --if-version {}", first["version"]));
+    shell.fails(&format!("cp a kh://farm/x --if-version {}", first["version"]), 4, "condition");
+    assert_eq!(shell.json("cp a kh://farm/x --if-absent --idempotency-key k --json"), first);
+    shell.fails("cp kh://farm/x a --if-absent", 4, "exists");
+
+    shell.fails("cat kh://farm/x --range 50-60", 1, "range");
+    shell.fails("cp a kh://farm/x --size 6", 1, "size");
+    shell.fails("cp missing kh://farm/x", 1, "missing");
+    shell.fails("cp a b", 1, "kh://");
+    shell.fails("mb kh://farm", 1, "exists");
+    shell.write("typo.toml", "gatways = []");
+    shell.fails("ls --config typo.toml", 1, "gatways");
+    assert_eq!(shell.ok("cat kh://farm/x"), "second");
+    assert_eq!(shell.tree(".").len(), 3, "a failed download left a file");
+}
+
+#[test]
+fn a_tree_is_copied_in_every_direction() {
+    let shell = Shell::new();
+    for n in 0..1100 {
+        shell.write(&format!("in/{}/thumb {n}é.jpg", n % 7), random_bytes(n, n as usize * 20));
+    }
+    shell.write("in/master", random_bytes(1, 3 * MIB));
+    shell.ok("cp -r in kh://farm/take-1");
+    shell.ok("cp -r kh://farm/take-1 kh://farm/take-10");
+    shell.fails("cp -r kh://farm/take-1 kh://farm/take-1/again", 1, "itself");
+    shell.ok("rm -r kh://farm/take-1");
+    assert_eq!(shell.names("ls kh://farm"), ["take-10/"]);
+    assert_eq!(shell.names("ls -r kh://farm").len(), 1101);
+    shell.ok("cp -r kh://farm/take-10/ out");
+    assert!(shell.tree("out") == shell.tree("in"));
+}
+
+#[test]
+fn no_name_makes_a_download_write_outside_its_folder() {
+    let shell = Shell::new();
+    shell.write("bait", "x");
+    let absolute = format!("job/{}", shell.path("absolute").display());
+    for name in ["job/../escaped", "job/a/../../../escaped", &absolute, "job/..", "job/fine"] {
+        shell.ok(&format!("cp bait kh://farm/{name}"));
+    }
+    shell.fails("cp -r kh://farm/job deep/out", 1, "4 of 5 failed");
+    shell.fails("cp kh://farm/job/.. deep/out/", 1, "not safe");
+    let files: Vec<_> = shell.tree(".").into_iter().map(|(path, _)| path).collect();
+    assert_eq!(files, [Path::new("bait"), Path::new("deep/out/fine")]);
+}
+
+#[test]
+fn pipes_work_both_ways() {
+    let shell = Shell::new();
+    let body = random_bytes(2, 5 * MIB + 1);
+    let mut upload = shell.spawn("cp - kh://farm/piped");
+    upload.stdin.take().unwrap().write_all(&body).unwrap();
+    assert!(upload.wait().unwrap().success());
+    assert!(shell.bytes("cat kh://farm/piped") == body);
+
+    // As in `cat | head`: no complaint, but no claim of success either.
+    let mut cat = shell.command("cat kh://farm/piped");
+    let mut cat = cat.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    cat.stdout.take().unwrap().read_exact(&mut [0; 10]).unwrap();
+    let output = cat.wait_with_output().unwrap();
+    assert!(!output.status.success() && output.stderr.is_empty(), "{output:?}");
+}
+
+#[test]
+fn p2_c_an_interrupted_upload_is_not_ended_by_its_pipe_closing() {
+    let shell = Shell::new();
+    let mut upload = shell.spawn("cp - kh://farm/piped");
+    let mut pipe = upload.stdin.take().unwrap();
+    pipe.write_all(&random_bytes(3, 4 * MIB)).unwrap();
+    kill_process(Pid::from_child(&upload), Signal::TERM).unwrap();
+    drop(pipe);
+    assert!(!upload.wait().unwrap().success());
+    shell.fails("stat kh://farm/piped", 3, "not found");
+}
+
+#[test]
+fn p4_g_an_interrupted_download_leaves_the_old_file_and_nothing_else() {
+    let shell = Shell::new();
+    shell.write("master", random_bytes(4, 200 * MIB));
+    shell.ok("cp master kh://farm/master");
+    shell.write("out/master", "old");
+    let mut download = shell.spawn("cp kh://farm/master out");
+    while fs::read_dir(shell.path("out")).unwrap().count() < 2 {
+        assert!(download.try_wait().unwrap().is_none(), "it ended too soon");
+        std::thread::yield_now();
+    }
+    shell.cluster.pause("serve");
+    kill_process(Pid::from_child(&download), Signal::INT).unwrap();
+    assert_eq!(download.wait().unwrap().code(), Some(130));
+    assert!(shell.tree("out") == [("master".into(), b"old".into())]);
+}
