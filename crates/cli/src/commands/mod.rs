@@ -75,7 +75,6 @@ impl Command {
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
             Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),
             Self::Bench(args) => bench::run(args),
-            Self::Token(args) => runtime::block_on(Some(1), async { token::run(args) }),
             Self::Serve(args) => serve::run(&args),
             Self::Cluster(command) => cluster::run(command),
             Self::Gateway(args) => server::gateway(&args),
