@@ -7,7 +7,7 @@ GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod))
 # Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 
-.PHONY: build debug demo test lint format setup clean
+.PHONY: bench build debug demo test lint format setup clean
 
 ## Leaves target/release/keelhaul, with keelhaul-catalog beside it.
 build: setup
@@ -22,9 +22,15 @@ debug: setup
 demo: build
 	scripts/demo $(TARGET)/release/keelhaul
 
+## Keelhaul beside its peers; rewrites docs/benchmarks.md. bench/README.md says what BENCH may hold.
+bench: build
+	bench/setup $(TARGET)/bench-venv
+	$(TARGET)/bench-venv/bin/python -m bench compare $(BENCH)
+
 test: setup
 	scripts/build-catalog $(TARGET)/debug
 	$(CARGO) test --locked --workspace --no-fail-fast
+	python3 -m unittest bench.test_bench
 	@set -e; for module in $(GO_MODULES); do echo "go test in $$module"; go -C $$module test ./...; done
 
 lint: setup

@@ -1,6 +1,6 @@
 //! The transport beside bare TLS and a tuned HTTP/2. Linux only.
 //!
-//! `cargo bench -p keelhaul-mux -- [cost] [latency] [stall] [memory]`
+//! `cargo bench -p keelhaul-mux -- [cost] [tls] [latency] [stall] [memory]`
 //!
 //! Each end is a process of its own with one thread: this program, started again with a role.
 //! `latency` makes two network namespaces, so it needs root and `iproute2`.
@@ -34,6 +34,7 @@ fn main() -> Result<()> {
 fn part(name: &str) -> Result<()> {
     match name {
         "cost" => report::cost(),
+        "tls" => report::bare_tls(),
         "latency" => report::latency(),
         "stall" => report::stall(),
         "memory" => report::memory(),

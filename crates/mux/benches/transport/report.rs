@@ -27,6 +27,11 @@ pub(crate) fn cost() -> Result<()> {
     table("GB/s | sender CPU s/GB | receiver | both", &cases, 5, None)
 }
 
+/// The first row of [`cost`] alone, from which `make bench` works out the least a byte can cost.
+pub(crate) fn bare_tls() -> Result<()> {
+    table("GB/s | sender CPU s/GB | receiver | both", &[(Tls, 1024, "cost 1")], 3, None)
+}
+
 pub(crate) fn latency() -> Result<()> {
     let cases = [
         (H2Prompt, 1024, "latency 2000"),

@@ -1,0 +1,152 @@
+"""python3 -m bench: measures Keelhaul and its peers. Flags after `--` go to `keelhaul bench`."""
+
+import argparse
+import dataclasses
+import datetime
+import json
+import os
+import re
+import resource
+import signal
+import sys
+from pathlib import Path
+
+from . import limit, tables
+from .figures import number, one_line, values
+from .plans import PLANS, ROOT, plan_for
+from .processes import Failed, run
+from .systems import SYSTEMS
+from .trial import Rig, trial
+
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
+
+
+def measure(options: argparse.Namespace, rig: Rig) -> int:
+    """Runs one workload once. Its figures come last, for comparing commits."""
+    plan = plan_for(options.workload)
+    plan = dataclasses.replace(plan, gateways=options.gateways or plan.gateways)
+    if options.control and not plan.control:
+        sys.exit(f"{plan.name} has no control")
+    controls = [True, False] if options.control else [False]
+    trials = [trial(rig, options.system, plan, control, show=True) for control in controls]
+    print("", *map(one_line, trials), sep="\n")
+    for key in tables.CONTROLLED:
+        if len(both := values(trials, key)) == 2 and both[0]:
+            print(f"{key}_over_control={number(both[1] / both[0])}")
+    return int(any("failure" in one for one in trials) or any(values(trials, "wrong")))
+
+
+def compare(options: argparse.Namespace, rig: Rig) -> int:
+    """Runs workloads on each system in turn, several times, and then draws the results."""
+    systems = [system for system in options.systems if SYSTEMS[system].is_installed()]
+    for missing in set(options.systems) - set(systems):
+        print(f"{missing} is not installed, and is left out (see bench/README.md)")
+    results = {"setting": describe(rig, options.rounds), "trials": []}
+    results["limits"] = [
+        limit.measure(rig.scratch, rig.server_cores) for _ in range(options.rounds)
+    ]
+    results_file(options).parent.mkdir(parents=True, exist_ok=True)
+    for plan in map(plan_for, options.workloads):
+        for round_ in range(1, options.rounds + 1):
+            # Each round starts with another system, so that none always follows the same one.
+            shift = (round_ - 1) % len(systems)
+            for system in systems[shift:] + systems[:shift]:
+                if system != "keelhaul" and not plan.for_peers:
+                    continue
+                for control in [True, False] if plan.control else [False]:
+                    result = trial(rig, system, plan, control) | {"round": round_}
+                    print(f"{plan.name}, {system}, round {round_}: {one_line(result)}", flush=True)
+                    results["trials"].append(result)
+                    results_file(options).write_text(json.dumps(results) + "\n")
+    return draw(options, rig)
+
+
+def draw(options: argparse.Namespace, _: Rig) -> int:
+    """Writes the page's tables and plots from the saved results."""
+    from . import plots  # Nothing else needs matplotlib.
+
+    results = json.loads(results_file(options).read_text())
+    drawn = plots.draw_all(results["trials"], results_file(options).parent)
+    links = [str(path.relative_to(options.page.parent)) for path in drawn]
+    tables.replace_section(options.page, tables.markdown(results, links))
+    print(f"wrote {options.page}")
+    return 0
+
+
+def results_file(options: argparse.Namespace) -> Path:
+    return options.page.with_suffix("") / "results.json"
+
+
+def describe(rig: Rig, rounds: int) -> str:
+    try:
+        commit = run("git", "-C", ROOT, "describe", "--always", "--dirty", "--exclude=*").strip()
+    except (Failed, FileNotFoundError):
+        commit = "unknown"
+    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 30
+    changes = " ".join(rig.settings + rig.flags)
+    return (
+        f"Commit `{commit}`, {datetime.date.today()}, {rounds} rounds, on one machine"
+        f" ({model[1] if model else os.uname().machine}, {memory} GiB) over loopback, with one"
+        f" disk. Servers had {len(rig.server_cores)} cores and the client"
+        f" {len(rig.client_cores)}. Keelhaul's gateways had {rig.gateway_memory} each."
+        + (f" **Not the standard runs:** `{changes}`." if changes else "")
+    )
+
+
+def parser() -> argparse.ArgumentParser:
+    rig = argparse.ArgumentParser(add_help=False)
+    rig.add_argument(
+        "--keelhaul", type=Path, default=TARGET / "release/keelhaul", help="the binary"
+    )
+    rig.add_argument("--scratch", type=Path, default=Path("/var/tmp"), help="on the disk to test")
+    rig.add_argument("--client-cores", type=int, help="by default a quarter; 0 shares them all")
+    rig.add_argument("--gateway-memory", default="1GiB")
+    rig.add_argument("--set", action="append", default=[], help="as for `keelhaul cluster up`")
+    page = argparse.ArgumentParser(add_help=False)
+    page.add_argument("--page", type=Path, default=ROOT / "docs/benchmarks.md")
+
+    top = argparse.ArgumentParser(prog="python3 -m bench", description=__doc__)
+    commands = top.add_subparsers(required=True)
+
+    def command(action, *parents: argparse.ArgumentParser) -> argparse.ArgumentParser:
+        added = commands.add_parser(action.__name__, help=action.__doc__, parents=[rig, *parents])
+        added.set_defaults(action=action)
+        return added
+
+    one = command(measure)
+    one.add_argument("workload", help="a name in workloads/, or a .toml file")
+    one.add_argument("--system", choices=SYSTEMS, default="keelhaul")
+    one.add_argument("--control", action="store_true", help="run the workload's control first")
+    one.add_argument("--gateways", type=int, help="in place of the workload's usual number")
+    many = command(compare, page)
+    many.add_argument("workloads", nargs="*", default=list(PLANS))
+    many.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
+    many.add_argument("--rounds", type=int, default=3)
+    command(draw, page)
+    return top
+
+
+def make_rig(options: argparse.Namespace, flags: list[str]) -> Rig:
+    cores = sorted(os.sched_getaffinity(0))
+    for_client = len(cores) // 4 if options.client_cores is None else options.client_cores
+    servers, client = (cores[:-for_client], cores[-for_client:]) if for_client else (cores, cores)
+    keelhaul, scratch = options.keelhaul.resolve(), options.scratch.resolve()
+    scratch.mkdir(parents=True, exist_ok=True)
+    return Rig(keelhaul, scratch, servers, client, options.gateway_memory, options.set, flags)
+
+
+def main(words: list[str]) -> int:
+    split = words.index("--") if "--" in words else len(words)
+    options = parser().parse_args(words[:split])
+    # The peers need a socket for each stream, and inherit this limit.
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # Unwinding stops the servers and deletes their data.
+    for stop in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(stop, lambda *_: sys.exit(1))
+    return options.action(options, make_rig(options, words[split + 1 :]))
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))

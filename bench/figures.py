@@ -1,0 +1,106 @@
+"""The figures that a trial is judged by."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+MIB = 1 << 20
+
+
+@dataclass(frozen=True)
+class Figure:
+    """`read` gives None for a trial that the figure does not apply to."""
+
+    key: str
+    title: str
+    read: Callable[[dict], float | None]
+
+
+def total(trial: dict, *fields: str) -> int:
+    return sum(row[field] for row in trial["report"]["classes"].values() for field in fields)
+
+
+def per_second(trial: dict, amount: float) -> float:
+    return amount / trial["report"]["duration_s"]
+
+
+def server_cpu_s(trial: dict) -> float:
+    return sum(trial["server_cpu_s"].values())
+
+
+def ratio(top: float, bottom: float) -> float | None:
+    return top / bottom if bottom else None
+
+
+def of_class(name: str, field: str) -> Callable[[dict], float | None]:
+    return lambda trial: trial["report"]["classes"].get(name, {}).get(field)
+
+
+def bulk_get_mb_s(trial: dict) -> float | None:
+    moved = of_class("bulk-get", "bytes")(trial)
+    return None if moved is None else per_second(trial, moved / 1e6)
+
+
+def least_delivered(trial: dict) -> float | None:
+    rows = [row for row in trial["report"]["classes"].values() if row["offered_bytes"]]
+    return min((100 * row["bytes"] / row["offered_bytes"] for row in rows), default=None)
+
+
+def reconnect(field: str) -> Callable[[dict], float | None]:
+    return lambda trial: max((e[field] for e in trial["report"]["reconnects"]), default=None)
+
+
+FIGURES = {
+    figure.key: figure
+    for figure in [
+        Figure("get_p50_ms", "small get p50, ms", of_class("small-get", "p50_ms")),
+        Figure("get_p99_ms", "small get p99, ms", of_class("small-get", "p99_ms")),
+        Figure("put_p50_ms", "small put p50, ms", of_class("small-put", "p50_ms")),
+        Figure("put_p99_ms", "small put p99, ms", of_class("small-put", "p99_ms")),
+        Figure("delivered", "least class delivered, %", least_delivered),
+        Figure("ops_s", "operations a second", lambda t: per_second(t, total(t, "ops"))),
+        Figure("mb_s", "MB/s", lambda t: per_second(t, total(t, "bytes") / 1e6)),
+        Figure("bulk_get_mb_s", "bulk get, MB/s", bulk_get_mb_s),
+        Figure("cores", "server cores busy", lambda t: per_second(t, server_cpu_s(t))),
+        Figure(
+            "cpu_us_op",
+            "server CPU, us an operation",
+            lambda t: ratio(server_cpu_s(t) * 1e6, total(t, "ops")),
+        ),
+        Figure(
+            "cpu_s_gb",
+            "server CPU, s/GB",
+            lambda t: ratio(server_cpu_s(t), total(t, "bytes") / 1e9),
+        ),
+        Figure("idle_mib", "gateway idle, MiB", lambda t: max(t["gateway_idle_bytes"]) / MIB),
+        Figure("peak_mib", "gateway peak, MiB", lambda t: max(t["gateway_peak_bytes"]) / MIB),
+        Figure("streams", "streams open", lambda t: t["report"]["peak_streams"]),
+        Figure("reconnect_p99_s", "99% reconnected, s", reconnect("p99_s")),
+        Figure("reconnect_max_s", "all reconnected, s", reconnect("max_s")),
+        Figure("errors", "failed or unfinished", lambda t: total(t, "errors", "unfinished")),
+        Figure("wrong", "wrong answers", lambda t: total(t, "wrong")),
+        Figure("late_ms", "late start p99, ms", lambda t: t["report"]["late_start_p99_ms"]),
+        Figure("client_cores", "client cores busy", lambda t: per_second(t, t["client_cpu_s"])),
+        Figure("client_mib", "client peak, MiB", lambda t: t["client_peak_bytes"] / MIB),
+    ]
+}
+
+
+def values(trials: list[dict], key: str) -> list[float]:
+    """A figure from each of `trials` that has it."""
+    read = [FIGURES[key].read(trial) for trial in trials if "failure" not in trial]
+    return [value for value in read if value is not None]
+
+
+def number(value: float) -> str:
+    """Three significant digits, or all of a whole number's."""
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def one_line(trial: dict) -> str:
+    """Every figure as `key=value`. A control's keys start with `control_`."""
+    prefix = "control_" if trial["control"] else ""
+    if "failure" in trial:
+        return f"{prefix}failure: {trial['failure']}"
+    pairs = [(key, value) for key in FIGURES for value in values([trial], key)]
+    pairs += [(f"{role}_cpu", per_second(trial, s)) for role, s in trial["server_cpu_s"].items()]
+    return " ".join(f"{prefix}{key}={number(value)}" for key, value in pairs)

@@ -1,0 +1,47 @@
+"""The cluster that each workload is meant for, and its control."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+SMALL_ONLY = ("--only", "small-get,small-put")
+
+
+@dataclass(frozen=True)
+class Plan:
+    file: Path
+    gateways: int = 1
+    control: tuple[str, ...] = ()
+    for_peers: bool = True
+
+    @property
+    def name(self) -> str:
+        return self.file.stem
+
+
+def standard(name: str, **fields) -> Plan:
+    return Plan(ROOT / "workloads" / f"{name}.toml", **fields)
+
+
+PLANS = {
+    plan.name: plan
+    for plan in [
+        standard("farm-mix", control=SMALL_ONLY),
+        standard("farm-peak", control=SMALL_ONLY),
+        standard("one-connection", control=("--without", "stalled-get,stalled-put")),
+        standard("small-put"),
+        standard("small-get"),
+        standard("bulk-put"),
+        standard("bulk-get"),
+        standard("storm", gateways=2),
+        standard("farm-full", gateways=8, control=SMALL_ONLY, for_peers=False),
+    ]
+}
+
+
+def plan_for(workload: str) -> Plan:
+    """A workload from `workloads/` by its name, or any file, on one gateway with no control."""
+    if workload.endswith(".toml"):
+        return Plan(Path(workload).resolve())
+    return PLANS.get(workload) or standard(workload)

@@ -1,0 +1,34 @@
+"""Keelhaul as it comes: three copies, with TLS, syncs and checksums on every hop."""
+
+import contextlib
+import json
+from collections.abc import Iterator
+
+from ..processes import Failed, pinned, run
+from .common import Cluster, Setup
+
+TITLE = "Keelhaul"
+NOTE = "6 storage nodes, 2 catalog shards of 3 members, 3 copies, TLS on every hop, synced."
+
+
+def is_installed() -> bool:
+    return True
+
+
+@contextlib.contextmanager
+def start(setup: Setup) -> Iterator[Cluster]:
+    folder = setup.folder / "cluster"
+    up = [setup.keelhaul, "cluster", "up", folder, "--detach", "--storage=6", "--catalog-shards=2"]
+    up += [f"--gateways={setup.gateways}", f"--gateway-memory={setup.gateway_memory}"]
+    up += [f"--set={setting}" for setting in setup.settings]
+    try:
+        run(*pinned(up, setup.cores))
+        servers: dict[str, list[int]] = {}
+        for node in json.loads(run(setup.keelhaul, "cluster", "status", folder, "--json"))["nodes"]:
+            servers.setdefault(node["role"], []).append(node["pid"])
+        version = run(setup.keelhaul, "--version").strip()
+        yield Cluster(version, servers, ["--config", str(folder / "client.toml")])
+    finally:
+        # If `up` failed early, there is no cluster to stop.
+        with contextlib.suppress(Failed):
+            run(setup.keelhaul, "cluster", "down", folder)

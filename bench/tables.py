@@ -1,0 +1,107 @@
+"""Results as Markdown."""
+
+from pathlib import Path
+from statistics import median
+
+from .figures import FIGURES, number, values
+from .systems import SYSTEMS
+
+BEGIN = "<!-- `make bench` writes what follows. -->"
+END = "<!-- End of what `make bench` writes. -->"
+
+# These figures get a row for the control as well.
+CONTROLLED = ["get_p99_ms", "put_p99_ms", "bulk_get_mb_s"]
+
+
+def select(trials: list[dict], **wanted: object) -> list[dict]:
+    return [trial for trial in trials if all(trial[k] == v for k, v in wanted.items())]
+
+
+def distinct(trials: list[dict], field: str) -> list:
+    return list(dict.fromkeys(trial[field] for trial in trials if field in trial))
+
+
+def cell(trials: list[dict], key: str) -> str:
+    found = values(trials, key)
+    if not found:
+        return "failed" if any("failure" in trial for trial in trials) else ""
+    return spread(found)
+
+
+def spread(found: list[float]) -> str:
+    least, most = number(min(found)), number(max(found))
+    return least if least == most else f"{number(median(found))} ({least} to {most})"
+
+
+def workload_table(trials: list[dict]) -> list[str]:
+    systems = distinct(trials, "system")
+    rows = [["", *(SYSTEMS[system].TITLE for system in systems)], ["---"] * (len(systems) + 1)]
+    for key, figure in FIGURES.items():
+        for control in [False, True] if key in CONTROLLED else [False]:
+            if values(select(trials, control=control), key):
+                cells = [cell(select(trials, system=s, control=control), key) for s in systems]
+                rows.append(["... in the control" if control else figure.title, *cells])
+    return ["| " + " | ".join(row) + " |" for row in rows]
+
+
+def limit_table(limits: list[dict]) -> list[str]:
+    titles = {
+        "tls_end": "one end of bare TLS",
+        "write": "a disk write",
+        "read": "a disk read",
+        "upload": "an upload: 7 ends and 3 writes",
+        "download": "a download: 3 ends and a read",
+    }
+    rows = [
+        f"| {title} | {spread([one[key] for one in limits])} |" for key, title in titles.items()
+    ]
+    return ["| | CPU, s/GB |", "| --- | --- |", *rows]
+
+
+def troubles(trials: list[dict]) -> list[str]:
+    """Every run that failed, and the commonest error of every run that had any."""
+    lines = []
+    for trial in trials:
+        run = f"{SYSTEMS[trial['system']].TITLE}, round {trial['round']}"
+        run += ", control" if trial["control"] else ""
+        if "failure" in trial:
+            lines.append(f"- {run}, failed: `{' '.join(trial['failure'].split())[:200]}`")
+            continue
+        classes = trial["report"]["classes"].items()
+        errors = [(n, name, why) for name, row in classes for why, n in row["reasons"].items()]
+        if errors:
+            count, name, why = max(errors)
+            lines.append(f"- {run}: {count} x `{why}` in {name}")
+    return lines
+
+
+def markdown(results: dict, plots: list[str]) -> str:
+    trials = results["trials"]
+    lines = [
+        results["setting"],
+        "",
+        "Each cell is the median of the rounds, then their range. No run is left out. An operation"
+        " that fails waits longer than the run, so a percentile of that size means failures. A"
+        " gateway's memory is resident plus kernel socket memory, of the largest gateway.",
+        "",
+    ]
+    for system in distinct(trials, "system"):
+        versions = ", ".join(distinct(select(trials, system=system), "version"))
+        lines.append(f"- **{SYSTEMS[system].TITLE}** ({versions}): {SYSTEMS[system].NOTE}")
+    for plot in plots:
+        lines += ["", f"![{Path(plot).stem}]({plot})"]
+    lines += ["", "### The limit", "", *limit_table(results["limits"])]
+    for workload in distinct(trials, "workload"):
+        own = select(trials, workload=workload)
+        lines += ["", f"### {workload}", "", *workload_table(own)]
+        if found := troubles(own):
+            lines += ["", *found]
+    return "\n".join(lines)
+
+
+def replace_section(page: Path, text: str) -> None:
+    """Keeps whatever was written by hand before and after the generated part."""
+    old = page.read_text() if page.exists() else "# Benchmarks\n"
+    before, _, rest = old.partition(BEGIN)
+    after = rest.partition(END)[2]
+    page.write_text(f"{before.rstrip()}\n\n{BEGIN}\n\n{text}\n\n{END}{after.rstrip()}\n")

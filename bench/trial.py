@@ -1,0 +1,110 @@
+"""One run of one workload, on a cluster that is made for it and deleted afterwards."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import usage
+from .plans import Plan
+from .processes import Failed, pinned
+from .systems import SYSTEMS
+from .systems.common import Cluster, Setup
+
+# A run is stopped before it can fill the disk, or hang for ever.
+MIN_FREE_BYTES = 3e9
+MAX_SECONDS = 1800
+
+
+@dataclass(frozen=True)
+class Rig:
+    """What stays the same for every system."""
+
+    keelhaul: Path
+    scratch: Path
+    server_cores: list[int]
+    client_cores: list[int]
+    gateway_memory: str
+    settings: list[str]
+    flags: list[str]
+
+
+def trial(rig: Rig, system: str, plan: Plan, control: bool, show: bool = False) -> dict:
+    """The figures of a run, or under `failure`, why there are none."""
+    result = {"system": system, "workload": plan.name, "control": control}
+    with tempfile.TemporaryDirectory(prefix="keelhaul-bench-", dir=rig.scratch) as name:
+        folder = Path(name)
+        setup = Setup(
+            rig.keelhaul, folder, rig.server_cores, plan.gateways, rig.gateway_memory, rig.settings
+        )
+        flags = [plan.file, *(plan.control if control else ()), *rig.flags]
+        try:
+            with SYSTEMS[system].start(setup) as cluster:
+                return (
+                    result | {"version": cluster.version} | load(rig, cluster, flags, folder, show)
+                )
+        except Failed as failure:
+            return result | {"failure": str(failure)}
+
+
+def load(rig: Rig, cluster: Cluster, flags: list, folder: Path, show: bool) -> dict:
+    idle_memory = usage.memory_bytes(cluster.servers["gateway"])
+    report_file, errors_file = folder / "report.json", folder / "bench.log"
+    command = [rig.keelhaul, "bench", *flags, *cluster.flags, "--json", report_file]
+    with open(errors_file, "wb") as errors:
+        client = subprocess.Popen(
+            pinned(command, rig.client_cores),
+            env=os.environ | cluster.environment,
+            stdout=None if show else subprocess.DEVNULL,
+            stderr=errors,
+        )
+    watch = usage.Watch(cluster.servers | {"client": [client.pid]})
+    try:
+        with watch.running():
+            wait_for(client, folder)
+    finally:
+        client.kill()
+        client.wait()
+    if not report_file.exists():
+        raise Failed(errors_file.read_text().strip().rpartition("\n")[2] or "bench was killed")
+    for role, pids in cluster.servers.items():
+        if not all(map(is_alive, pids)):
+            raise Failed(f"a {role} process died")
+
+    report = json.loads(report_file.read_text(), object_hook=without_detail)
+    start = report["start_unix_s"]
+    cpu = watch.cpu_seconds(start, start + report["duration_s"])
+    return {
+        "report": report,
+        "client_cpu_s": cpu.pop("client"),
+        "client_peak_bytes": watch.peak_resident[client.pid],
+        "server_cpu_s": cpu,
+        "gateway_idle_bytes": idle_memory,
+        "gateway_peak_bytes": list(watch.peak_memory.values()),
+    }
+
+
+def wait_for(client: subprocess.Popen, folder: Path) -> None:
+    deadline = time.monotonic() + MAX_SECONDS
+    while client.poll() is None:
+        if shutil.disk_usage(folder).free < MIN_FREE_BYTES:
+            raise Failed("stopped before it filled the disk")
+        if time.monotonic() > deadline:
+            raise Failed(f"stopped after {MAX_SECONDS} s")
+        time.sleep(0.1)
+
+
+def is_alive(pid: int) -> bool:
+    try:
+        return usage.status_bytes(pid, "VmRSS") > 0
+    except OSError:
+        return False
+
+
+def without_detail(fields: dict) -> dict:
+    """Leaves out the histograms and the seconds, which are most of a report's size."""
+    return {k: v for k, v in fields.items() if not k.endswith("_us") and k != "seconds"}
