@@ -16,6 +16,7 @@ mod store;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -33,7 +34,7 @@ use crate::service::StorageService;
 pub use crate::store::{HeapWrites, OpenError};
 use crate::store::{Options, Store, Tuning};
 
-/// Why a storage node cannot start.
+/// Why a storage node cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Its credentials or addresses are no good.
@@ -47,6 +48,9 @@ pub enum Error {
         /// What is wrong with it.
         reason: OpenError,
     },
+    /// Its data folder was removed, emptied or replaced while it ran.
+    #[error("the data folder {} has gone; start the node again to refill it", .0.display())]
+    FolderGone(PathBuf),
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
     NoCatalog,
@@ -60,14 +64,12 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     }
     let storage = Storage::start(config).await?;
     let catalog = Catalog::etcd(endpoints, &storage.node.client_tls());
-    storage.serve(catalog.watch_map(), shutdown).await;
-    Ok(())
+    storage.serve_while_disk_lasts(&catalog, shutdown).await
 }
 
 /// Runs a storage node that reads the cluster map from `catalog`, until `shutdown`.
 pub async fn run_on(config: Config, catalog: Catalog, shutdown: Shutdown) -> Result<(), Error> {
-    Storage::start(config).await?.serve(catalog.watch_map(), shutdown).await;
-    Ok(())
+    Storage::start(config).await?.serve_while_disk_lasts(&catalog, shutdown).await
 }
 
 /// A storage node that has recovered its disk and bound its address.
@@ -148,6 +150,27 @@ impl Storage {
             drop(lock);
         })
         .await;
+    }
+
+    /// Files that have been removed can still be written and synced, so a node that has lost its
+    /// folder would go on passing for a copy.
+    async fn serve_while_disk_lasts(
+        self,
+        catalog: &Catalog,
+        shutdown: Shutdown,
+    ) -> Result<(), Error> {
+        let path = self.config.data_dir.to_path_buf();
+        let gone = self.lock.until_gone(&path, store::SUPERBLOCK);
+        let stop = shutdown.child_token();
+        let mut serving = pin!(self.serve(catalog.watch_map(), stop.clone()));
+        tokio::select! {
+            () = &mut serving => Ok(()),
+            () = gone => {
+                stop.cancel();
+                serving.await;
+                Err(Error::FolderGone(path))
+            }
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
@@ -20,6 +21,7 @@ const EVICTION_GRAIN: u64 = 64 << 10;
 /// Keeps other processes out of a data folder until it is dropped.
 pub(crate) struct FolderLock {
     _folder: fs::File,
+    inode: u64,
 }
 
 impl FolderLock {
@@ -34,9 +36,27 @@ impl FolderLock {
         }
         let folder = fs::File::open(&path)?;
         match folder.try_lock() {
-            Ok(()) => Ok(Some(Self { _folder: folder })),
+            Ok(()) => Ok(Some(Self { inode: folder.metadata()?.ino(), _folder: folder })),
             Err(fs::TryLockError::WouldBlock) => Ok(None),
             Err(fs::TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    /// Resolves once `path` is no longer the locked folder, or has no file called `landmark`.
+    pub(crate) fn until_gone(
+        &self,
+        path: &Path,
+        landmark: &str,
+    ) -> impl Future<Output = ()> + use<> {
+        let (inode, landmark, path) = (self.inode, path.join(landmark), path.to_owned());
+        async move {
+            loop {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let is_replaced = tokio::fs::metadata(&path).await.is_ok_and(|f| f.ino() != inode);
+                if is_replaced || matches!(tokio::fs::try_exists(&landmark).await, Ok(false)) {
+                    return;
+                }
+            }
         }
     }
 }

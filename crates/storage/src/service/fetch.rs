@@ -3,6 +3,8 @@
 //! A fetched chunk is written and sealed like any other, against the id, size and checksum that the
 //! keeper names. So repair cannot copy damage, and cannot get past a fence.
 
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,12 +26,14 @@ pub(super) const CONCURRENT_CHUNKS: usize = 8;
 const STEP_BLOCKS: u32 = 16;
 
 /// For a source that answers pings while its disk hangs.
-const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node to copy from. It is dialled at most once for a request.
 struct Source {
     node: u32,
     link: OnceCell<Result<Connection, Error>>,
+    /// Set by the first read that times out, so that the request waits for it only once.
+    is_hung: AtomicBool,
 }
 
 /// Frees a chunk's blocks unless it has been sealed.
@@ -43,7 +47,7 @@ impl Drop for Unfinished<'_> {
 
 impl StorageService {
     pub(super) async fn fetch(&self, fetch: Fetch) -> Fetched {
-        let source = |&node| Source { node, link: OnceCell::new() };
+        let source = |&node| Source { node, link: OnceCell::new(), is_hung: false.into() };
         let sources: Vec<_> = fetch.sources.iter().map(source).collect();
         let fetch_one = async |Holding { chunk, owner, .. }| {
             let _turn = self.fetches.acquire().await;
@@ -92,15 +96,18 @@ impl StorageService {
         first: u32,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
-        let mut failure = Error::new(ErrorKind::Invalid, "there is no source");
+        let mut failure = Error::new(ErrorKind::Unavailable, "no source answers");
         // Every copy may be damaged within a step, and yet each block be good in one of them.
         for most in [STEP_BLOCKS.min(block_count(label.size) - first), 1] {
-            for source in sources {
+            for source in sources.iter().filter(|source| !source.is_hung.load(Ordering::Relaxed)) {
                 let reading = self.read_from(source, label, first..first + most, account);
                 let error = match timeout(STEP_TIMEOUT, reading).await {
                     Ok(Ok(blocks)) => return Ok(blocks),
                     Ok(Err(error)) => error,
-                    Err(_) => Error::new(ErrorKind::Unavailable, "a source did not answer"),
+                    Err(_) => {
+                        source.is_hung.store(true, Ordering::Relaxed);
+                        continue;
+                    }
                 };
                 if failure.kind != ErrorKind::ChunkDamaged {
                     failure = error;
@@ -117,7 +124,7 @@ impl StorageService {
         &self,
         source: &Source,
         label: &Label,
-        wanted: std::ops::Range<u32>,
+        wanted: Range<u32>,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
         let link = source.link.get_or_init(|| self.dial(source.node)).await.clone()?;

@@ -64,6 +64,7 @@ use self::open::OpenChunks;
 use self::read::Readers;
 pub(crate) use self::read::{Buffer, Urgency};
 use self::space::Space;
+pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
 use crate::disk::Disk;
 

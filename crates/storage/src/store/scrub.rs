@@ -9,7 +9,7 @@ use super::chunk::{Key, block_count};
 use super::index::Sealed;
 use super::read::mismatch;
 use super::{Core, Error, Store, segment};
-use crate::disk::Reach;
+use crate::disk::{File, Reach};
 
 /// How many blocks are read at once, which is all that a client's read can find ahead of it.
 const READ_BLOCKS: usize = 16;
@@ -90,7 +90,7 @@ impl Scrub {
 }
 
 impl Core {
-    fn is_listed(&self, file: &dyn crate::disk::File, sealed: &Sealed) -> io::Result<bool> {
+    fn is_listed(&self, file: &dyn File, sealed: &Sealed) -> io::Result<bool> {
         if segment::is_listed(file, self.disk_id, sealed)? {
             return Ok(true);
         }

@@ -17,7 +17,7 @@ use prost::Message;
 use super::OpenError;
 use crate::disk::{Disk, Mode, Reach};
 
-pub(super) const NAME: &str = "superblock";
+pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
 const FORMAT: u32 = 1;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use keelhaul_catalog::Catalog;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Abandon, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Health, Inventory, InventoryPage,
@@ -18,7 +19,7 @@ use keelhaul_model::chunk::{
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::Open;
-use keelhaul_node::Role;
+use keelhaul_node::{Role, Shutdown};
 use keelhaul_storage::{Config, Error, HeapWrites, OpenError, Storage};
 
 use crate::harness::{Caller, Running, Sample, Site, kind};
@@ -155,6 +156,23 @@ async fn a_folder_in_use_or_of_another_cluster_is_refused() {
     config.node.cluster_id = "another".into();
     let stranger = Storage::start(config).await;
     assert!(matches!(stranger, Err(Error::Folder { reason: OpenError::OtherCluster(_), .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_b_a_node_whose_folder_is_deleted_stops() {
+    let site = Site::new();
+    let config = site.config("a");
+    let folder = config.data_dir.to_path_buf();
+    let catalog = Catalog::embedded(&site.folder.path().join("catalog")).unwrap();
+    let running = tokio::spawn(keelhaul_storage::run_on(config, catalog, Shutdown::new()));
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert!(!running.is_finished());
+    while !folder.join("superblock").exists() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    fs::remove_file(folder.join("superblock")).unwrap();
+    let ended = tokio::time::timeout(Duration::from_secs(60), running).await.unwrap();
+    assert!(matches!(ended.unwrap(), Err(Error::FolderGone(_))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
