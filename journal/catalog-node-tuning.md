@@ -49,5 +49,8 @@ Such a transaction now waits for a linearizable read first.
 ## Compaction
 
 etcd's compaction reads the whole database however little it frees, so a fixed period would cost in proportion to the shard's size. The leader looks every 60 to 90 s, at random so
-that shards stay out of step, and compacts when the database has grown by an eighth, or after 15 looks. The first version measured growth from just after a compaction,
-and so overlooked the writes of the last period; a test that took 20 s instead of 3 gave it away. Pauses during the compaction of a full shard have not been measured.
+that shards stay out of step, and compacts when the database has grown by an eighth, or after 60 looks. The first version measured growth from just after a compaction,
+and so overlooked the writes of the last period; a test that took 20 s instead of 3 gave it away.
+
+With 5 million keys, on a machine that other work had overloaded, a compaction took 101 s (`BenchmarkCompaction`). Meanwhile no commit failed, but their p99 rose from 9 to 43 ms and
+the worst wait from 38 to 233 ms. That is more than we would like, and is why a shard that is not growing compacts only about once an hour. Smaller batches were not tried.

@@ -18,7 +18,7 @@ import (
 // These measure fixed stretches of time; run them with -benchtime 1x.
 
 var (
-	objects    = flag.Int("objects", 500_000, "how many objects BenchmarkRejoin stores")
+	objects    = flag.Int("objects", 500_000, "how many objects a full shard holds")
 	valueBytes = flag.Int("value-bytes", 300, "the size of each object's record")
 	settings   = flag.String("settings", "", "further lines for each member's config")
 )
@@ -128,10 +128,7 @@ func BenchmarkFailover(b *testing.B) {
 // BenchmarkRejoin reports how long a follower takes to serve again, and what
 // the shard's clients notice meanwhile.
 func BenchmarkRejoin(b *testing.B) {
-	s := startShard(b)
-	leader, _, _ := s.roles()
-	var stored atomic.Int64
-	hammer(4, 0, func() bool { return stored.Add(128) < int64(*objects) }, func() error { return commit(leader, 128) })
+	s := fullShard(b)
 	for _, disk := range []string{"intact", "empty"} {
 		b.Run(disk, func(b *testing.B) {
 			leader, follower, _ := s.roles()
@@ -154,6 +151,37 @@ func BenchmarkRejoin(b *testing.B) {
 			b.ReportMetric(float64(failed), "failed")
 			b.ReportMetric(follower.metric("etcd_network_snapshot_receive_success"), "snapshots")
 			b.ReportMetric(leader.metric("process_resident_memory_bytes")/(1<<20), "leader-MiB")
+		})
+	}
+}
+
+func fullShard(b *testing.B) *shard {
+	s := startShard(b)
+	leader, _, _ := s.roles()
+	var stored atomic.Int64
+	hammer(4, 0, func() bool { return stored.Add(128) < int64(*objects) }, func() error { return commit(leader, 128) })
+	return s
+}
+
+// BenchmarkCompaction reports what clients notice of a compaction.
+func BenchmarkCompaction(b *testing.B) {
+	leader, _, _ := fullShard(b).roles()
+	compact := func() {
+		revision := must(leader.kv.Range(b.Context(), &pb.RangeRequest{Key: []byte("x")})).Header.Revision
+		must(leader.kv.Compact(b.Context(), &pb.CompactionRequest{Revision: revision, Physical: true}))
+	}
+	for i, work := range []func(){func() { time.Sleep(10 * time.Second) }, compact} {
+		b.Run([]string{"before", "during"}[i], func(b *testing.B) {
+			var done atomic.Bool
+			go func() {
+				work()
+				done.Store(true)
+			}()
+			waits, failed := hammer(8, 5*time.Millisecond, func() bool { return !done.Load() },
+				func() error { return commit(leader, 1) })
+			b.ReportMetric(p99(waits), "p99-ms")
+			b.ReportMetric(waits[len(waits)-1].Seconds()*1000, "worst-ms")
+			b.ReportMetric(float64(failed), "failed")
 		})
 	}
 }

@@ -14,7 +14,7 @@ import (
 // rounds, which keeps the cost of each write independent of the shard's size.
 const (
 	compactAtGrowth    = 1.125
-	compactAfterRounds = 15
+	compactAfterRounds = 60
 )
 
 // Upkeep compacts old revisions while this member leads, until ctx ends.
