@@ -1,6 +1,7 @@
 //! Admits connections, and hands each request to the code for its operation.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -29,6 +30,8 @@ const MAX_WELCOME_BYTES: usize = 4096;
 
 /// The least time between two refreshes of the map, however many requests doubt it.
 const MAP_REFRESH_SPACING: Duration = Duration::from_millis(100);
+
+const WARNING_SPACING_MS: u64 = 100;
 
 /// What all of a gateway's streams share.
 pub(crate) struct Gateway {
@@ -143,11 +146,16 @@ fn dispatch(call: Call<'_>, operation: Operation) -> (Kind, BoxFuture<'_, Answer
     }
 }
 
-/// The cluster's own failures are an operator's business; a client's mistakes are not.
+/// The cluster's own failures are an operator's business; a client's mistakes are not. An outage
+/// fails thousands of requests a second, so only a sample gets a warning.
 fn log_failure(id: u64, kind: Kind, error: &Error) {
     use ErrorKind::{Internal, OutcomeUnknown, StorageFull, Unavailable};
+    static WARNED_IN: AtomicU64 = AtomicU64::new(0);
+    let period = now_ms() / WARNING_SPACING_MS;
     let request = format_args!("{id:016x}");
-    if matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable) {
+    if matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable)
+        && WARNED_IN.swap(period, Ordering::Relaxed) != period
+    {
         tracing::warn!(%request, operation = kind.name(), %error, "a request failed");
     } else {
         tracing::debug!(%request, operation = kind.name(), %error, "a request failed");

@@ -13,6 +13,7 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Block;
 use tokio::time::{Instant, timeout_at};
 
+use crate::health::Health;
 use crate::link::Lane;
 use crate::node::Node;
 use crate::topology::Topology;
@@ -61,7 +62,9 @@ impl Copies {
         let lag = self.replicas.0.config.replica_lag;
         let taken = self.gather(&mut calls, &self.in_step, |took| took.max(lag)).await?;
         for (_, node) in self.members(self.in_step.fetch_and(taken, Relaxed) & !taken) {
-            tracing::warn!(node = node.name, "leaving a lagging replica behind");
+            if node.write_health() < Health::Down {
+                tracing::warn!(node = node.name, "leaving a lagging replica behind");
+            }
             self.replicas.0.metrics.left_behind.inc();
             node.writes.failed();
         }

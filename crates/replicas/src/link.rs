@@ -12,7 +12,7 @@ use keelhaul_mux::{Connection, Dialer};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
-/// The largest chunk whose requests take the [`Lane::Small`] link.
+/// The largest operation whose requests take the [`Lane::Small`] link.
 const SMALL_BYTES: u64 = 256 << 10;
 
 /// A node is avoided once a ping has gone unanswered for this long. The link is closed only much
@@ -32,7 +32,7 @@ const DIAL_SPACING: Duration = Duration::from_millis(20);
 /// for credit, or in either end's socket buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// For chunks of up to 256 KiB, and requests with no body.
+    /// For operations that move up to 256 KiB in all.
     Small,
     /// For everything else.
     Bulk,

@@ -24,10 +24,11 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]
-struct Wanted<'a> {
-    chunk: &'a Chunk,
-    first_block: u32,
-    request_id: u64,
+pub(crate) struct Wanted<'a> {
+    pub(crate) chunk: &'a Chunk,
+    pub(crate) first_block: u32,
+    pub(crate) lane: Lane,
+    pub(crate) request_id: u64,
 }
 
 impl Replicas {
@@ -44,7 +45,16 @@ impl Replicas {
         account: &Account,
         request_id: u64,
     ) -> Result<Vec<Block>, Error> {
-        let wanted = Wanted { chunk, first_block, request_id };
+        let lane = Lane::for_size(chunk.size.into());
+        self.read_any(Wanted { chunk, first_block, lane, request_id }, lease, account).await
+    }
+
+    pub(crate) async fn read_any(
+        &self,
+        wanted: Wanted<'_>,
+        lease: Lease,
+        account: &Account,
+    ) -> Result<Vec<Block>, Error> {
         let several = lease.pages() > 1;
         match self.race(wanted, lease, account).await {
             // The copies may be damaged in different places, and each block still good on one.
@@ -66,7 +76,8 @@ impl Replicas {
         lease: Lease,
     ) -> Result<Vec<Block>, Error> {
         let node = self.topology().node(node)?;
-        let read = Wanted { chunk, first_block, request_id: 0 }.read(&node, lease);
+        let read =
+            Wanted { chunk, first_block, lane: Lane::Bulk, request_id: 0 }.read(&node, lease);
         timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())?
     }
 
@@ -78,10 +89,9 @@ impl Replicas {
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
         let nodes = self.topology().readers(wanted.chunk)?;
-        let latency = &self.0.read_latency[wanted.lane() as usize];
-        let hedge_delay = latency
-            .unusually_long()
-            .clamp(MIN_HEDGE_DELAY[wanted.lane() as usize], MAX_HEDGE_DELAY);
+        let latency = &self.0.read_latency[wanted.lane as usize];
+        let hedge_delay =
+            latency.unusually_long().clamp(MIN_HEDGE_DELAY[wanted.lane as usize], MAX_HEDGE_DELAY);
         let pages = lease.pages();
         let mut lease = Some(lease);
         let (mut untried, mut attempts) = (nodes.iter(), FuturesUnordered::new());
@@ -143,7 +153,7 @@ impl Wanted<'_> {
 
     /// The node gets credit for the whole answer at once, so it never waits for our client.
     async fn read(self, node: &Node, lease: Lease) -> Result<Vec<Block>, Error> {
-        let Self { chunk, first_block, request_id } = self;
+        let Self { chunk, first_block, lane, request_id } = self;
         let remaining = chunk.size.div_ceil(BLOCK_SIZE as u32).saturating_sub(first_block);
         let count = lease.pages().min(remaining).min(MAX_TRANSFER_BLOCKS);
         if count == 0 {
@@ -156,7 +166,7 @@ impl Wanted<'_> {
             credit: Credit::Exactly(lease),
             ..Open::new(request.encode_to_vec())
         };
-        let stream = node.open(self.lane(), open).await?;
+        let stream = node.open(lane, open).await?;
         stream.answer().await.map_err(|error| node.error(error))?;
         let mut blocks = Vec::with_capacity(count as usize);
         stream.recv_many(&mut blocks, count as usize).await.map_err(|error| node.error(error))?;
@@ -178,9 +188,5 @@ impl Wanted<'_> {
             block.len() as u64 == (u64::from(self.chunk.size) - offset).min(BLOCK_SIZE as u64)
                 && origin.advance(offset).checksum(block) == block.checksum()
         })
-    }
-
-    fn lane(self) -> Lane {
-        Lane::for_size(self.chunk.size.into())
     }
 }

@@ -13,6 +13,8 @@ use keelhaul_mux::{Account, Block, Lease};
 
 use crate::Replicas;
 use crate::layout::Seeker;
+use crate::link::Lane;
+use crate::read::Wanted;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
@@ -28,6 +30,8 @@ pub struct Reader {
     replicas: Replicas,
     account: Account,
     request_id: u64,
+    /// Goes by the size of the range, so a small part of a large object is a small operation.
+    lane: Lane,
     seeker: Seeker,
     /// Of the next block to hand over. Whatever they were bound to when they were stored, blocks
     /// leave bound to this salt and their offsets in the object.
@@ -69,6 +73,7 @@ impl Reader {
             replicas: replicas.clone(),
             account: account.clone(),
             request_id,
+            lane: Lane::for_size(range.end.saturating_sub(range.start)),
             seeker,
             position,
             asked_to: position.offset,
@@ -168,10 +173,11 @@ impl Reader {
 
         let stored_at = Position { salt: chunk.salt, offset: chunk.origin }.advance(within);
         let first_block = (within / BLOCK_BYTES) as u32;
-        let (replicas, account, id) =
-            (self.replicas.clone(), self.account.clone(), self.request_id);
+        let (replicas, account) = (self.replicas.clone(), self.account.clone());
+        let (lane, request_id) = (self.lane, self.request_id);
         self.reads.push_back(Box::pin(async move {
-            let blocks = replicas.read(&chunk, first_block, lease, &account, id).await?;
+            let wanted = Wanted { chunk: &chunk, first_block, lane, request_id };
+            let blocks = replicas.read_any(wanted, lease, &account).await?;
             Ok(Fetched { blocks, count, stored_at })
         }));
     }
