@@ -1,0 +1,234 @@
+//! The cluster under test.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_catalog::{BucketName, Catalog};
+use keelhaul_model::chunk::{Chunk, Layout};
+use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+use keelhaul_model::object::request::Operation;
+use keelhaul_model::object::{CreateBucket, Hello};
+use keelhaul_model::units::{Size, Time};
+use keelhaul_mux::Budget;
+use keelhaul_node::pki::Authority;
+use keelhaul_node::token::{Claims, Signer};
+use keelhaul_node::{Node, Role, Shutdown};
+use keelhaul_replicas::Replicas;
+use keelhaul_storage::Storage;
+use prost::Message;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+
+use crate::peer::{BUCKET, Peer, fresh_key};
+use crate::relay::Relay;
+
+pub(crate) const TENANT: &str = "farm";
+pub(crate) const HOUR: Duration = Duration::from_secs(3600);
+
+/// Long enough for a busy machine, and only ever reached by a test that is failing.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Plan {
+    /// Every three of them make a group.
+    pub(crate) storage_nodes: u32,
+    pub(crate) capacity: Option<Size>,
+    pub(crate) memory: Size,
+    pub(crate) max_chunk_age: Time,
+    pub(crate) replica_lag: Time,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        let (memory, max_chunk_age) = (Size::mib(256), Time::secs(60));
+        Self { storage_nodes: 3, capacity: None, memory, max_chunk_age, replica_lag: Time::secs(2) }
+    }
+}
+
+pub(crate) struct Cluster {
+    pub(crate) catalog: Catalog,
+    /// By storage node id.
+    pub(crate) relays: Vec<Relay>,
+    /// The map as the storage nodes see it, which a test can put ahead of the gateway's.
+    pub(crate) storage_map: watch::Sender<Arc<ClusterMap>>,
+    pub(crate) signer: Signer,
+    pub(crate) shutdown: Shutdown,
+    gateway: SocketAddr,
+    metrics: SocketAddr,
+    /// Stands in for a keeper, to look at the storage nodes directly.
+    inspector: Node,
+    dir: TempDir,
+}
+
+impl Cluster {
+    /// A cluster with a bucket, and a client that may do anything.
+    pub(crate) async fn start(plan: Plan) -> (Self, Peer) {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::generate("test").unwrap();
+        let provision = |role, name: &str| {
+            let mut config = authority.provision(dir.path(), role, name, free_address()).unwrap();
+            config.memory = Some(Size::mib(256));
+            config
+        };
+        let storage_map = watch::Sender::new(Arc::new(ClusterMap::default()));
+        let (mut nodes, mut relays) = (Vec::new(), Vec::new());
+        for id in 0..plan.storage_nodes {
+            let name = format!("storage-{id}");
+            let node = provision(Role::Storage, &name);
+            let mut config = keelhaul_storage::Config::new(node, dir.path().join(&name));
+            config.capacity = plan.capacity;
+            let storage = Storage::start(config).await.unwrap();
+            let relay = Relay::to(storage.address()).await;
+            let address = relay.address.to_string();
+            nodes.push((
+                storage,
+                StorageNode { id, domain: name.clone(), name, address, down: false },
+            ));
+            relays.push(relay);
+        }
+        let catalog = Catalog::embedded(&dir.path().join("catalog")).unwrap();
+        let map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect());
+        storage_map.send_replace(catalog.create_map(map).await.unwrap());
+        for (storage, _) in nodes {
+            tokio::spawn(
+                storage.serve(std::future::ready(storage_map.subscribe()), Shutdown::new()),
+            );
+        }
+
+        let signer = Signer::generate().unwrap();
+        let token_key = dir.path().join("token.pub");
+        std::fs::write(&token_key, signer.public_pem()).unwrap();
+        let node = provision(Role::Gateway, "gateway");
+        let mut config = keelhaul_gateway::Config::new(node, vec![token_key.into()]);
+        let (gateway, metrics) = (config.node.listen, free_address());
+        (config.node.memory, config.node.metrics) = (Some(plan.memory), Some(metrics));
+        (config.max_chunk_age, config.replica_lag) = (plan.max_chunk_age, plan.replica_lag);
+        let shutdown = Shutdown::new();
+        tokio::spawn(keelhaul_gateway::run_on(config, catalog.clone(), shutdown.clone()));
+        eventually("the gateway listens", async || TcpStream::connect(gateway).await.is_ok()).await;
+
+        let inspector =
+            Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
+        let cluster = Self {
+            catalog,
+            relays,
+            storage_map,
+            signer,
+            shutdown,
+            gateway,
+            metrics,
+            inspector,
+            dir,
+        };
+        let peer = cluster.connect(&Claims::unrestricted(TENANT, "test", HOUR)).await;
+        let create = CreateBucket { bucket: BUCKET.into(), key: fresh_key() };
+        peer.ask(Operation::CreateBucket(create)).await.unwrap();
+        (cluster, peer)
+    }
+
+    pub(crate) async fn connect(&self, claims: &Claims) -> Peer {
+        self.dial(&self.signer.sign(claims).unwrap()).await.unwrap()
+    }
+
+    pub(crate) async fn dial(&self, token: &str) -> Result<Peer, keelhaul_mux::Error> {
+        let mut dialer = self.inspector.dialer(keelhaul_mux::Config::default());
+        dialer.budget = Budget::new(1 << 30);
+        let hello = Hello { token: token.to_owned(), label: String::new() }.encode_to_vec();
+        let address = self.gateway.to_string();
+        let (connection, _) = dialer.dial(&address, "gateway.keelhaul", hello.into()).await?;
+        Ok(Peer { connection, budget: dialer.budget })
+    }
+
+    pub(crate) async fn layout(&self, name: &str) -> Layout {
+        let bucket = BucketName { tenant: TENANT, name: BUCKET };
+        self.catalog.get(bucket, name).await.unwrap().unwrap().layout
+    }
+
+    /// The chunks of an object, manifests included.
+    pub(crate) async fn chunks(&self, name: &str) -> Vec<Chunk> {
+        let account = self.inspector.budget().account(TENANT);
+        self.replicas().await.chunks(&self.layout(name).await, &account).await.unwrap()
+    }
+
+    /// Whether storage node `id` has sealed `chunk`.
+    pub(crate) async fn has(&self, id: u32, chunk: &Chunk) -> bool {
+        let lease = self.inspector.budget().account(TENANT).child().lease(1).await;
+        self.replicas().await.read_from(id, chunk, 0, lease).await.is_ok()
+    }
+
+    async fn replicas(&self) -> Replicas {
+        let (tls, budget) = (self.inspector.client_tls(), self.inspector.budget().clone());
+        Replicas::new(tls, budget, self.catalog.watch_map().await, Default::default())
+    }
+
+    /// Flips a bit wherever storage node `id` has written `bytes`.
+    pub(crate) fn damage(&self, id: u32, bytes: &[u8]) {
+        use std::os::unix::fs::FileExt;
+        let mut flipped = false;
+        for path in files_under(&self.dir.path().join(format!("storage-{id}"))) {
+            let content = std::fs::read(&path).unwrap();
+            if let Some(at) = content.windows(bytes.len()).position(|window| window == bytes) {
+                let file = std::fs::File::options().write(true).open(path).unwrap();
+                file.write_all_at(&[!bytes[0]], at as u64).unwrap();
+                flipped = true;
+            }
+        }
+        assert!(flipped, "storage-{id} does not hold those bytes");
+    }
+
+    /// One of the gateway's metrics, by its name and labels, less the common prefix.
+    pub(crate) async fn metric(&self, series: &str) -> f64 {
+        let mut socket = TcpStream::connect(self.metrics).await.unwrap();
+        let request = b"GET /metrics HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n";
+        socket.write_all(request).await.unwrap();
+        let mut page = String::new();
+        socket.read_to_string(&mut page).await.unwrap();
+        let prefix = format!("keelhaul_{series} ");
+        let value = page.lines().find_map(|line| line.strip_prefix(&prefix));
+        value.unwrap_or_else(|| panic!("no {series} in {page}")).parse().unwrap()
+    }
+
+    /// Waits until the gateway has taken this many bytes from its clients, in all.
+    pub(crate) async fn await_uploaded(&self, bytes: usize) {
+        let arrived = async || self.metric("uploaded_bytes_total").await >= bytes as f64;
+        eventually("the bytes arrive", arrived).await;
+    }
+}
+
+pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, poll).await.unwrap_or_else(|_| panic!("never true: {what}"));
+}
+
+fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {
+    let count = storage_nodes.len() as u32;
+    let mut groups = Vec::new();
+    for a in 0..count {
+        for b in a + 1..count {
+            let group = |c| Group { epoch: 1, members: vec![a, b, c], leavers: Vec::new() };
+            groups.extend((b + 1..count).map(group));
+        }
+    }
+    let cluster_id = "test".to_owned();
+    ClusterMap { cluster_id, storage_nodes, groups, write_quorum: 2, ..ClusterMap::default() }
+}
+
+/// On a loopback address of its own, so that no other test can take the port meanwhile.
+fn free_address() -> SocketAddr {
+    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
+    std::net::TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect(),
+        Err(_) => vec![path.to_owned()],
+    }
+}

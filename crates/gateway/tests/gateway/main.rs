@@ -1,0 +1,12 @@
+//! A real gateway, real storage nodes and the embedded catalog in one process, driven through raw
+//! streams so that the tests can send what no library would.
+#![allow(clippy::unwrap_used)]
+
+mod bad_input;
+mod cluster;
+mod operations;
+mod peer;
+mod relay;
+mod replica_faults;
+mod resuming;
+mod stalls;

@@ -1,0 +1,199 @@
+//! Each operation does what `docs/operations.md` says, on a healthy cluster.
+
+use keelhaul_model::checksum::Position;
+use keelhaul_model::limits::MAX_CHUNK_BYTES;
+use keelhaul_model::object::condition::Test;
+use keelhaul_model::object::range::{Bounded, Kind};
+use keelhaul_model::object::request::Operation;
+use keelhaul_model::object::{
+    AdminStatus, Condition, Copy, Delete, DeleteBucket, Deleted, Get, Head, List, ListPage,
+    Metadata, ObjectInfo, Put, Written,
+};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use prost::Message;
+
+use crate::cluster::{Cluster, Plan, eventually};
+use crate::peer::{BUCKET, MIB, Peer, fresh_key, get, put, random_bytes, sum};
+
+const CHUNK: usize = MAX_CHUNK_BYTES as usize;
+
+fn when(test: Test) -> Option<Condition> {
+    Some(Condition { test: Some(test) })
+}
+
+async fn delete(peer: &Peer, name: &str) -> Option<u64> {
+    let delete =
+        Delete { bucket: BUCKET.into(), name: name.into(), key: fresh_key(), condition: None };
+    Deleted::decode(peer.ask(Operation::Delete(delete)).await.unwrap()).unwrap().version
+}
+
+#[test]
+fn the_checksum_vectors_of_o_9_hold() {
+    let salt = 0x0123_4567_89ab_cdef;
+    let pattern: Vec<u8> = (0..16_484).map(|index| (index % 251) as u8).collect();
+    let (first, last) = pattern.split_at(BLOCK_SIZE);
+    let vectors: [(&[u8], _, _, _); 5] = [
+        (b"123456789", 0, 0, 0xa176_0869),
+        (b"123456789", salt, 0, 0xd72f_6553),
+        (b"123456789", salt, 1 << 32, 0xef3e_0aff),
+        (first, salt, 0, 0xded5_52cd),
+        (last, salt, 16_384, 0x09c3_ef1f),
+    ];
+    for (bytes, salt, offset, checksum) in vectors {
+        assert_eq!(Position { salt, offset }.checksum(bytes), checksum);
+    }
+    assert_eq!(sum(first).checksum, 0x3a4c_dfef_6ad7_7029);
+    assert_eq!(sum(&pattern).checksum, 0x692b_7c74_ceef_60fc);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_g_sizes_either_side_of_each_boundary_read_back_from_three_copies() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let bytes = random_bytes(CHUNK + 1);
+    for boundary in [1, BLOCK_SIZE, 256 << 10, MIB, CHUNK] {
+        for size in boundary - 1..=boundary + 1 {
+            let (name, body) = (size.to_string(), &bytes[..size]);
+            let declared = (size % 2 == 0).then_some(size as u64);
+            let written = peer.put_as(Put { size: declared, ..put(&name) }, body).await.unwrap();
+            assert_eq!((written.size, written.checksum), (size as u64, sum(body).checksum));
+            peer.expect(&name, body).await;
+        }
+    }
+    let chunk = cluster.chunks("16385").await[0];
+    for node in 0..3 {
+        eventually("each node has a copy", async || cluster.has(node, &chunk).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ranges_are_rounded_to_blocks_and_cross_chunks() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(CHUNK + 50_000);
+    peer.put("master", &body).await.unwrap();
+    let size = body.len();
+    for (start, end) in [(0, 1), (16_383, 16_385), (CHUNK - 20_000, CHUNK + 1), (size - 1, size)] {
+        let range = Kind::Bounded(Bounded { start: start as u64, end: end as u64 });
+        assert_eq!(peer.range("master", range).await.unwrap(), body[start..end]);
+    }
+    assert_eq!(
+        peer.range("master", Kind::From(CHUNK as u64 + 7)).await.unwrap(),
+        body[CHUNK + 7..]
+    );
+    assert_eq!(peer.range("master", Kind::Suffix(5)).await.unwrap(), body[size - 5..]);
+    assert_eq!(peer.range("master", Kind::Suffix(0)).await.unwrap(), b"");
+    assert_eq!(peer.range("master", Kind::From(size as u64)).await, Err(ErrorKind::BadRange));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_e_conditions_hold_and_a_pinned_version_outlives_its_object() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let create = || Put { condition: when(Test::Absent(true)), ..put("a") };
+    let first = peer.put_as(create(), b"first").await.unwrap().version;
+    assert_eq!(peer.put_as(create(), b"again").await, Err(ErrorKind::ConditionFailed));
+    let swap = Put { condition: when(Test::Version(first)), ..put("a") };
+    let second = peer.put_as(swap, b"second").await.unwrap().version;
+
+    let unchanged = Get { condition: when(Test::Version(first)), ..get("a") };
+    assert_eq!(peer.get_as(unchanged).await, Err(ErrorKind::ConditionFailed));
+    assert_eq!((delete(&peer, "a").await, delete(&peer, "a").await), (Some(second), None));
+    assert_eq!(peer.get("a").await, Err(ErrorKind::NotFound));
+    let pinned = |version| peer.get_as(Get { version: Some(version), ..get("a") });
+    assert_eq!(pinned(first).await.unwrap(), b"first");
+    assert_eq!(pinned(second + 1).await, Err(ErrorKind::VersionGone));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_a_a_replay_gets_the_original_result_and_changes_nothing() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let request = put("a");
+    let original = peer.put_as(request.clone(), b"A").await.unwrap();
+    peer.put("a", b"B").await.unwrap();
+    assert_eq!(peer.put_as(request.clone(), b"A").await, Ok(original));
+    assert_eq!(peer.put_as(request, b"C").await, Err(ErrorKind::KeyReused));
+    peer.expect("a", b"B").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_d_concurrent_writers_never_mix_their_bytes() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let bodies = [random_bytes(MIB), random_bytes(MIB)];
+    let mut uploads = [peer.begin(put("a")).await, peer.begin(put("a")).await];
+    for piece in 0..MIB / BLOCK_SIZE {
+        for (upload, body) in uploads.iter_mut().zip(&bodies) {
+            upload.send(&body[piece * BLOCK_SIZE..][..BLOCK_SIZE]).await;
+        }
+    }
+    let (a, b) = tokio::join!(uploads[0].end(), uploads[1].end());
+    peer.expect("a", &bodies[usize::from(a.unwrap().version < b.unwrap().version)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_has_its_own_chunks_and_replays_after_its_source_is_gone() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let metadata = Some(Metadata { content_type: "video/mp4".into(), ..Metadata::default() });
+    for size in [0, 100, CHUNK + 100] {
+        let body = random_bytes(size);
+        peer.put_as(Put { metadata: metadata.clone(), ..put("from") }, &body).await.unwrap();
+        let copy = Copy {
+            bucket: BUCKET.into(),
+            name: "to".into(),
+            key: fresh_key(),
+            source_bucket: BUCKET.into(),
+            source_name: "from".into(),
+            ..Copy::default()
+        };
+        let answer = peer.ask(Operation::Copy(copy.clone())).await.unwrap();
+        assert_eq!(Written::decode(answer.clone()).unwrap().size, size as u64);
+        let source = cluster.chunks("from").await;
+        assert!(
+            cluster.chunks("to").await.iter().all(|to| source.iter().all(|from| from.id != to.id))
+        );
+
+        delete(&peer, "from").await;
+        assert_eq!(peer.ask(Operation::Copy(copy.clone())).await, Ok(answer));
+        let another = Operation::Copy(Copy { key: fresh_key(), ..copy });
+        assert_eq!(peer.ask(another).await, Err(ErrorKind::NotFound));
+        peer.expect("to", &body).await;
+        let head = Head { bucket: BUCKET.into(), name: "to".into(), condition: None };
+        let info = ObjectInfo::decode(peer.ask(Operation::Head(head)).await.unwrap()).unwrap();
+        assert_eq!(info.metadata, metadata);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_is_paged_and_a_page_may_span_blocks() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let names: Vec<_> = (10..60).map(|n| format!("{n}{}", "é".repeat(511))).collect();
+    futures::future::try_join_all(names.iter().map(|name| peer.put(name, b""))).await.unwrap();
+    let mut list = List { bucket: BUCKET.into(), limit: 40, ..List::default() };
+    let mut listed = Vec::new();
+    for entries in [40, 10] {
+        let page =
+            ListPage::decode(peer.page(Operation::List(list.clone())).await.unwrap()).unwrap();
+        assert_eq!(page.entries.len(), entries);
+        listed.extend(page.entries.into_iter().map(|entry| entry.name));
+        list.cursor = page.next;
+    }
+    assert_eq!((listed, list.cursor), (names, Vec::new()));
+    let remove = Operation::DeleteBucket(DeleteBucket { bucket: BUCKET.into(), key: fresh_key() });
+    assert_eq!(peer.ask(remove).await, Err(ErrorKind::BucketNotEmpty));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_keeper_the_cluster_is_not_healthy() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let report = peer.page(Operation::AdminStatus(AdminStatus {})).await.unwrap();
+    assert!(report.starts_with(br#"{"healthy":false"#));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_shutting_down_finishes_its_uploads() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let mut upload = peer.begin(put("a")).await;
+    upload.send(&random_bytes(MIB)).await;
+    cluster.await_uploaded(MIB).await;
+    cluster.shutdown.cancel();
+    eventually("the gateway says goodbye", async || !peer.connection.is_usable()).await;
+    upload.send(b"the rest").await;
+    assert_eq!(upload.end().await.unwrap().size, MIB as u64 + 8);
+}

@@ -1,0 +1,172 @@
+//! A dead, paused, full or damaged storage node costs time, and never a right answer.
+
+use std::sync::Arc;
+
+use keelhaul_model::units::{Size, Time};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+
+use crate::cluster::{Cluster, Plan, eventually};
+use crate::peer::{MIB, get, put, random_bytes, sum};
+use crate::relay::State;
+
+/// Uploads 12 MiB, with storage node 0 put into `state` after the first 2.
+async fn upload_through(state: State) -> Cluster {
+    let (cluster, peer) =
+        Cluster::start(Plan { replica_lag: Time::millis(200), ..Plan::default() }).await;
+    let body = random_bytes(12 * MIB);
+    let mut upload = peer.begin(put("a")).await;
+    upload.send(&body[..2 * MIB]).await;
+    cluster.await_uploaded(2 * MIB).await;
+    cluster.relays[0].set(state);
+    upload.send(&body[2 * MIB..]).await;
+    upload.end().await.unwrap();
+
+    let chunks = cluster.chunks("a").await;
+    assert!(chunks.len() > 1, "the chunk that lost a replica was sealed early");
+    for chunk in &chunks {
+        assert!(cluster.has(1, chunk).await && cluster.has(2, chunk).await);
+    }
+    peer.expect("a", &body).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_c_an_upload_goes_on_with_two_copies_when_a_replica_dies() {
+    upload_through(State::Dead).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_f_a_paused_replica_is_left_behind_and_its_queue_is_freed() {
+    let cluster = upload_through(State::Paused).await;
+    assert!(cluster.metric("replicas_left_behind_total").await >= 1.0);
+    eventually("no page is held", async || cluster.metric("memory_held_bytes").await == 0.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_c_one_copy_is_never_a_success() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let mut upload = peer.begin(put("large")).await;
+    upload.send(&random_bytes(MIB)).await;
+    cluster.await_uploaded(MIB).await;
+    cluster.relays[..2].iter().for_each(|relay| relay.set(State::Dead));
+    assert_eq!(upload.end().await, Err(ErrorKind::Unavailable));
+    assert_eq!(peer.put("small", b"bytes").await, Err(ErrorKind::Unavailable));
+    for name in ["large", "small"] {
+        assert_eq!(peer.get(name).await, Err(ErrorKind::NotFound));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_e_new_chunks_avoid_a_paused_node_until_it_is_back() {
+    let (cluster, peer) = Cluster::start(Plan { storage_nodes: 4, ..Plan::default() }).await;
+    let map = cluster.catalog.map().await;
+    let next_uses_node_0 = async || {
+        peer.put("a", b"bytes").await.unwrap();
+        map.groups[cluster.chunks("a").await[0].group as usize].members.contains(&0)
+    };
+    eventually("node 0 is used", &next_uses_node_0).await;
+    cluster.relays[0].set(State::Paused);
+    // Three groups in four have node 0, so this does not happen by chance.
+    let mut streak = 0;
+    eventually("node 0 is avoided", async || {
+        streak = if next_uses_node_0().await { 0 } else { streak + 1 };
+        streak == 20
+    })
+    .await;
+    cluster.relays[0].set(State::Running);
+    eventually("node 0 is used again", &next_uses_node_0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_e_a_full_cluster_never_says_saved() {
+    let (_cluster, peer) =
+        Cluster::start(Plan { capacity: Some(Size::mib(64)), ..Plan::default() }).await;
+    let body = random_bytes(8 * MIB);
+    let mut saved = 0;
+    let error = loop {
+        match peer.put(&saved.to_string(), &body).await {
+            Ok(_) => saved += 1,
+            Err(error) => break error,
+        }
+        assert!(saved <= 12, "two copies of that cannot fit");
+    };
+    assert_eq!(error, ErrorKind::StorageFull);
+    assert_eq!(peer.get(&saved.to_string()).await, Err(ErrorKind::NotFound));
+    for name in 0..saved {
+        peer.expect(&name.to_string(), &body).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_outlast_a_change_of_their_group() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(2 * MIB);
+    let mut upload = peer.begin(put("large")).await;
+    upload.send(&body).await;
+    cluster.await_uploaded(body.len()).await;
+
+    // The storage nodes hear of the new epoch first, and refuse the gateway's seals.
+    let mut next = (*cluster.catalog.map().await).clone();
+    next.groups[0].epoch += 1;
+    let mut ahead = next.clone();
+    ahead.epoch += 1;
+    cluster.storage_map.send_replace(Arc::new(ahead));
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    let catch_up = async {
+        cluster.await_uploaded(body.len() + 5).await;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        cluster.catalog.update_map(next).await.unwrap();
+    };
+    let (large, small, ()) = tokio::join!(upload.end(), peer.put("small", b"bytes"), catch_up);
+    assert!(large.is_ok() && small.is_ok(), "{large:?} {small:?}");
+    peer.expect("large", &body).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_d_a_download_changes_replica_in_mid_stream_and_keeps_its_version() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(24 * MIB);
+    // Whichever replica is preferred, one of these rounds loses it.
+    peer.put("a", &body).await.unwrap();
+    let mut downloads = Vec::new();
+    for _ in 0..6 {
+        downloads.push(peer.start(get("a")).await.unwrap());
+    }
+    peer.put("a", b"replaced").await.unwrap();
+    for (round, download) in downloads.iter().enumerate() {
+        let relay = &cluster.relays[round % 3];
+        relay.set([State::Paused, State::Dead][round / 3]);
+        assert_eq!(download.read().await.map(|got| sum(&got)), Ok(sum(&body)));
+        relay.set(State::Running);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_a_an_unreadable_object_is_unavailable_and_not_missing() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    cluster.relays[0].set(State::Dead);
+    peer.put("a", b"bytes").await.unwrap();
+    // Only the node that never had it is left to answer.
+    cluster.relays[0].set(State::Running);
+    cluster.relays[1..].iter().for_each(|relay| relay.set(State::Dead));
+    assert_eq!(peer.get("a").await, Err(ErrorKind::Unavailable));
+    cluster.relays[2].set(State::Running);
+    eventually("it can be read again", async || peer.get("a").await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_f_a_block_is_served_while_any_copy_of_it_is_good() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(MIB);
+    peer.put("a", &body).await.unwrap();
+    let chunk = cluster.chunks("a").await[0];
+    let in_block = |index: u32| &body[index as usize * BLOCK_SIZE + 100..][..32];
+    for node in 0..3 {
+        eventually("each node has a copy", async || cluster.has(node, &chunk).await).await;
+        cluster.damage(node, in_block(1 + node));
+    }
+    peer.expect("a", &body).await;
+
+    (0..3).for_each(|node| cluster.damage(node, in_block(10)));
+    assert_eq!(peer.get("a").await, Err(ErrorKind::Unavailable));
+}

@@ -1,0 +1,111 @@
+//! Checkpoints, and uploads that go on from them.
+
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::object::range::{Bounded, Kind};
+use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutStart};
+use keelhaul_model::units::Time;
+use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use prost::Message;
+
+use crate::cluster::{Cluster, Plan};
+use crate::peer::{MIB, Peer, Upload, kind, put, random_bytes, sum};
+
+async fn next_checkpoint(upload: &Upload<'_>) -> Result<BodySum, ErrorKind> {
+    let note = upload.stream.note().await.map_err(kind)?;
+    let Progress { size, checksum } = Progress::decode(note).unwrap();
+    Ok(BodySum { size, checksum })
+}
+
+/// Asks for a checkpoint of all that has been sent, and waits for it.
+async fn checkpoint(upload: &Upload<'_>) -> Result<(), ErrorKind> {
+    upload.stream.send_note(CheckpointWanted { size: upload.sum.size }.encode_to_vec().into());
+    while next_checkpoint(upload).await? != upload.sum {}
+    Ok(())
+}
+
+async fn resume<'a>(peer: &'a Peer, put: &Put) -> Upload<'a> {
+    let mut upload = peer.begin(Put { resume: true, salt: rand::random(), ..put.clone() }).await;
+    let start = PutStart::decode(upload.stream.head().await.unwrap().unwrap()).unwrap();
+    let Progress { size, checksum } = start.saved.unwrap();
+    (upload.sum, upload.salt) = (BodySum { size, checksum }, start.salt);
+    upload
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_d_a_retry_goes_on_from_the_checkpoint_of_an_attempt_that_died() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let (request, body) = (put("a"), random_bytes(40 * MIB + 1));
+    let mut first = resume(&peer, &request).await;
+    assert_eq!(first.sum, BodySum::default());
+    first.send(&body[..36 * MIB]).await;
+    let saved = next_checkpoint(&first).await.unwrap();
+    assert_eq!(saved, sum(&body[..saved.size as usize]));
+    drop(first);
+
+    let mut second = resume(&peer, &request).await;
+    assert!(second.sum.size >= saved.size);
+    second.send(&body[second.sum.size as usize..]).await;
+    let written = second.end().await.unwrap();
+    peer.expect("a", &body).await;
+
+    // Now there is nothing left to send, but the end mark must still be right.
+    assert_eq!(resume(&peer, &request).await.end().await, Ok(written));
+    let mut different = resume(&peer, &request).await;
+    different.sum.checksum ^= 1;
+    assert_eq!(different.end().await, Err(ErrorKind::KeyReused));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_c_an_attempt_that_was_taken_over_reports_its_successors_result() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let (request, body) = (put("a"), random_bytes(2 * MIB));
+    let mut first = peer.begin(request.clone()).await;
+    first.send(&body[..MIB]).await;
+    checkpoint(&first).await.unwrap();
+
+    let mut latecomer = peer.begin(request.clone()).await;
+    latecomer.send(&body[..MIB]).await;
+    assert_eq!(checkpoint(&latecomer).await, Err(ErrorKind::Superseded));
+
+    let mut second = resume(&peer, &request).await;
+    first.send(&body[MIB..]).await;
+    second.send(&body[MIB..]).await;
+    let (first, second) = tokio::join!(first.end(), second.end());
+    assert_eq!(first.unwrap(), second.unwrap());
+    peer.expect("a", &body).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_d_a_stalled_upload_is_sealed_and_checkpointed_and_can_still_end() {
+    let plan = Plan { max_chunk_age: Time::millis(100), ..Plan::default() };
+    let (_cluster, peer) = Cluster::start(plan).await;
+    let body = random_bytes(BLOCK_SIZE + 10);
+    let mut upload = peer.begin(put("a")).await;
+    upload.send(&body[..BLOCK_SIZE]).await;
+    assert_eq!(next_checkpoint(&upload).await, Ok(upload.sum));
+    upload.send(&body[BLOCK_SIZE..]).await;
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    upload.end().await.unwrap();
+    peer.expect("a", &body).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_g_an_object_of_many_chunks_is_read_through_its_manifests() {
+    const CHUNKS: usize = 140;
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(CHUNKS * BLOCK_SIZE);
+    let mut upload = peer.begin(put("a")).await;
+    for block in body.chunks(BLOCK_SIZE) {
+        upload.send(block).await;
+        checkpoint(&upload).await.unwrap();
+    }
+    upload.end().await.unwrap();
+
+    assert!(cluster.layout("a").await.extents.len() <= 64);
+    assert_eq!(cluster.chunks("a").await.len(), CHUNKS + 2);
+    peer.expect("a", &body).await;
+    for start in (5..body.len() - 40_000).step_by(150_001) {
+        let range = Kind::Bounded(Bounded { start: start as u64, end: start as u64 + 40_000 });
+        assert_eq!(peer.range("a", range).await.unwrap(), body[start..start + 40_000]);
+    }
+}

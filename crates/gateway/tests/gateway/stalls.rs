@@ -1,0 +1,54 @@
+//! A stalled stream holds nothing in the gateway, and nothing behind it.
+
+use futures::future::join_all;
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::object::request::Operation;
+use keelhaul_model::units::Size;
+use keelhaul_mux::Credit;
+
+use crate::cluster::{Cluster, Plan, eventually};
+use crate::peer::{MIB, get, put, random_bytes, sum};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_e_stalled_streams_hold_no_pages_and_the_last_slot_still_works() {
+    let (cluster, peer) = Cluster::start(Plan { memory: Size::mib(32), ..Plan::default() }).await;
+    let body = random_bytes(16 * MIB);
+    peer.put("master", &body).await.unwrap();
+    let (mut uploads, mut downloads) = (Vec::new(), Vec::new());
+    for number in 0..63 {
+        let mut upload = peer.begin(put(&number.to_string())).await;
+        upload.send(&body[..16 * BLOCK_SIZE]).await;
+        uploads.push(upload);
+    }
+    for _ in 0..64 {
+        downloads.push(peer.start(get("master")).await.unwrap());
+    }
+    cluster.await_uploaded(body.len() + 63 * 16 * BLOCK_SIZE).await;
+    eventually("no page is held", async || cluster.metric("memory_held_bytes").await == 0.0).await;
+
+    peer.put("busy", &body).await.unwrap();
+    peer.expect("busy", &body).await;
+    assert_eq!(downloads[0].read().await.map(|got| sum(&got)), Ok(sum(&body)));
+    uploads[0].end().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_every_stream_gets_through_a_budget_far_smaller_than_their_demand() {
+    let (_cluster, peer) = Cluster::start(Plan { memory: Size::mib(16), ..Plan::default() }).await;
+    let body = random_bytes(MIB + 1);
+    let round_trip = async |number: u32| {
+        peer.put(&number.to_string(), &body).await.unwrap();
+        peer.expect(&number.to_string(), &body).await;
+    };
+    join_all((0..128).map(round_trip)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_download_with_no_credit_still_gets_its_head() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    peer.put("a", b"bytes").await.unwrap();
+    let nothing = Credit::Exactly(peer.budget.account("").empty_lease());
+    let stream = peer.open(Operation::Get(get("a")), nothing).await;
+    assert!(stream.head().await.unwrap().is_some());
+    assert_eq!(cluster.metric("downloaded_bytes_total").await, 0.0);
+}
