@@ -1,15 +1,15 @@
 //! Writing one chunk: whole, if all its blocks are at hand, or else piece by piece.
 
+use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::Context;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
 use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Request, Seal};
@@ -19,8 +19,10 @@ use keelhaul_mux::Block;
 use prost::Message;
 use tokio::time::{Sleep, sleep};
 
-use crate::copies::Copies;
+use crate::copies::{CaughtUp, Copies};
 use crate::link::Lane;
+use crate::node::Node;
+use crate::quorum::Terms;
 use crate::{Replicas, Upload};
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
@@ -30,6 +32,9 @@ const MAX_APPENDS: usize = 4;
 
 /// How many groups a whole chunk is offered to, and how many maps a seal is tried under.
 const MAX_TRIES: usize = 3;
+
+/// How long a request that nobody waits for is kept up.
+const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Where an upload's chunks go, and what names them.
 pub(crate) struct Destination {
@@ -57,11 +62,13 @@ impl Destination {
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
             let request = self.append_request(&chunk, 0, Some(group.epoch));
-            let copies = Copies::new(&self.replicas, &topology, group);
             let lane = Lane::for_size(chunk.size.into());
-            let Err(error) = copies.seal(group, lane, request, blocks.clone()).await else {
-                return Ok(chunk);
-            };
+            let seals = topology.writers(group).into_iter().map(|node| {
+                let (request, blocks) = (request.clone(), blocks.clone());
+                (node.clone(), async move { node.write(lane, request, blocks).await })
+            });
+            let terms = Terms { group, quorum: topology.quorum(), late_patience: ERRAND_PATIENCE };
+            let Err(error) = self.replicas.seal(terms, seals).await else { return Ok(chunk) };
             tries += 1;
             if tries == MAX_TRIES {
                 return Err(error);
@@ -102,10 +109,11 @@ impl Destination {
 /// nothing on any link. Dropping it unsealed abandons it.
 pub(crate) struct OpenChunk {
     destination: Arc<Destination>,
-    copies: Arc<Copies>,
+    /// Every node that has been sent any of it.
+    nodes: Vec<Arc<Node>>,
+    copies: Copies,
     /// Describes what has been appended so far.
     chunk: Chunk,
-    appends: FuturesUnordered<BoxFuture<'static, Result<(), Error>>>,
     /// Set once, so that a slow upload does not pay for a timer with every block.
     too_old: Pin<Box<Sleep>>,
     cut_short: bool,
@@ -114,35 +122,18 @@ pub(crate) struct OpenChunk {
 
 impl OpenChunk {
     pub(crate) fn new(destination: Arc<Destination>, origin: Position) -> Result<Self, Error> {
-        let replicas = &destination.replicas;
-        let topology = replicas.topology();
+        let topology = destination.replicas.topology();
         let chunk = destination.new_chunk(topology.choose_group()?, origin);
+        let nodes = topology.writers(topology.group(chunk.group)?);
         Ok(Self {
-            copies: Arc::new(Copies::new(replicas, &topology, topology.group(chunk.group)?)),
+            copies: Copies::new(&nodes, topology.quorum()),
+            nodes,
             chunk,
-            appends: FuturesUnordered::new(),
-            too_old: Box::pin(sleep(replicas.0.config.max_chunk_age)),
+            too_old: Box::pin(sleep(destination.replicas.0.config.max_chunk_age)),
             cut_short: false,
             sealed: false,
             destination,
         })
-    }
-
-    /// How many blocks the next append may have.
-    pub(crate) fn room(&self) -> u32 {
-        if self.is_due() || self.appends.len() >= MAX_APPENDS {
-            return 0;
-        }
-        ((MAX_CHUNK_BYTES - self.chunk.size) / BLOCK_BYTES).min(MAX_TRANSFER_BLOCKS)
-    }
-
-    /// Whether it is time to seal. A chunk that has lost a replica is sealed at once: its blocks
-    /// are gone from memory, so losing another would fail the upload.
-    pub(crate) fn is_due(&self) -> bool {
-        self.cut_short
-            || self.chunk.size == MAX_CHUNK_BYTES
-            || !self.chunk.size.is_multiple_of(BLOCK_BYTES)
-            || self.copies.has_lost_one()
     }
 
     /// The offset in the body at which the chunk starts.
@@ -150,45 +141,60 @@ impl OpenChunk {
         self.chunk.origin
     }
 
+    /// How many blocks the next append may have.
+    pub(crate) fn room(&self) -> u32 {
+        if self.is_due() || self.copies.in_flight() >= MAX_APPENDS {
+            return 0;
+        }
+        ((MAX_CHUNK_BYTES - self.chunk.size) / BLOCK_BYTES).min(MAX_TRANSFER_BLOCKS)
+    }
+
+    /// Whether it is time to seal. A chunk that has lost a replica is sealed at once: its blocks
+    /// are gone from memory, so losing another would fail the upload (P5.e).
+    pub(crate) fn is_due(&self) -> bool {
+        self.cut_short
+            || self.chunk.size == MAX_CHUNK_BYTES
+            || !self.chunk.size.is_multiple_of(BLOCK_BYTES)
+            || self.copies.is_degraded()
+    }
+
     pub(crate) fn cut_short(&mut self) {
         self.cut_short = true;
     }
 
-    pub(crate) fn append(&mut self, blocks: Vec<Block>) {
+    pub(crate) fn append(&mut self, blocks: &[Block]) {
         let first_block = self.chunk.size / BLOCK_BYTES;
         let request = self.destination.append_request(&self.chunk, first_block, None);
-        grow(&mut self.chunk, &blocks);
-        let (copies, lane) = (self.copies.clone(), self.lane());
-        self.appends.push(Box::pin(async move { copies.append(lane, request, blocks).await }));
+        grow(&mut self.chunk, blocks);
+        self.copies.append(self.lane(), &request, blocks);
     }
 
-    /// Drives the appends. Returns whether any has ended.
+    /// Drives the appends. Returns whether that has made room for another.
     pub(crate) fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
-        let mut progressed = false;
-        while let Poll::Ready(Some(result)) = self.appends.poll_next_unpin(context) {
-            result?;
-            progressed = true;
-        }
         self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
-        Ok(progressed)
+        self.copies.drive(&self.destination.replicas, context)
     }
 
-    /// Waits for the appends, and then makes the chunk durable.
+    /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
     pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
-        while let Some(result) = self.appends.next().await {
-            result?;
-        }
-        let replicas = &self.destination.replicas;
+        let members = self.copies.close();
+        let (replicas, lane) = (&self.destination.replicas, self.lane());
+        // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
+        let lag = replicas.0.config.replica_lag;
+        let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
         let end = self.chunk.size.div_ceil(BLOCK_BYTES);
         let mut tries = 0;
         loop {
-            // The group may have changed since the chunk was opened. Then only the copies on
-            // nodes that are still its members count.
+            // The group may have changed since the chunk was opened.
             let topology = replicas.topology();
             let group = topology.group(self.chunk.group)?;
             let request = self.destination.append_request(&self.chunk, end, Some(group.epoch));
+            let seals = members.iter().cloned().map(|(node, caught_up)| {
+                (node.clone(), seal_after(caught_up, node, lane, request.clone()))
+            });
+            let terms = Terms { group, quorum: topology.quorum(), late_patience };
             tries += 1;
-            match self.copies.seal(group, self.lane(), request, Vec::new()).await {
+            match replicas.seal(terms, seals).await {
                 Ok(()) => break,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries < MAX_TRIES => {
                     replicas.await_map_after(topology.map.epoch).await;
@@ -208,11 +214,28 @@ impl OpenChunk {
 }
 
 impl Drop for OpenChunk {
+    /// Frees the copies that will never be sealed. An Abandon leaves the others alone.
     fn drop(&mut self) {
-        let request =
-            || self.destination.request(Operation::Abandon(Abandon { id: self.chunk.id }));
-        self.copies.abandon(self.sealed, request);
+        if self.sealed && !self.copies.is_degraded() {
+            return;
+        }
+        let request = self.destination.request(Operation::Abandon(Abandon { id: self.chunk.id }));
+        let nodes = mem::take(&mut self.nodes);
+        self.destination.replicas.run_errand(ERRAND_PATIENCE, async move {
+            let abandon = |node| Node::call(node, Lane::Bulk, request.clone(), Vec::new());
+            join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
+        });
     }
+}
+
+async fn seal_after(
+    caught_up: CaughtUp,
+    node: Arc<Node>,
+    lane: Lane,
+    request: Bytes,
+) -> Result<(), Error> {
+    caught_up.await?;
+    node.write(lane, request, Vec::new()).await
 }
 
 fn grow(chunk: &mut Chunk, blocks: &[Block]) {

@@ -1,194 +1,146 @@
-//! The replicas of a chunk that is being written, and the rule for when enough have answered.
+//! The replicas of an open chunk, each with its own appends in flight.
+//!
+//! A replica that lags is not dropped on the spot. It makes the chunk due for sealing, and stays in
+//! the race until a quorum has sealed. So mistaking a hiccup for a failure never leaves the chunk
+//! one real failure away from being lost.
 
+use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
-use keelhaul_model::cluster::Group;
-use keelhaul_model::{Error, ErrorKind};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use keelhaul_model::Error;
 use keelhaul_mux::Block;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Sleep, sleep};
 
+use crate::Replicas;
 use crate::health::Health;
 use crate::link::Lane;
 use crate::node::Node;
-use crate::topology::Topology;
-use crate::{REQUEST_TIMEOUT, Replicas};
 
-/// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds.
-const SEAL_MARGIN: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(100));
-
-/// How long a request that nobody waits for is kept up. A late seal may hold blocks so long.
-const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
-
-/// A set of a chunk's replicas: bit `n` stands for `nodes[n]`.
-type Set = u32;
+/// Resolves when a replica has answered all its appends.
+pub(crate) type CaughtUp = Shared<BoxFuture<'static, Result<(), Error>>>;
 
 pub(crate) struct Copies {
-    replicas: Replicas,
-    nodes: Vec<Arc<Node>>,
-    quorum: u32,
-    /// The replicas that have taken, or are still taking, all that was sent. It is shared by the
-    /// chunk's appends, so that between them they never leave too many behind.
-    in_step: AtomicU32,
+    /// Those that have refused nothing.
+    members: Vec<Member>,
+    quorum: usize,
+    /// Set while a member has answered fewer appends than the quorum has: how many it must have
+    /// answered, and by when.
+    catch_up: Option<(u32, Pin<Box<Sleep>>)>,
+    is_degraded: bool,
+}
+
+struct Member {
+    node: Arc<Node>,
+    appends: FuturesUnordered<BoxFuture<'static, Result<(), Error>>>,
+    answered: u32,
+    /// It was known to be slow already when the chunk was opened.
+    on_probation: bool,
 }
 
 impl Copies {
-    pub(crate) fn new(replicas: &Replicas, topology: &Topology, group: &Group) -> Self {
-        let mut nodes = topology.writers(group);
-        nodes.truncate(Set::BITS as usize - 1);
-        let in_step = AtomicU32::new((1 << nodes.len()) - 1);
-        Self { replicas: replicas.clone(), nodes, quorum: topology.quorum(), in_step }
+    pub(crate) fn new(nodes: &[Arc<Node>], quorum: usize) -> Self {
+        let member = |node: &Arc<Node>| Member {
+            node: node.clone(),
+            appends: FuturesUnordered::new(),
+            answered: 0,
+            on_probation: node.writes.health() != Health::Good,
+        };
+        let members = nodes.iter().map(member).collect();
+        Self { members, quorum, catch_up: None, is_degraded: false }
     }
 
-    /// Whether a replica has dropped out since the chunk was opened.
-    pub(crate) fn has_lost_one(&self) -> bool {
-        self.in_step().count_ones() < self.nodes.len() as u32
+    /// Whether a replica has failed, or fallen behind.
+    pub(crate) fn is_degraded(&self) -> bool {
+        self.is_degraded
     }
 
-    /// Sends an append to every replica that is in step. One that fails, or lags behind the
-    /// quorum, drops out of the chunk (P5.e, P5.f).
-    pub(crate) async fn append(
-        &self,
-        lane: Lane,
-        request: Bytes,
-        blocks: Vec<Block>,
-    ) -> Result<(), Error> {
-        let mut calls = self.send(self.in_step(), lane, request, blocks);
-        let lag = self.replicas.0.config.replica_lag;
-        let taken = self.gather(&mut calls, &self.in_step, |took| took.max(lag)).await?;
-        for (_, node) in self.members(self.in_step.fetch_and(taken, Relaxed) & !taken) {
-            if node.write_health() < Health::Down {
+    /// The most appends that any replica has yet to answer.
+    pub(crate) fn in_flight(&self) -> usize {
+        self.members.iter().map(|member| member.appends.len()).max().unwrap_or(0)
+    }
+
+    /// Starts the same append on every replica. They share the blocks' pages, each of which is
+    /// free once the last socket has taken it.
+    pub(crate) fn append(&mut self, lane: Lane, request: &Bytes, blocks: &[Block]) {
+        for Member { node, appends, .. } in &mut self.members {
+            let (node, request, blocks) = (node.clone(), request.clone(), blocks.to_vec());
+            appends.push(Box::pin(async move { node.write(lane, request, blocks).await }));
+        }
+    }
+
+    /// Drives the appends. Returns whether any has ended, or fails if too few replicas are left.
+    pub(crate) fn drive(
+        &mut self,
+        replicas: &Replicas,
+        context: &mut Context<'_>,
+    ) -> Result<bool, Error> {
+        let (before, mut failure) = (self.in_flight(), None);
+        self.members.retain_mut(|member| {
+            let Err(error) = member.drive(context) else { return true };
+            replicas.blame(&member.node, &error);
+            failure = Some(error);
+            false
+        });
+        if let Some(error) = failure {
+            self.is_degraded = true;
+            if self.members.len() < self.quorum {
+                return Err(error);
+            }
+        }
+        if !self.is_degraded && self.poll_lag(replicas.0.config.replica_lag, context).is_ready() {
+            self.is_degraded = true;
+            self.note_laggards(replicas);
+        }
+        Ok(self.in_flight() < before)
+    }
+
+    /// Each replica that may still come to hold the whole chunk. No append may follow.
+    pub(crate) fn close(&mut self) -> Vec<(Arc<Node>, CaughtUp)> {
+        let close = |Member { node, appends, .. }| {
+            (node, appends.try_for_each(|()| async { Ok(()) }).boxed().shared())
+        };
+        self.members.drain(..).map(close).collect()
+    }
+
+    /// Ready once a replica has not answered an append that the quorum answered `lag` ago.
+    fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<()> {
+        let counts = || self.members.iter().map(|member| member.answered);
+        let has_quorum =
+            |count: &u32| counts().filter(|other| other >= count).count() >= self.quorum;
+        let (least, by_quorum) = (counts().min(), counts().filter(has_quorum).max());
+        self.catch_up.take_if(|(target, _)| Some(*target) <= least);
+        if let Some(target) = by_quorum.filter(|_| by_quorum > least) {
+            let (_, deadline) = self.catch_up.get_or_insert_with(|| (target, Box::pin(sleep(lag))));
+            return deadline.as_mut().poll(context);
+        }
+        Poll::Pending
+    }
+
+    fn note_laggards(&self, replicas: &Replicas) {
+        let target = self.catch_up.as_ref().map_or(0, |(target, _)| *target);
+        for Member { node, on_probation, .. } in self.members.iter().filter(|m| m.answered < target)
+        {
+            replicas.0.metrics.left_behind.inc();
+            if node.write_health() == Health::Good {
                 tracing::warn!(node = node.name, "leaving a lagging replica behind");
             }
-            self.replicas.0.metrics.left_behind.inc();
-            node.writes.failed();
+            if *on_probation { node.writes.failed() } else { node.writes.lagged() }
+        }
+    }
+}
+
+impl Member {
+    fn drive(&mut self, context: &mut Context<'_>) -> Result<(), Error> {
+        while let Poll::Ready(Some(result)) = self.appends.poll_next_unpin(context) {
+            result?;
+            self.answered += 1;
         }
         Ok(())
-    }
-
-    /// Sends a seal to the replicas that are in step and belong to `group`. Succeeds when all have
-    /// synced the chunk, or when the quorum has and the rest are late (P1).
-    pub(crate) async fn seal(
-        &self,
-        group: &Group,
-        lane: Lane,
-        request: Bytes,
-        blocks: Vec<Block>,
-    ) -> Result<(), Error> {
-        let asked = self
-            .members(self.in_step())
-            .filter(|(_, node)| group.members.contains(&node.id))
-            .fold(0, |set, (bit, _)| set | bit);
-        let mut calls = self.send(asked, lane, request, blocks);
-        // A refused seal may be tried again, so a refusal does not put a replica out of step.
-        let willing = AtomicU32::new(asked);
-        let margin = |took: Duration| took.clamp(SEAL_MARGIN.0, SEAL_MARGIN.1);
-        let synced = self.gather(&mut calls, &willing, margin).await?;
-
-        let willing = willing.into_inner();
-        self.in_step.store(willing, Relaxed);
-        self.members(synced).for_each(|(_, node)| node.writes.was_timely());
-        self.members(willing & !synced).for_each(|(_, node)| node.writes.was_late());
-        if (willing.count_ones() as usize) < group.members.len() {
-            self.replicas.0.metrics.short_chunks.inc();
-        }
-        if !calls.is_empty() {
-            self.replicas.0.metrics.late_seals.inc();
-            self.replicas.run_errand(ERRAND_PATIENCE, calls.for_each(|_| async {}));
-        }
-        Ok(())
-    }
-
-    /// Sends `request`, an Abandon, to the replicas that will never see the chunk sealed.
-    pub(crate) fn abandon(&self, sealed: bool, request: impl FnOnce() -> Bytes) {
-        if sealed && !self.has_lost_one() {
-            return;
-        }
-        let unsealed = if sealed { !self.in_step() } else { Set::MAX };
-        let calls = self.send(unsealed, Lane::Bulk, request(), Vec::new());
-        self.replicas.run_errand(ERRAND_PATIENCE, calls.for_each(|_| async {}));
-    }
-
-    /// Starts the same call to each of `set`. They share the blocks' pages.
-    fn send(
-        &self,
-        set: Set,
-        lane: Lane,
-        request: Bytes,
-        blocks: Vec<Block>,
-    ) -> FuturesUnordered<impl Future<Output = (Set, Result<(), Error>)> + use<>> {
-        let call = |(bit, node): (Set, &Arc<Node>)| {
-            let (node, request, blocks) = (node.clone(), request.clone(), blocks.clone());
-            async move { (bit, node.write(lane, request, blocks).await) }
-        };
-        self.members(set).map(call).collect()
-    }
-
-    /// Waits until every one of `candidates` has accepted, or a quorum has and the rest have had
-    /// their `margin`, which is reckoned from the time that the quorum took. Returns those that
-    /// accepted. Those that fail are taken out of `candidates`.
-    async fn gather(
-        &self,
-        calls: &mut FuturesUnordered<impl Future<Output = (Set, Result<(), Error>)>>,
-        candidates: &AtomicU32,
-        margin: impl Fn(Duration) -> Duration,
-    ) -> Result<Set, Error> {
-        let started = Instant::now();
-        let give_up_at = started + REQUEST_TIMEOUT;
-        let is_quorum = |set: Set| (set & candidates.load(Relaxed)).count_ones() >= self.quorum;
-        let (mut accepted, mut late_at) = (0, None);
-        let mut failure: Option<Box<Error>> = None;
-        while is_quorum(Set::MAX) {
-            if candidates.load(Relaxed) & !accepted == 0 {
-                return Ok(accepted);
-            }
-            let deadline = if is_quorum(accepted) {
-                *late_at.get_or_insert_with(|| Instant::now() + margin(started.elapsed()))
-            } else {
-                give_up_at
-            };
-            match timeout_at(deadline, calls.next()).await {
-                Ok(Some((bit, Ok(())))) => accepted |= bit,
-                Ok(Some((bit, Err(error)))) => {
-                    candidates.fetch_and(!bit, Relaxed);
-                    self.blame(bit, &error);
-                    // A stale epoch is the one failure that the caller can mend.
-                    if failure.as_ref().is_none_or(|first| first.kind != ErrorKind::StaleEpoch) {
-                        failure = Some(Box::new(error));
-                    }
-                }
-                _ if is_quorum(accepted) => return Ok(accepted),
-                // Meanwhile, another append has lost a replica that this one was counting on.
-                Err(_) if deadline != give_up_at => {}
-                _ => break,
-            }
-        }
-        let too_few = || Error::new(ErrorKind::Unavailable, "too few storage nodes answered");
-        Err(failure.map_or_else(too_few, |error| *error))
-    }
-
-    fn blame(&self, set: Set, error: &Error) {
-        tracing::debug!(%error, "a replica refused a write");
-        for (_, node) in self.members(set) {
-            match error.kind {
-                ErrorKind::StaleEpoch => self.replicas.0.map_doubted.notify_one(),
-                ErrorKind::StorageFull | ErrorKind::Internal => node.writes.failed(),
-                // If the link was lost, it is already finding out whether the node is too.
-                _ => node.writes.was_late(),
-            }
-        }
-    }
-
-    fn in_step(&self) -> Set {
-        self.in_step.load(Relaxed)
-    }
-
-    fn members(&self, set: Set) -> impl Iterator<Item = (Set, &Arc<Node>)> {
-        (0..).map(|index| 1 << index).zip(&self.nodes).filter(move |(bit, _)| set & bit != 0)
     }
 }

@@ -57,6 +57,10 @@ impl Conduct {
         }
     }
 
+    pub(crate) fn lagged(&self) {
+        self.slow.start();
+    }
+
     pub(crate) fn failed(&self) {
         self.down.start();
     }

@@ -12,6 +12,7 @@ mod layout;
 mod link;
 mod metrics;
 mod node;
+mod quorum;
 mod read;
 mod reader;
 mod topology;

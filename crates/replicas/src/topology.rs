@@ -50,8 +50,8 @@ impl Topology {
         self.map.groups.get(number as usize).ok_or_else(|| not_in_map(format!("group {number}")))
     }
 
-    pub(crate) fn quorum(&self) -> u32 {
-        self.map.write_quorum.max(1)
+    pub(crate) fn quorum(&self) -> usize {
+        self.map.write_quorum.max(1) as usize
     }
 
     /// Picks the group for a new chunk: the less loaded of two healthy ones, drawn at random.
@@ -86,7 +86,7 @@ impl Topology {
     pub(crate) fn writers(&self, group: &Group) -> Vec<Arc<Node>> {
         let members = || self.nodes(&group.members).cloned();
         let up: Vec<_> = members().filter(|node| node.write_health() < Health::Down).collect();
-        if up.len() >= self.quorum() as usize { up } else { members().collect() }
+        if up.len() >= self.quorum() { up } else { members().collect() }
     }
 
     /// The nodes that may hold `chunk`, in the order in which to ask them.

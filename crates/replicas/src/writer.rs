@@ -83,7 +83,7 @@ impl Writer {
             Some(open) => open,
             none => none.insert(OpenChunk::new(self.destination.clone(), origin)?),
         };
-        open.append(blocks);
+        open.append(&blocks);
         Ok(())
     }
 
@@ -120,8 +120,10 @@ impl Writer {
             match self.open {
                 Some(mut open) => {
                     if !last.is_empty() {
-                        open.append(last);
+                        open.append(&last);
                     }
+                    // Only the replicas' queues may hold the pages now.
+                    drop(last);
                     Box::pin(open.seal()).await.map(Some)
                 }
                 None if last.is_empty() => Ok(None),

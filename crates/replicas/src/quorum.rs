@@ -1,0 +1,90 @@
+//! The rule for when a chunk counts as durable (P1).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use keelhaul_model::cluster::Group;
+use keelhaul_model::{Error, ErrorKind};
+use tokio::time::{Instant, timeout_at};
+
+use crate::node::Node;
+use crate::{REQUEST_TIMEOUT, Replicas};
+
+/// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds.
+const MIN_MARGIN: Duration = Duration::from_millis(2);
+const MAX_MARGIN: Duration = Duration::from_millis(100);
+
+/// What it takes to seal one chunk.
+pub(crate) struct Terms<'a> {
+    pub(crate) group: &'a Group,
+    pub(crate) quorum: usize,
+    /// How long a late seal is kept up after the success, with any blocks that it holds.
+    pub(crate) late_patience: Duration,
+}
+
+impl Replicas {
+    /// Runs one seal for each of some nodes. Succeeds when all have synced the chunk, or when a
+    /// quorum has and the rest have failed or are late. Only the group's members count.
+    pub(crate) async fn seal<F>(
+        &self,
+        terms: Terms<'_>,
+        seals: impl Iterator<Item = (Arc<Node>, F)>,
+    ) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
+        let (mut waiting, mut calls) = (Vec::new(), FuturesUnordered::new());
+        for (node, seal) in seals.filter(|(node, _)| terms.group.members.contains(&node.id)) {
+            waiting.push(node.clone());
+            calls.push(seal.map(move |result| (node, result)));
+        }
+        let started = Instant::now();
+        let (mut synced, mut deadline) = (0, started + REQUEST_TIMEOUT);
+        let mut failure: Option<Box<Error>> = None;
+        while synced + waiting.len() >= terms.quorum
+            && let Ok(Some((node, result))) = timeout_at(deadline, calls.next()).await
+        {
+            waiting.retain(|other| other.id != node.id);
+            if let Err(error) = result {
+                self.blame(&node, &error);
+                // A stale epoch is the one failure that the caller can mend.
+                if failure.as_ref().is_none_or(|first| first.kind != ErrorKind::StaleEpoch) {
+                    failure = Some(Box::new(error));
+                }
+                continue;
+            }
+            node.writes.was_timely();
+            synced += 1;
+            if synced == terms.quorum {
+                deadline = Instant::now() + started.elapsed().clamp(MIN_MARGIN, MAX_MARGIN);
+            }
+        }
+        if synced < terms.quorum {
+            let too_few = || Error::new(ErrorKind::Unavailable, "too few storage nodes answered");
+            return Err(failure.map_or_else(too_few, |error| *error));
+        }
+
+        if synced + waiting.len() < terms.group.members.len() {
+            self.0.metrics.short_chunks.inc();
+        }
+        if !waiting.is_empty() {
+            self.0.metrics.late_seals.inc();
+            waiting.iter().for_each(|node| node.writes.was_late());
+            self.run_errand(terms.late_patience, calls.for_each(|_| async {}));
+        }
+        Ok(())
+    }
+
+    /// Learns what there is to learn from a write that `node` did not accept.
+    pub(crate) fn blame(&self, node: &Node, error: &Error) {
+        tracing::debug!(%error, "a replica did not accept a write");
+        match error.kind {
+            ErrorKind::StaleEpoch => self.0.map_doubted.notify_one(),
+            ErrorKind::StorageFull | ErrorKind::Internal => node.writes.failed(),
+            // If the link was lost, it is already finding out whether the node is too.
+            _ => node.writes.was_late(),
+        }
+    }
+}
