@@ -153,7 +153,7 @@ impl Cluster {
         self.replicas().await.chunks(&self.layout(name).await, &account).await.unwrap()
     }
 
-    /// Whether storage node `id` has sealed `chunk`.
+    /// Whether storage node `id` has sealed `chunk`, whatever state its relay is in.
     pub(crate) async fn has(&self, id: u32, chunk: &Chunk) -> bool {
         let lease = self.inspector.budget().account(TENANT).child().lease(1).await;
         self.replicas().await.read_from(id, chunk, 0, lease).await.is_ok()
@@ -161,7 +161,11 @@ impl Cluster {
 
     async fn replicas(&self) -> Replicas {
         let (tls, budget) = (self.inspector.client_tls(), self.inspector.budget().clone());
-        Replicas::new(tls, budget, self.catalog.watch_map().await, Default::default())
+        let mut map = (*self.catalog.map().await).clone();
+        for (node, relay) in map.storage_nodes.iter_mut().zip(&self.relays) {
+            node.address = relay.target.to_string();
+        }
+        Replicas::new(tls, budget, watch::channel(Arc::new(map)).1, Default::default())
     }
 
     /// Flips a bit wherever storage node `id` has written `bytes`.

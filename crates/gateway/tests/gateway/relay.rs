@@ -16,6 +16,7 @@ pub(crate) enum State {
 
 pub(crate) struct Relay {
     pub(crate) address: SocketAddr,
+    pub(crate) target: SocketAddr,
     state: watch::Sender<State>,
 }
 
@@ -29,7 +30,7 @@ impl Relay {
                 tokio::spawn(carry(near, target, states.clone()));
             }
         });
-        Self { address, state }
+        Self { address, target, state }
     }
 
     pub(crate) fn set(&self, state: State) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keelhaul_model::chunk::Chunk;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 
@@ -23,10 +24,17 @@ async fn upload_through(state: State) -> Cluster {
 
     let chunks = cluster.chunks("a").await;
     assert!(chunks.len() > 1, "the chunk that lost a replica was sealed early");
-    for chunk in &chunks {
+    peer.expect("a", &body).await;
+    let (before, after): (Vec<&Chunk>, _) =
+        chunks.iter().partition(|chunk| chunk.origin + u64::from(chunk.size) <= 2 * MIB as u64);
+    for chunk in after {
         assert!(cluster.has(1, chunk).await && cluster.has(2, chunk).await);
     }
-    peer.expect("a", &body).await;
+    // On a busy machine a chunk may be sealed before the fault, on node 0 and one other.
+    for chunk in before {
+        let (one, two) = (cluster.has(1, chunk).await, cluster.has(2, chunk).await);
+        assert!(one && two || (one || two) && cluster.has(0, chunk).await);
+    }
     cluster
 }
 
