@@ -2,5 +2,14 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test does")]
 
+mod attacks;
+mod budget;
+mod credit;
+mod handshake;
+mod isolation;
+mod raw;
+mod scale;
 mod streams;
 mod support;
+mod trace;
+mod workload;

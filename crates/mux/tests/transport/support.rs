@@ -1,18 +1,22 @@
 //! A server on loopback, and connections to it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_mux::tls::{self, Identity, Trust};
 use keelhaul_mux::{
     Admitted, Block, Budget, Code, Config, Connection, Dialer, Hello, Server, Service, Stream,
+    Usage,
 };
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 pub(crate) const MIB: u64 = 1 << 20;
+pub(crate) const PAGE: u64 = keelhaul_mux::BLOCK_SIZE as u64;
 
 /// Long enough for a loaded machine; only a test that has hung gets there.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -22,6 +26,7 @@ pub(crate) struct Peer {
     pub(crate) address: String,
     pub(crate) budget: Budget,
     pub(crate) trust: Trust,
+    pub(crate) tls: Arc<rustls::ServerConfig>,
     requests: Mutex<mpsc::Receiver<(Bytes, Stream)>>,
     stop: Option<oneshot::Sender<()>>,
     task: JoinHandle<()>,
@@ -57,13 +62,14 @@ impl Peer {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let budget = Budget::new(budget);
-        let server = Server { tls, budget: budget.clone(), config };
+        let server = Server { tls: tls.clone(), budget: budget.clone(), config };
         let (hand_over, requests) = mpsc::channel(1);
         let (stop, stopped) = oneshot::channel();
         let task = tokio::spawn(async move {
             server.serve(listener, Arc::new(HandOver(hand_over)), stopped).await;
         });
-        Self { address, budget, trust, requests: Mutex::new(requests), stop: Some(stop), task }
+        let (requests, stop) = (Mutex::new(requests), Some(stop));
+        Self { address, budget, trust, tls, requests, stop, task }
     }
 
     pub(crate) fn dialer(&self, budget: &Budget, config: Config) -> Dialer {
@@ -78,6 +84,19 @@ impl Peer {
 
     pub(crate) async fn accept(&self) -> (Bytes, Stream) {
         within(self.requests.lock().await.recv()).await.unwrap()
+    }
+
+    /// Gives every request from now on to `handler`, each in a task of its own.
+    pub(crate) fn serve<F>(&mut self, handler: impl Fn(Bytes, Stream) -> F + Send + 'static)
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let mut requests = std::mem::replace(self.requests.get_mut(), mpsc::channel(1).1);
+        tokio::spawn(async move {
+            while let Some((request, stream)) = requests.recv().await {
+                tokio::spawn(handler(request, stream));
+            }
+        });
     }
 
     pub(crate) fn begin_shutdown(&mut self) {
@@ -119,4 +138,30 @@ pub(crate) async fn eventually(mut condition: impl FnMut() -> bool) {
         }
     })
     .await;
+}
+
+/// All that has been taken from a budget.
+pub(crate) fn used(usage: Usage) -> u64 {
+    usage.overhead + usage.granted + usage.held
+}
+
+/// The highest that a figure of a budget has been seen at, looking every millisecond.
+pub(crate) struct Peak(Arc<AtomicU64>);
+
+impl Peak {
+    pub(crate) fn watch(budget: &Budget, figure: fn(Usage) -> u64) -> Self {
+        let peak = Arc::new(AtomicU64::new(0));
+        let (budget, watched) = (budget.clone(), Arc::downgrade(&peak));
+        std::thread::spawn(move || {
+            while let Some(peak) = watched.upgrade() {
+                peak.fetch_max(figure(budget.usage()), Relaxed);
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        Self(peak)
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
 }

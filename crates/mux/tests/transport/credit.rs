@@ -1,0 +1,143 @@
+//! Credit and wake-ups where events cross.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::poll;
+use keelhaul_mux::{Block, Budget, Code, Config, Connection, Credit, Error, Open, Stream};
+use keelhaul_wire::Content;
+
+use crate::raw::{Raw, one_byte_block, open};
+use crate::support::{MIB, PAGE, Peer, block, eventually, pair, used, within};
+use crate::workload::{self, exercise};
+
+/// Every request ends in a cancel, with blocks or grants on their way in both directions.
+async fn cancel_one(connection: &Connection, block: &Block, number: u32) {
+    let by_server = number.is_multiple_of(2);
+    let open = Open {
+        body: vec![block.clone(); 1 + number as usize % 5],
+        end: number.is_multiple_of(3).then(Bytes::new),
+        credit: if number.is_multiple_of(7) { Credit::None } else { Credit::Window },
+        ..Open::new(if by_server { "cancel" } else { "hold" })
+    };
+    let stream = connection.open(open).await.unwrap();
+    if by_server {
+        assert!(matches!(stream.closed().await, Error::Closed { code: Code::CANCELLED, .. }));
+    } else if !number.is_multiple_of(11) {
+        stream.recv().await.unwrap().unwrap();
+    }
+}
+
+async fn serve_until_cancelled(request: Bytes, stream: Stream) -> Result<(), Error> {
+    if request != "cancel" && request != "hold" {
+        return workload::serve(request, stream).await;
+    }
+    while let Some(block) = stream.recv().await? {
+        (0..3).try_for_each(|_| stream.send(block.clone()))?;
+        if request == "cancel" {
+            tokio::task::yield_now().await;
+            return Ok(());
+        }
+    }
+    Err(stream.closed().await)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn p5_c_t_27_after_100_000_cancels_all_credit_is_back() {
+    let (mut peer, connection, budget) = pair().await;
+    peer.serve(serve_until_cancelled);
+    let block = block(&budget, b"in flight").await;
+    let workers = (0..100).map(|worker| {
+        let (connection, block) = (connection.clone(), block.clone());
+        tokio::spawn(async move {
+            for number in 0..1000 {
+                within(cancel_one(&connection, &block, worker * 1000 + number)).await;
+            }
+        })
+    });
+    join_all(workers).await.into_iter().for_each(Result::unwrap);
+    drop(block);
+
+    // All that the client may still send is the opening allowance, page for page.
+    eventually(|| {
+        let (balance, ours, theirs) = (connection.balance(), budget.usage(), peer.budget.usage());
+        (connection.open_streams(), balance.unsettled, balance.unreported) == (0, 0, 0)
+            && (balance.incoming.available(), ours.granted, ours.held, theirs.held) == (0, 0, 0, 0)
+            && balance.outgoing.available() * PAGE == theirs.granted
+            && theirs.granted <= u64::from(Config::default().opening_allowance) * PAGE
+    })
+    .await;
+    let balance = connection.balance();
+    assert!(balance.outgoing.spent > 50_000 && balance.incoming.forfeited > 50_000, "{balance:?}");
+
+    exercise(&connection).await;
+    let slots = (0..128).map(|_| connection.open(Open::new("hold")));
+    drop(within(join_all(slots)).await);
+    drop(connection);
+    eventually(|| used(budget.usage()) + used(peer.budget.usage()) == 0).await;
+}
+
+#[tokio::test]
+async fn p5_b_t_25_a_request_for_credit_outlives_a_take_back_that_came_too_late() {
+    let peer = Peer::start(1024 * MIB, Config::default()).await;
+    let mut raw = Raw::connect(&peer, 1).await;
+    raw.send([(1, open("put"))]).await;
+    let (_, server) = peer.accept().await;
+    let granted = raw.ask(1, 16).await;
+    raw.send([(1, Content::Want { granted, blocks: 1 })]).await;
+    // The blocks were stuck behind others on a slow link. They are valid, and leave no forfeit.
+    assert_eq!(raw.next_on(1).await, Content::Reclaim);
+    raw.send(vec![(1, one_byte_block()); granted as usize]).await;
+    raw.sync().await;
+
+    // Like a gateway, the reader waits for more while its blocks are still being passed on.
+    let mut blocks = Vec::new();
+    assert_eq!(server.recv_many(&mut blocks, 100).await.unwrap() as u64, granted);
+    let mut next = pin!(server.recv());
+    assert!(poll!(&mut next).is_pending());
+    while blocks.pop().is_some() {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    assert!(matches!(raw.next_on(1).await, Content::WindowUpdate { .. }));
+}
+
+#[tokio::test]
+async fn p5_g_t_24_waiting_for_a_head_is_enough_to_get_a_first_page() {
+    let peer = Peer::start(64 * MIB, Config::default()).await;
+    let connection = peer.connect(&Budget::new(240 * 1024)).await;
+    let client =
+        connection.open(Open { credit: Credit::Window, ..Open::new("get") }).await.unwrap();
+    let (_, server) = peer.accept().await;
+    server.send(block(&peer.budget, b"no head").await).unwrap();
+    eventually(|| client.peer_wants() > 0).await;
+    assert_eq!(within(client.head()).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn p4_g_blocks_that_a_late_cancel_drops_are_not_an_end() {
+    let (peer, connection, _budget) = pair().await;
+    let client =
+        connection.open(Open { credit: Credit::Window, ..Open::new("get") }).await.unwrap();
+    let (_, server) = peer.accept().await;
+    server.send(block(&peer.budget, b"unread").await).unwrap();
+    server.finish(Code::OK, Bytes::new());
+    client.answer().await.unwrap();
+    client.cancel();
+    assert!(client.recv().await.is_err());
+}
+
+#[tokio::test]
+async fn retracting_the_last_block_ends_a_flush() {
+    let (peer, connection, _budget) = pair().await;
+    let credit = Credit::Exactly(connection.account().empty_lease());
+    let _client = connection.open(Open { credit, ..Open::new("get") }).await.unwrap();
+    let server = std::sync::Arc::new(peer.accept().await.1);
+    server.send(block(&peer.budget, b"stuck").await).unwrap();
+    let flusher = server.clone();
+    let flush = tokio::spawn(async move { flusher.flushed().await });
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    assert_eq!(server.retract(), 5);
+    within(flush).await.unwrap().unwrap();
+}
