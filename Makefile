@@ -7,7 +7,7 @@ GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod))
 # Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 
-.PHONY: bench build debug demo test lint format setup clean
+.PHONY: bench build debug demo test fuzz lint format setup clean
 
 ## Leaves target/release/keelhaul, with keelhaul-catalog beside it.
 build: setup
@@ -32,6 +32,14 @@ test: setup
 	$(CARGO) test --locked --workspace --no-fail-fast
 	python3 -m unittest bench.test_bench
 	@set -e; for module in $(GO_MODULES); do echo "go test in $$module"; go -C $$module test ./...; done
+
+## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers, and `wire` no unsafe code.
+FUZZ_SECONDS ?= 10
+fuzz: setup
+	scripts/setup fuzz
+	@set -e; for target in $$($(CARGO) fuzz list); do \
+		$(CARGO) fuzz run --sanitizer none --debug-assertions $$target -- \
+			-max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -print_final_stats=1; done
 
 lint: setup
 	scripts/setup rustfmt clippy
