@@ -73,6 +73,10 @@ func (f *front) intercept(
 		}
 	}
 
+	if isTxn && plainReads(txn) {
+		handler = f.engine.readPlainly
+	}
+
 	reign := *f.reign.Load()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -70,7 +70,7 @@ func settings(cfg *config.Config, logger *zap.Logger) etcdconfig.ServerConfig {
 		CompactionBatchLimit:    500,
 		CompactionSleepInterval: 5 * time.Millisecond,
 
-		MaxTxnOps:            4096,
+		MaxTxnOps:            maxTxnOps,
 		MaxRequestBytes:      8 << 20,
 		MaxConcurrentStreams: 4096,
 
