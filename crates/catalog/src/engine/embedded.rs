@@ -74,9 +74,13 @@ impl Drop for Writer {
 
 impl Engine for Store {
     fn read(&self, query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
-        let database = self.database.clone();
         Box::pin(async move {
             let unavailable = |error: &dyn std::error::Error| Fault::Unavailable(error.to_string());
+            // A few keys come from memory, in less time than it takes to wake another thread.
+            if query.span.is_none() {
+                return answer(&self.database, &query).map_err(|error| unavailable(&error));
+            }
+            let database = self.database.clone();
             let answer = tokio::task::spawn_blocking(move || answer(&database, &query)).await;
             answer.map_err(|error| unavailable(&error))?.map_err(|error| unavailable(&error))
         })
