@@ -63,6 +63,10 @@ async fn main() {
         let loads = [Load::Closed(1), Load::Rate(2000), Load::Closed(32), Load::Closed(256)];
         bench.table(&all, &loads).await;
     }
+    if wanted("batching") {
+        let loads = [Load::Rate(2000), Load::Rate(8000), Load::Closed(32), Load::Closed(128)];
+        bench.table(&[Operation::Put, Operation::Get], &loads).await;
+    }
     if wanted("hot") {
         let loads = [Load::Closed(8), Load::Closed(64), Load::Closed(512)];
         Bench::new(&world, &servers, 8).table(&[Operation::HotPut], &loads).await;
