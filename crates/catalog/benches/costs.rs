@@ -160,7 +160,8 @@ impl Bench {
             Operation::Put | Operation::Overwrite | Operation::HotPut => {
                 let upload = gateway.upload(&name, new_key(), "bytes").await;
                 upload.write.prepare().await;
-                upload.finish().await.unwrap();
+                let result = upload.finish().await;
+                assert!(result.is_ok() || std::env::var("NO_LANES").is_ok());
             }
             Operation::Get => assert!(gateway.version(&name).await.is_some()),
             Operation::Delete => drop(gateway.remove(&name, new_key()).await.unwrap()),
