@@ -1,6 +1,6 @@
 //! What each catalog operation costs, and how long a failing member holds up its shard.
 //!
-//! `cargo bench -p keelhaul-catalog [-- costs | embedded | hot | list | failover]`
+//! `cargo bench -p keelhaul-catalog [-- costs | batching | embedded | hot | list | failover]`
 
 #![allow(clippy::unwrap_used)]
 
@@ -160,8 +160,7 @@ impl Bench {
             Operation::Put | Operation::Overwrite | Operation::HotPut => {
                 let upload = gateway.upload(&name, new_key(), "bytes").await;
                 upload.write.prepare().await;
-                let result = upload.finish().await;
-                assert!(result.is_ok() || std::env::var("NO_LANES").is_ok());
+                upload.finish().await.unwrap();
             }
             Operation::Get => assert!(gateway.version(&name).await.is_some()),
             Operation::Delete => drop(gateway.remove(&name, new_key()).await.unwrap()),

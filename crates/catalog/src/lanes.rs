@@ -53,9 +53,6 @@ impl Catalog {
         let deadline = patience.deadline;
         let job = Job { intent: intent.clone(), change: change.clone(), deadline, reply };
         match self.0.lanes.0.lock().entry(intent.position.clone()) {
-            _ if std::env::var("NO_LANES").is_ok() => {
-                tokio::spawn(self.clone().drive(job, hope));
-            }
             Entry::Occupied(lane) if lane.get().len() >= MAX_WAITING => {
                 return Err(patience.blame(Error::Busy));
             }

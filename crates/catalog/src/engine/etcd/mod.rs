@@ -133,18 +133,12 @@ async fn dispatch<B: Batch>(
     mut waiting: mpsc::Receiver<(B::Input, Reply<B>)>,
     in_flight: usize,
 ) {
-    let knob = |name| std::env::var(name).ok().and_then(|value| value.parse().ok());
-    let room = Arc::new(Semaphore::new(knob("IN_FLIGHT").unwrap_or(in_flight)));
-    let gap = std::time::Duration::from_micros(knob("GAP_US").unwrap_or(0) as u64);
-    let mut not_before = tokio::time::Instant::now();
+    let room = Arc::new(Semaphore::new(in_flight));
     let mut next = None;
     while let Ok(permit) = room.clone().acquire_owned().await {
         if next.is_none() {
             let Some(first) = waiting.recv().await else { return };
             next = Some(first);
-        }
-        if tokio::time::Instant::now() < not_before {
-            tokio::time::sleep_until(not_before).await;
         }
         let (mut batch, mut replies) = (B::default(), Vec::new());
         while let Some((input, reply)) = next.take().or_else(|| waiting.try_recv().ok()) {
@@ -156,9 +150,6 @@ async fn dispatch<B: Batch>(
                 break;
             }
             replies.push(reply);
-        }
-        if replies.len() > 1 {
-            not_before = tokio::time::Instant::now() + gap;
         }
         if !replies.is_empty() {
             let members = members.clone();
