@@ -105,6 +105,9 @@ impl Catalog {
     }
 
     /// Whether `upload` can no longer commit. Once true, it stays true.
+    ///
+    /// It may have committed already: only [references](Self::references) read *after* a true
+    /// answer show which of its chunks are garbage.
     pub async fn is_fenced(&self, owner: &Owner, upload: &UploadId) -> Result<bool> {
         let position = self.position_of(owner).await?;
         let check = |view: &mut View<'_>| rules::is_fenced(view, &position, *upload);

@@ -94,10 +94,11 @@ async fn a_standby_takes_over_only_from_a_silent_leader(world: World) {
     assert!(timeout(TERM * 3 / 2, &mut standby).await.is_err());
 
     let _paused = a.tap.pause_after(0);
-    let (second, ()) = tokio::join!(standby, first.lost());
-    second.resign().await;
+    tokio::join!(standby, first.lost());
+
     let forever = Duration::from_secs(3600);
-    timeout(10 * TERM, world.gateway().lead("keeper", "c", forever)).await.unwrap();
+    b.lead("scrubber", "b", forever).await.resign().await;
+    timeout(10 * TERM, world.gateway().lead("scrubber", "c", forever)).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Versions, conditions and replays.
 
 use futures::future::join_all;
+use keelhaul_catalog::engine::{Query, Span};
 use keelhaul_catalog::{Body, Error, Refusal, Source, WriteKey, WriteRequest};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{IdempotencyKey, Metadata};
@@ -10,6 +11,7 @@ use crate::harness::{BUCKET, Counts, World, key, new_key, now_ms, request};
 on_both_engines!(
     an_object_reads_back_as_it_was_committed,
     a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read,
+    a_small_objects_record_is_small,
     overwrites_learn_to_read_ahead,
     conditions_decide_at_the_commit,
     a_hot_name_gets_every_version_once,
@@ -59,6 +61,18 @@ async fn a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read(world: Wo
     }
 }
 
+async fn a_small_objects_record_is_small(world: World) {
+    let name = "jobs/000123/1080p/segment-00000001.ts";
+    world.gateway().put(name, new_key(), &"x".repeat(4096)).await.unwrap();
+    let (cluster, mut sizes) = (world.cluster(Default::default()), Vec::new());
+    for engine in [cluster.root(), cluster.shard(&world.map().shards[1])] {
+        let span = Some(Span { start: "o".into(), end: "p".into(), limit: 1 });
+        let rows = engine.read(Query { keys: vec![], span }).await.unwrap().rows;
+        sizes.extend(rows.iter().map(|(key, value)| (key.len() - name.len(), value.len())));
+    }
+    assert!(sizes[0].0 + sizes[0].1 <= 120, "{sizes:?}");
+}
+
 async fn overwrites_learn_to_read_ahead(world: World) {
     let gateway = world.gateway();
     for _ in 0..3 {
@@ -101,9 +115,8 @@ async fn a_hot_name_gets_every_version_once(world: World) {
     versions.sort_unstable();
     assert_eq!(versions, Vec::from_iter(1..=400));
     assert_eq!(gateways[0].notes().await.len(), 399);
-    // Each of the four has at most one transaction in each race.
     let commits: usize = gateways.iter().map(|gateway| gateway.tap.counts().commits).sum();
-    assert!(commits <= 4 * 400, "{commits} commits");
+    assert!(commits < 400, "{commits} commits");
 }
 
 async fn a_refused_copy_stays_refused(world: World) {
