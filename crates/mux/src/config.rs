@@ -28,6 +28,9 @@ pub struct Config {
     pub max_handshakes: usize,
     /// How long a server that is shutting down lets open streams run.
     pub drain_timeout: Duration,
+    /// The TCP congestion control to ask Linux for. `None` leaves the system's choice. The default
+    /// is CUBIC, because on a fast network BBR's pacing costs the sender a fifth more CPU.
+    pub congestion_control: Option<&'static str>,
 }
 
 impl Default for Config {
@@ -43,6 +46,7 @@ impl Default for Config {
             handshake_timeout: Duration::from_secs(10),
             max_handshakes: 256,
             drain_timeout: Duration::from_secs(10),
+            congestion_control: Some("cubic"),
         }
     }
 }

@@ -14,8 +14,9 @@ use tokio_rustls::TlsConnector;
 
 use crate::budget::{Account, Block, Budget, Lease, Purpose};
 use crate::driver::Driver;
-use crate::socket::{self, CONNECTION_BYTES, Socket};
+use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
+use crate::tcp::Tcp;
 use crate::{Config, Error, Loss, Stream};
 
 /// What the dialling side is charged for an open stream's state.
@@ -74,8 +75,7 @@ impl Dialer {
         if hello.len() > MAX_MESSAGE {
             return Err(invalid("the credentials are too long").into());
         }
-        let tcp = TcpStream::connect(address).await?;
-        socket::tune(&tcp)?;
+        let tcp = Tcp::new(TcpStream::connect(address).await?, &self.config)?;
         let tls = TlsConnector::from(self.tls.clone()).connect(name.to_owned(), tcp).await?;
         let mut socket = Box::new(Socket::new(tls.into())?);
         socket.write_one(Frame::connection(Content::Hello(hello))).await?;

@@ -1,9 +1,10 @@
 //! The task that owns a connection's socket.
 
 use std::future::poll_fn;
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,8 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::Loss;
 use crate::budget::{Buffer, Charge};
-use crate::socket::{Batch, LARGE_BATCH, SMALL_BATCH, Socket};
+use crate::pace::Pace;
+use crate::socket::{Batch, Socket};
 use crate::state::Shared;
 
 /// How long a connection that is closing waits for its last words to be taken.
@@ -24,19 +26,15 @@ pub(crate) struct Driver {
     timer: Pin<Box<Sleep>>,
     frames: Vec<Frame<Buffer>>,
     batch: Batch,
-    /// Pays for batches above the small size, in TLS and again in the kernel.
-    boost: Option<Charge>,
-    /// Whether a batch has been full since the last tick.
-    is_busy: bool,
+    pace: Pace,
     _charge: Charge,
 }
 
 impl Driver {
     pub(crate) fn new(shared: Arc<Shared>, socket: Socket, charge: Charge) -> Self {
-        let mut batch = Batch::default();
-        batch.limit = SMALL_BATCH;
+        let pace = Pace::new(shared.account.budget().clone());
         let (timer, frames) = (Box::pin(sleep(Duration::ZERO)), Vec::new());
-        Self { shared, socket, timer, frames, batch, boost: None, is_busy: false, _charge: charge }
+        Self { shared, socket, timer, frames, batch: Batch::default(), pace, _charge: charge }
     }
 
     /// Runs the connection to its end, giving each new request to `on_open`.
@@ -74,7 +72,7 @@ impl Driver {
         on_open: &mut impl FnMut(StreamId, Bytes),
     ) -> Result<(), Loss> {
         let read = self.socket.poll_read(cx, &mut self.frames);
-        let flushed = self.socket.poll_flush(cx);
+        let flushed = self.poll_flush(cx);
         let is_tick = self.timer.as_mut().poll(cx).is_ready();
 
         let mut opened = Vec::new();
@@ -114,30 +112,27 @@ impl Driver {
             return Ok(false);
         }
         let was_full = self.batch.is_full();
-        self.socket.encrypt(&mut self.batch)?;
-        let is_flushed = self.socket.poll_flush(cx)?.is_ready();
         if was_full {
-            self.resize_batch(is_flushed);
+            self.pace.start_full_batch();
         }
-        Ok(is_flushed && was_full)
+        self.socket.encrypt(&mut self.batch)?;
+        Ok(self.poll_flush(cx)?.is_ready() && was_full)
     }
 
-    /// Long writes save processor time, and short ones save waiting. Whether the kernel took the
-    /// last one whole tells which is scarce.
-    fn resize_batch(&mut self, was_taken_whole: bool) {
-        self.is_busy = true;
-        if self.boost.is_none() {
-            self.boost = self.shared.account.budget().try_charge(2 * LARGE_BATCH as u64);
+    /// Is ready when the last batch has gone to the kernel, and the next has been given its size.
+    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.socket.poll_flush(cx))?;
+        self.pace.flushed();
+        if self.batch.limit != self.pace.batch_size() {
+            self.batch.limit = self.pace.batch_size();
+            self.socket.fit_batches(self.batch.limit)?;
         }
-        self.batch.limit = match was_taken_whole && self.boost.is_some() {
-            true => (self.batch.limit * 2).min(LARGE_BATCH),
-            false => (self.batch.limit / 2).max(SMALL_BATCH),
-        };
+        Poll::Ready(Ok(()))
     }
 
     fn set_timer(&mut self, has_fired: bool, period: Duration, cx: &mut Context<'_>) {
-        if has_fired && !std::mem::take(&mut self.is_busy) && self.socket.is_flushed() {
-            (self.boost, self.batch.limit) = (None, SMALL_BATCH);
+        if has_fired {
+            self.pace.tick();
         }
         let due = Instant::now() + period;
         if has_fired || self.timer.deadline() > due {

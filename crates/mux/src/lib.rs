@@ -18,9 +18,11 @@ mod driver;
 mod error;
 mod io;
 mod listen;
+mod pace;
 mod socket;
 mod state;
 mod stream;
+mod tcp;
 pub mod tls;
 
 pub use budget::{Account, Block, Budget, Charge, Lease, Page, Usage};

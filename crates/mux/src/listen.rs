@@ -21,8 +21,9 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::budget::{Budget, Charge, Purpose};
 use crate::driver::{Driver, LINGER};
-use crate::socket::{self, CONNECTION_BYTES, Socket};
+use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
+use crate::tcp::Tcp;
 use crate::{Config, Loss, Stream};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
@@ -168,12 +169,11 @@ impl Server {
         address: SocketAddr,
         service: &S,
     ) -> Result<Accepted<S::Session>, Loss> {
-        socket::tune(&tcp)?;
         // A peer that says nothing costs no TLS state.
         tcp.readable().await?;
         let handshake_charge =
             self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
-        let tls = TlsAcceptor::from(self.tls.clone()).accept(tcp).await?;
+        let tls = TlsAcceptor::from(self.tls.clone()).accept(Tcp::new(tcp, &self.config)?).await?;
         let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
         let mut socket = Socket::new(tls.into())?;
 

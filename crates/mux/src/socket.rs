@@ -6,11 +6,11 @@ use std::task::{Context, Poll, ready};
 
 use keelhaul_wire::{ALPN, BLOCK_SIZE, Decoder, Frame};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::Loss;
 use crate::budget::{Block, Buffer};
+use crate::tcp::Tcp;
 
 /// What a connection is charged, whatever it is doing:
 ///
@@ -18,36 +18,18 @@ use crate::budget::{Block, Buffer};
 /// |---|---|
 /// | 16 | TLS keys and state, and this crate's |
 /// | 42 | one incoming TLS record, and one unfinished block or message |
-/// | 36 | a [`SMALL_BATCH`], encrypted and waiting for the kernel |
-/// | 54 | the kernel's socket, with [`UNSENT_LIMIT`] and one more batch in it |
+/// | 36 | a small batch, encrypted and waiting for the kernel |
+/// | 54 | the kernel's socket, with one and a half such batches in it |
 /// | 12 | one stream slot |
 ///
 /// What waits in the kernel's receive queue was sent on credit, and is paid for by that.
 pub(crate) const CONNECTION_BYTES: u64 = 160 * 1024;
 
-/// How much unsent data the kernel may hold. Nothing can overtake what has been handed to it.
-#[cfg(target_os = "linux")]
-const UNSENT_LIMIT: u32 = 16 * 1024;
-
-/// The size of a write while the socket is the limit: short, so that a small answer is not kept
-/// waiting.
-pub(crate) const SMALL_BATCH: usize = 2 * BLOCK_SIZE;
-
-/// The size of a write while the processor is the limit: long, for fewer system calls.
-pub(crate) const LARGE_BATCH: usize = 16 * BLOCK_SIZE;
-
 /// How much is read before the other direction, and other tasks, get a turn.
-const READ_TURN_BYTES: usize = 16 * BLOCK_SIZE;
+const READ_TURN_BYTES: usize = 8 * BLOCK_SIZE;
 
 /// The same in frames. Every block takes a whole page, so tiny ones must be counted too.
 const READ_TURN_FRAMES: usize = 64;
-
-/// Sets a TCP socket up for short queues.
-pub(crate) fn tune(tcp: &TcpStream) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(tcp).set_tcp_notsent_lowat(UNSENT_LIMIT)?;
-    tcp.set_nodelay(true)
-}
 
 /// Frames that will be encrypted and written together. Blocks are not copied into it.
 #[derive(Debug, Default)]
@@ -98,13 +80,13 @@ impl Batch {
 }
 
 pub(crate) struct Socket {
-    tls: TlsStream<TcpStream>,
+    tls: TlsStream<Tcp>,
     decoder: Decoder<Buffer>,
 }
 
 impl Socket {
     /// Takes over a socket whose TLS handshake is done.
-    pub(crate) fn new(mut tls: TlsStream<TcpStream>) -> Result<Self, Loss> {
+    pub(crate) fn new(mut tls: TlsStream<Tcp>) -> Result<Self, Loss> {
         if tls.get_ref().1.alpn_protocol() != Some(ALPN) {
             return Err(Loss::WrongProtocol);
         }
@@ -122,8 +104,11 @@ impl Socket {
         cx: &mut Context<'_>,
         frames: &mut Vec<Frame<Buffer>>,
     ) -> Poll<Result<(), Loss>> {
+        self.tls.get_mut().0.reads_ahead = true;
         let mut taken = 0;
-        while taken < READ_TURN_BYTES && frames.len() < READ_TURN_FRAMES {
+        while frames.len() < READ_TURN_FRAMES
+            && (taken < READ_TURN_BYTES || self.tls.get_ref().0.has_read_ahead())
+        {
             taken += ready!(self.poll_decode(cx, frames, READ_TURN_FRAMES))?;
         }
         Poll::Ready(Ok(()))
@@ -180,8 +165,9 @@ impl Socket {
         Pin::new(&mut self.tls).poll_flush(cx)
     }
 
-    pub(crate) fn is_flushed(&self) -> bool {
-        !self.tls.get_ref().1.wants_write()
+    /// Keeps the kernel's queue in proportion to the size of a batch.
+    pub(crate) fn fit_batches(&mut self, size: usize) -> io::Result<()> {
+        self.tls.get_ref().0.limit_unsent(size / 2)
     }
 
     /// Writes one frame, outside the driver's turns.

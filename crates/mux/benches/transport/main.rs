@@ -3,7 +3,8 @@
 //! `cargo bench -p keelhaul-mux -- [cost] [tls] [latency] [stall] [memory]`
 //!
 //! Each end is a process of its own with one thread: this program, started again with a role.
-//! `latency` makes two network namespaces, so it needs root and `iproute2`.
+//! `latency` makes two network namespaces, so it needs root and `iproute2`. `ROUNDS` sets how often
+//! each case is run.
 
 mod client;
 mod report;

@@ -60,6 +60,7 @@ pub(crate) fn memory() -> Result<()> {
 
 /// Each cell is a median and a range.
 fn table(columns: &str, cases: &[Case], rounds: usize, link: Option<&Link>) -> Result<()> {
+    let rounds = env::var("ROUNDS").map_or(Ok(rounds), |text| text.parse())?;
     let keys = tempfile::tempdir()?;
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     let certificate = rcgen::CertificateParams::new(["bench".to_owned()])?.self_signed(&key)?;
