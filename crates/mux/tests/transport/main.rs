@@ -4,6 +4,7 @@
 
 mod attacks;
 mod budget;
+mod chaos;
 mod credit;
 mod handshake;
 mod isolation;
