@@ -1,5 +1,6 @@
 //! Chunks and blocks as the store sees them: checked, and of fixed size where that is possible.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::{Buf, BufMut};
@@ -18,7 +19,7 @@ pub(super) const SMALL_BLOCKS: u32 = SMALL_BYTES / BLOCK_SIZE as u32;
 pub(super) const MAX_BLOCKS: u32 = MAX_CHUNK_BYTES / BLOCK_SIZE as u32;
 
 /// A chunk id, packed so that it sorts by the time of its upload.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Key(pub(super) [u8; 20]);
 
 impl Key {
@@ -31,6 +32,20 @@ impl Key {
 
     pub(super) fn started_ms(self) -> u64 {
         (&self.0[..]).get_u64()
+    }
+}
+
+/// The order of the bytes, without the call to `memcmp` that a derived one would make.
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let (mut ours, mut theirs) = (&self.0[..], &other.0[..]);
+        (ours.get_u128(), ours.get_u32()).cmp(&(theirs.get_u128(), theirs.get_u32()))
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

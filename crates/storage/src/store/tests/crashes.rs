@@ -45,6 +45,71 @@ async fn p1_e_a_failed_sync_dooms_every_open_chunk_that_it_covered() {
     assert!(matches!(bystander.seal(&store, 1).await, Err(Error::Unsynced)));
 }
 
+#[tokio::test]
+async fn p1_e_a_failed_seal_that_a_restart_finds_is_whole_and_stays() {
+    let mut found = 0;
+    // The step is that of the record's sync.
+    for (neighbour, size, step) in [(KIB, 6 * KIB, 2), (SMALL + 1, SMALL + 1, 3)] {
+        for seed in 0..60 {
+            let disk = SimulatedDisk::new(seed);
+            let store = open(&disk);
+            let [neighbour, struck] = [Sample::new(1, neighbour), Sample::new(2, size)];
+            neighbour.put(&store, 1).await.unwrap();
+            struck.append_all(&store).await.unwrap();
+            disk.plan(Fault::Error, step);
+            assert!(struck.seal(&store, 1).await.is_err());
+            // Punch out every free slot, but keep compaction from removing the failed record.
+            store.core.space.note_refusal();
+            store.core.index.write().segments.values_mut().for_each(|usage| usage.pinned = true);
+            reclaim_all(&store).await;
+
+            kill(&disk, store);
+            let store = open(&disk);
+            if list(&store, 0).await.len() == 2 {
+                struck.read_all(&cut_power(&disk, store)).await.unwrap();
+                found += 1;
+            }
+        }
+    }
+    assert!(found > 10);
+}
+
+#[tokio::test]
+async fn a_compaction_cut_short_at_any_step_loses_nothing_and_revives_nothing() {
+    for (fault, restarts) in [(Fault::Halt, true), (Fault::Error, true), (Fault::Error, false)] {
+        for step in 0.. {
+            let disk = SimulatedDisk::new(step.into());
+            let mut store = open(&disk);
+            let samples: Vec<_> = (0..36).map(|number| Sample::new(number, 5 * KIB)).collect();
+            for sample in &samples {
+                sample.put(&store, 1).await.unwrap();
+            }
+            let every_third = |first| samples.iter().skip(first).step_by(3);
+            let keys = |first| every_third(first).map(|sample| sample.label.key).collect();
+            store.remove(0, keys(0)).await.unwrap();
+            store = cut_power(&disk, store);
+
+            disk.plan(fault, step);
+            let was_cut_short = store.reclaim().await.is_err();
+            disk.resume();
+            if restarts {
+                kill(&disk, store);
+                store = open(&disk);
+            }
+            store.remove(0, keys(1)).await.unwrap();
+            let store = cut_power(&disk, store);
+            assert!(list(&store, 0).await.iter().map(key_of).eq::<Vec<_>>(keys(2)));
+            for sample in every_third(2) {
+                sample.read_all(&store).await.unwrap();
+            }
+            if !was_cut_short {
+                assert!(step > 8, "there was no compaction to speak of");
+                break;
+            }
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     /// Writes chunks of these sizes at once, the small ones in pieces if `true`.
