@@ -50,10 +50,11 @@ impl Shelf {
         }
         run.insert(place, sealed);
         if run.len() == MAX_RUN {
-            let upper = run.split_off(MAX_RUN / 2);
-            run.shrink_to_fit();
-            self.bounds.insert(number, upper[0].key);
-            self.runs.insert(number + 1, upper);
+            // The upper half is the one that will grow, so it keeps the allocation. Shrinking that
+            // instead leaves the allocator with scraps that are just too small for any run.
+            let lower = run.drain(..MAX_RUN / 2).collect();
+            self.bounds.insert(number, run[0].key);
+            self.runs.insert(number, lower);
         }
     }
 
@@ -67,7 +68,7 @@ impl Shelf {
                 self.bounds.remove(number.saturating_sub(1));
             }
         } else if run.capacity() - run.len() >= 2 * GROWTH {
-            run.shrink_to_fit();
+            *run = run.clone();
         }
         Some(sealed)
     }
