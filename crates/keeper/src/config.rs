@@ -21,7 +21,8 @@ pub struct Config {
     /// Default: 2 minutes.
     #[serde(default = "seconds::<120>")]
     pub grace: Time,
-    /// How long a storage node may be silent before its groups move to others. Default: 1 minute.
+    /// How long a storage node may be silent, or its disk failing, before its groups move to
+    /// others. Default: 1 minute.
     #[serde(default = "seconds::<60>")]
     pub dead_after: Time,
     /// How long an upload that no gateway is serving keeps its bytes, and can be resumed. Gateways

@@ -1,11 +1,13 @@
 //! What a keeper exports.
 
+use std::sync::atomic::AtomicU64;
+
 use keelhaul_node::Node;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 
-type ByJob = Family<[(&'static str, &'static str); 1], Counter>;
+type ByJob<T = Counter> = Family<[(&'static str, &'static str); 1], T>;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -15,6 +17,7 @@ pub(crate) struct Metrics {
     pub(crate) groups_moving: Gauge,
     pub(crate) passes: ByJob,
     pub(crate) failures: ByJob,
+    pub(crate) last_pass_seconds: ByJob<Gauge<f64, AtomicU64>>,
     pub(crate) repaired_chunks: Counter,
     pub(crate) repaired_bytes: Counter,
     pub(crate) collected_chunks: Counter,
@@ -33,6 +36,8 @@ impl Metrics {
             }
             registry.register("passes", "Passes that a job finished", metrics.passes.clone());
             registry.register("failures", "Passes that failed", metrics.failures.clone());
+            let took = metrics.last_pass_seconds.clone();
+            registry.register("last_pass_seconds", "How long a job's latest pass took", took);
             for (name, help, counter) in [
                 ("repaired_chunks", "Copies made by repairs and moves", &metrics.repaired_chunks),
                 ("repaired_bytes", "The size of those copies", &metrics.repaired_bytes),

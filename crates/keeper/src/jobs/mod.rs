@@ -10,7 +10,7 @@ mod sweep;
 mod watch;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelhaul_catalog::{Cursor, Page};
 
@@ -45,9 +45,12 @@ async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {
     let label = [("job", J::NAME)];
     let passes = keeper.metrics.passes.get_or_create_owned(&label);
     let failures = keeper.metrics.failures.get_or_create_owned(&label);
+    let took = keeper.metrics.last_pass_seconds.get_or_create_owned(&label);
     loop {
+        let started = Instant::now();
         let rest = match job.pass(keeper).await {
             Ok(rest) => {
+                took.set(started.elapsed().as_secs_f64());
                 passes.inc();
                 rest
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::chunk::Health;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use tokio::time::Instant;
 
 use super::Job;
 use super::watch::{Observation, Observations};
@@ -17,11 +18,35 @@ const DOWN_AFTER: Duration = Duration::from_millis(2500);
 
 pub(super) struct Place {
     observations: Observations,
+    /// The nodes whose disks are failing, or did so for too long: which run of the process, and
+    /// since when. An idle disk has nothing to fail at, so only a restart clears a node's name.
+    failing: HashMap<u32, (u64, Instant)>,
 }
 
 impl Place {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations }
+        Self { observations, failing: HashMap::new() }
+    }
+
+    fn standing(&mut self, node: &StorageNode, seen: &Observation, config: &Config) -> Standing {
+        let patience = config.dead_after.0;
+        let Some(status) = seen.survey.status(node.id) else {
+            let is_dead = node.down && seen.silences.get(&node.id) >= Some(&patience);
+            return if is_dead { Standing::Dead } else { Standing::Silent };
+        };
+        let known = self.failing.remove(&node.id).filter(|(run, _)| *run == status.incarnation);
+        let since = known.map_or_else(Instant::now, |(_, since)| since);
+        let is_broken = known.is_some() && since.elapsed() >= patience;
+        if is_broken || status.health() == Health::Failing {
+            self.failing.insert(node.id, (status.incarnation, since));
+        }
+        if is_broken || config.roster.storage.get(&node.name).is_some_and(|listed| listed.drain) {
+            Standing::Draining
+        } else if status.map_epoch > 0 && status.health() == Health::Good {
+            Standing::Fit
+        } else {
+            Standing::Unfit
+        }
     }
 }
 
@@ -39,7 +64,7 @@ impl Job for Place {
             node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
         }
         let standings =
-            next.storage_nodes.iter().map(|n| (n.id, standing(n, &seen, &keeper.config)));
+            next.storage_nodes.iter().map(|n| (n.id, self.standing(n, &seen, &keeper.config)));
         let standings: HashMap<_, _> = standings.collect();
         placement::begin_moves(&mut next, |id| *standings.get(&id).unwrap_or(&Standing::Silent));
 
@@ -56,19 +81,6 @@ impl Job for Place {
             }
         }
         Ok(Duration::ZERO)
-    }
-}
-
-fn standing(node: &StorageNode, seen: &Observation, config: &Config) -> Standing {
-    let is_dead =
-        seen.silences.get(&node.id).is_some_and(|&silence| silence >= config.dead_after.0);
-    let is_draining = config.roster.storage.get(&node.name).is_some_and(|listed| listed.drain);
-    match seen.survey.status(node.id) {
-        None if is_dead && node.down => Standing::Dead,
-        None => Standing::Silent,
-        Some(_) if is_draining => Standing::Draining,
-        Some(status) if status.map_epoch > 0 && status.health() == Health::Good => Standing::Fit,
-        Some(_) => Standing::Unfit,
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, Holding};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::units::Rate;
@@ -40,31 +40,48 @@ pub(super) struct Restore {
 }
 
 impl Restore {
-    /// Says whether the members that answer now have everything.
+    /// Says whether it left nothing to do.
     pub(super) async fn run(&self) -> Result<bool, Error> {
-        let Sighting { number, group, .. } = &self.sighting;
-        let fleet = &self.keeper.fleet;
+        let (fleet, number) = (&self.keeper.fleet, self.sighting.number);
         let (members, holders) = (ids(&self.sighting.members), ids(self.sighting.holders()));
-        if self.sighting.is_moving() {
-            try_join_all(holders.iter().map(|&node| fleet.fence(node, *number, group.epoch)))
-                .await?;
-        }
+        let fenced = if self.sighting.is_moving() { Some(self.fence().await) } else { None };
 
         let is_short = |copies: &Copies| members.iter().any(|&node| !copies.is_intact_on(node));
-        let mut comparison = Comparison::start(fleet, *number, &holders).await?;
+        let mut comparison = Comparison::start(fleet, number, &holders).await?;
         let mut whole = true;
         while let Some(short) = comparison.next(is_short, [SECOND_LOOK]).await? {
             whole &= self.copy(short, &members).await?;
         }
 
-        if whole && self.sighting.is_moving() && self.sighting.can_finish_move() {
-            self.retire_leavers().await?;
-            // If this is cut short, the rest are strays, and get the same treatment again.
-            let outsiders = holders.iter().filter(|node| !members.contains(node));
-            try_join_all(outsiders.map(|&node| fleet.drop_group(node, *number, group.epoch)))
-                .await?;
+        let Some(fenced) = fenced else { return Ok(whole) };
+        if !(whole && fenced.can_finish_move()) {
+            return Ok(false);
         }
-        Ok(whole)
+        self.retire_leavers().await?;
+        // If this is cut short, the rest are strays, and get the same treatment again.
+        let outsiders = ids(fenced.leavers.iter().chain(&fenced.strays)).into_iter();
+        try_join_all(outsiders.map(|node| fleet.drop_group(node, number, fenced.group.epoch)))
+            .await?;
+        Ok(true)
+    }
+
+    /// Gives the sighting of just the nodes that are now fenced. A node whose disk is too sick to
+    /// record a fence is still worth copying from, but proves nothing.
+    async fn fence(&self) -> Sighting {
+        let Sighting { number, group, .. } = &self.sighting;
+        let fence = async |node| {
+            let fenced = self.keeper.fleet.fence(node, *number, group.epoch).await;
+            fenced
+                .inspect_err(|error| tracing::warn!(group = number, %error, "cannot fence"))
+                .ok()?;
+            Some(node)
+        };
+        let done = join_all(ids(self.sighting.holders()).into_iter().map(fence)).await;
+        let mut fenced = self.sighting.clone();
+        for nodes in [&mut fenced.members, &mut fenced.leavers, &mut fenced.strays] {
+            nodes.retain(|(node, _)| done.contains(&Some(*node)));
+        }
+        fenced
     }
 
     /// Says whether every member now has each of these chunks, garbage aside.
@@ -75,8 +92,9 @@ impl Restore {
         let mut short = self.keeper.delete_orphans(self.sighting.number, lone, |_| false).await;
         short.extend::<Vec<_>>(rest);
 
-        let results = try_join_all(members.iter().map(|&member| self.fill(member, &short))).await?;
-        Ok(results.into_iter().all(|whole| whole))
+        // One member's trouble must not cut short another's copying.
+        let results = join_all(members.iter().map(|&member| self.fill(member, &short))).await;
+        results.into_iter().try_fold(true, |whole, filled| Ok(filled? && whole))
     }
 
     async fn fill(&self, member: u32, short: &[Copies]) -> Result<bool, Error> {

@@ -1,0 +1,147 @@
+//! What is no longer needed goes, and nothing else does.
+
+use std::process::Command;
+
+use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
+use keelhaul_testkit::{Cluster, wait_until};
+
+use crate::harness::{BUCKET, Harness, MIB, body, held_bytes};
+
+/// More than one chunk, so that an upload of it has sealed one before it ends.
+const LONG: usize = 40 * MIB;
+
+#[test]
+fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free() {
+    let cluster = Harness::start(Cluster::builder().set("keeper.grace=1h"));
+    let pinned = || {
+        let options = GetOptions { version: Some(1), ..GetOptions::default() };
+        let read = async { cluster.client.get(BUCKET, "hot/0", options).await?.bytes().await };
+        cluster.runtime.block_on(read).map_err(|error| error.kind())
+    };
+    cluster.fill("hot", 50);
+    let first = pinned().unwrap();
+    (0..4).for_each(|_| cluster.fill("hot", 50));
+    cluster.fill("deleted", 50);
+    cluster.delete("deleted");
+
+    // A new leader begins with a pass.
+    let (leader, _) = cluster.keepers();
+    cluster.terminate(leader);
+    wait_until("it has", || cluster.keeper_metric(r#"passes_total{job="collect"}"#) > 0.0);
+    assert!(pinned().unwrap() == first);
+
+    cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.run(&["cluster", "up", dir, "--detach", "--set", "keeper.grace=1s"]);
+    cluster.wait_exact();
+    assert_eq!(pinned().err(), Some(ErrorKind::VersionGone));
+    cluster.verify();
+}
+
+#[test]
+fn p2_f_a_dead_attempt_is_cleaned_up_and_its_successful_retry_is_not() {
+    let cluster = Harness::start(Cluster::builder().set("keeper.abandon_after=15s"));
+    let keyed = |resume| PutOptions { key: Some(Key::new("job-1")), resume, ..Default::default() };
+    cluster.runtime.block_on(async {
+        let mut attempts = Vec::new();
+        for name in ["abandoned", "resumed", "begun-again"] {
+            let mut attempt = cluster.client.upload(BUCKET, name, None, keyed(false));
+            attempt.write(body(1, LONG)).await.unwrap();
+            attempts.push(attempt);
+        }
+        cluster
+            .wait_status("each has sealed a chunk", |status| status["chunks"].as_u64() >= Some(3));
+        // So that the gateway has no chance to tidy up.
+        cluster.kill("gateway-0");
+    });
+    cluster.start_node("gateway-0");
+    for (name, resume) in [("resumed", true), ("begun-again", false)] {
+        cluster
+            .runtime
+            .block_on(cluster.client.put(BUCKET, name, body(1, LONG), keyed(resume)))
+            .unwrap();
+        cluster.record(name, 1, LONG);
+    }
+    cluster.wait_exact();
+    cluster.verify();
+}
+
+#[test]
+fn p1_d_an_upload_that_outlives_the_collectors_patience_fails_or_is_whole() {
+    let cluster = Harness::start(Cluster::builder().set("keeper.abandon_after=2s"));
+    let ending = cluster.runtime.block_on(async {
+        let bytes = body(1, LONG + MIB);
+        let mut upload = cluster.client.upload(BUCKET, "slow", None, PutOptions::default());
+        upload.write(bytes.slice(..LONG)).await?;
+        let reclaimed = || ["collected", "orphan"].map(|how| format!("{how}_chunks_total"));
+        wait_until("its first chunk is reclaimed", || {
+            reclaimed().iter().any(|metric| cluster.keeper_metric(metric) > 0.0)
+        });
+        upload.write(bytes.slice(LONG..)).await?;
+        upload.finish().await
+    });
+    if ending.is_ok() {
+        cluster.record("slow", 1, LONG + MIB);
+    } else {
+        let head = cluster.runtime.block_on(cluster.client.head(BUCKET, "slow", None));
+        assert_eq!(head.unwrap_err().kind(), ErrorKind::NotFound);
+    }
+    cluster.verify();
+    cluster.wait_exact();
+}
+
+#[test]
+fn p2_f_what_an_old_disk_brings_back_is_deleted_and_not_copied() {
+    let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=1s"));
+    cluster.fill("kept", 50);
+    cluster.fill("deleted", 200);
+    cluster.wait_healthy();
+    cluster.terminate("storage-0");
+    let (disk, backup) = (cluster.node("storage-0").data_dir, cluster.dir().join("backup"));
+    assert!(Command::new("cp").arg("-a").arg(&disk).arg(&backup).status().unwrap().success());
+    cluster.start_node("storage-0");
+    cluster.wait_healthy();
+
+    cluster.delete("deleted");
+    cluster.wait_exact();
+    let chunks = || cluster.admin_status()["chunks"].as_f64().unwrap();
+    let older = chunks();
+    cluster.fill("newer", 30);
+    cluster.wait_exact();
+    let held = held_bytes(&cluster.admin_status());
+    let copies_due = cluster.keeper_metric("repaired_chunks_total") + chunks() - older;
+
+    cluster.wipe("storage-0");
+    std::fs::rename(backup, disk).unwrap();
+    cluster.start_node("storage-0");
+    cluster.wait_healthy();
+    assert_eq!(held_bytes(&cluster.admin_status()), held);
+    wait_until("only the newer chunks were copied", || {
+        cluster.keeper_metric("repaired_chunks_total") == copies_due
+    });
+    cluster.wipe("storage-1");
+    cluster.wipe("storage-2");
+    cluster.verify();
+}
+
+#[test]
+fn p3_g_a_retry_whose_receipt_was_purged_is_refused_and_not_applied_again() {
+    let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.retention=5s"));
+    cluster.runtime.block_on(async {
+        let client = &cluster.client;
+        let key = client.new_key().await.unwrap();
+        let put = async || {
+            let options = PutOptions { key: Some(key.clone()), ..PutOptions::default() };
+            client.put(BUCKET, "once", body(1, 100), options).await
+        };
+        put().await.unwrap();
+        client.delete(BUCKET, "once", Default::default()).await.unwrap();
+        // The receipts of the bucket, the put and the delete, and the tombstone.
+        wait_until("all are purged", || cluster.keeper_metric("purged_records_total") >= 4.0);
+        assert_eq!(put().await.unwrap_err().kind(), ErrorKind::KeyExpired);
+        assert_eq!(
+            client.head(BUCKET, "once", None).await.unwrap_err().kind(),
+            ErrorKind::NotFound
+        );
+    });
+}

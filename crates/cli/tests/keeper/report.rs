@@ -1,0 +1,43 @@
+//! `healthy` is leave to stop the next node.
+
+use keelhaul_testkit::Cluster;
+
+use crate::harness::Harness;
+
+#[test]
+fn it_is_never_healthy_just_after_a_node_of_any_role_has_stopped() {
+    let cluster = Harness::start(Cluster::builder());
+    cluster.fill("objects", 20);
+    for node in ["storage-1", "catalog-0-2", "keeper-0"] {
+        cluster.wait_healthy();
+        cluster.kill(node);
+        assert_eq!(cluster.admin_status()["healthy"], false, "{node} is dead");
+        cluster.start_node(node);
+    }
+    for node in ["storage-2", "catalog-0-1", "keeper-1"] {
+        cluster.wait_healthy();
+        cluster.pause(node);
+        assert_eq!(cluster.admin_status()["healthy"], false, "{node} is paused");
+        cluster.resume(node);
+    }
+    cluster.wait_healthy();
+}
+
+#[test]
+fn it_is_healthy_under_load_but_not_while_a_node_that_is_up_lacks_chunks() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.fill("objects", 200);
+    cluster.under_load(|| (0..5).for_each(|_| cluster.wait_healthy()));
+
+    cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
+    cluster.wipe("storage-0");
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.run(&["cluster", "up", dir, "--detach", "--set", "keeper.repair_rate=1B/s"]);
+    let status = cluster.admin_status();
+    assert_eq!(status["healthy"], false);
+    assert!(status["under_replicated_chunks"].as_u64() > Some(150), "{status:#}");
+    assert!(
+        status["nodes"].as_array().unwrap().iter().all(|node| node["up"] == true),
+        "{status:#}"
+    );
+}
