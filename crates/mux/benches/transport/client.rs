@@ -36,7 +36,7 @@ pub(crate) async fn run(target: &Target<'_>, test: &[&str]) -> Result<Vec<f64>> 
     match *test {
         ["cost", streams] => cost(target, target.connect(&budget).await?, streams.parse()?).await,
         ["latency", size] => latency(target.connect(&budget).await?, size.parse()?).await,
-        ["stall", way, end] => stall(target.connect(&budget).await?, stalling(way, end)).await,
+        ["stall", way, end] => stall(target, stalling(way, end)).await,
         ["memory", way, end] => memory(target, stalling(way, end)).await,
         _ => bail!("unknown test"),
     }
@@ -128,25 +128,30 @@ async fn latency(client: Client, size: u64) -> Result<Vec<f64>> {
     Ok(vec![percentile(50), percentile(99), 100.0 * gigabytes / seconds / CEILING])
 }
 
-/// One stream's GB/s alone, then beside 127 that ran fast and stopped, and the percentage kept.
-async fn stall(client: Client, stalling: impl Fn(u64) -> Transfer) -> Result<Vec<f64>> {
-    let speed = async || {
-        let mut load = Load::default();
-        load.add(&client, stalling(ENDLESS), 1);
-        sleep(WARM_UP).await;
-        load.measure(MEASURED).await.map(|(gigabytes, seconds)| gigabytes / seconds)
-    };
-    let alone = speed().await?;
+/// One stream's GB/s on a connection of its own, then beside 127 that ran fast and stopped, and the
+/// percentage kept. The two are timed in short turns, because a machine's speed drifts.
+async fn stall(target: &Target<'_>, stalling: impl Fn(u64) -> Transfer) -> Result<Vec<f64>> {
+    const TURN: Duration = Duration::from_millis(150);
+
+    let empty = target.connect(&Budget::new(1024 * MIB)).await?;
+    let crowded = target.connect(&Budget::new(1024 * MIB)).await?;
     // One after another, so that each has the connection to itself and its window grows fully.
     let mut stalled = Load::default();
     for count in 1..=127 {
-        stalled.add(&client, stalling(16 * MIB), 1);
+        stalled.add(&crowded, stalling(16 * MIB), 1);
         while stalled.moved.load(Relaxed) < count * 16 * MIB {
             sleep(Duration::from_millis(1)).await;
         }
     }
-    let beside = speed().await?;
-    Ok(vec![alone, beside, 100.0 * beside / alone])
+    let mut speeds = [0.0; 2];
+    for turn in 0..32 {
+        let mut load = Load::default();
+        load.add([&empty, &crowded][turn % 2], stalling(ENDLESS), 1);
+        sleep(TURN / 3).await;
+        let (gigabytes, seconds) = load.measure(TURN).await?;
+        speeds[turn % 2] += gigabytes / seconds / 16.0;
+    }
+    Ok(vec![speeds[0], speeds[1], 100.0 * speeds[1] / speeds[0]])
 }
 
 /// The server's resident and socket memory in MiB: idle, and at its most while 7,680 streams on 60
