@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelhaul_model::ErrorKind;
+use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Account, Budget};
 use tokio::task::JoinSet;
 
@@ -22,6 +22,8 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) limits: Limits,
     pub(crate) place: Option<usize>,
+    /// In blocks.
+    pub(crate) read_ahead: Option<u32>,
     pub(crate) observer: Option<Arc<dyn Observer>>,
 }
 
@@ -84,7 +86,7 @@ impl Builder {
             _tasks: tasks,
         };
         let limits = Limits { timeout: config.timeout, deadline: None };
-        Ok(Client { shared: Arc::new(shared), limits, place: None, observer })
+        Ok(Client { shared: Arc::new(shared), limits, place: None, read_ahead: None, observer })
     }
 }
 
@@ -125,6 +127,18 @@ impl Client {
     #[must_use]
     pub fn with_deadline(&self, deadline: Instant) -> Self {
         Self { limits: Limits { deadline: Some(deadline.into()), ..self.limits }, ..self.clone() }
+    }
+
+    /// A view whose downloads fetch at most `bytes` ahead of their reader, in whole blocks of
+    /// 16 KiB, and keep their streams however short memory is.
+    ///
+    /// It is for thousands of slow readers at once. Left to itself, each starts with as large a
+    /// window as a fast one, and then has its stream closed and reopened to free the memory. With
+    /// less than a block, each block costs a round trip, and a paused download holds no bytes.
+    #[must_use]
+    pub fn with_read_ahead(&self, bytes: u64) -> Self {
+        let blocks = u32::try_from(bytes / BLOCK_SIZE as u64).unwrap_or(u32::MAX);
+        Self { read_ahead: Some(blocks), ..self.clone() }
     }
 
     /// A view whose attempts and streams go to `observer`, in place of the builder's.

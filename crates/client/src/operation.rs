@@ -81,7 +81,10 @@ impl Operation {
                 request: request.encode_to_vec().into(),
                 body: opening.body.clone(),
                 end: opening.end.clone(),
-                credit: if opening.expects_body { Credit::Window } else { Credit::None },
+                credit: match opening.expects_body {
+                    true => self.client.read_ahead.map_or(Credit::Window, Credit::Within),
+                    false => Credit::None,
+                },
             })
         };
         let route = Route { place: self.client.place, avoid: self.avoid.as_deref() };

@@ -112,6 +112,9 @@ pub enum Credit {
     None,
     /// A first window, which then follows demand.
     Window,
+    /// The same, but never of more than so many blocks. With 0, a block is asked for only when the
+    /// reader is waiting for it, so a slow reader costs no page at all.
+    Within(u32),
     /// These pages and no more. What arrives stays charged to the lease's account, so a gateway's
     /// reads count against the client that they are for.
     Exactly(Lease),

@@ -19,8 +19,8 @@ use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
 use self::cursor::Cursor;
-use self::relief::Berth;
 pub(crate) use self::relief::Downloads;
+use self::relief::{Berth, Moored};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
@@ -39,7 +39,10 @@ impl Client {
         let mut fetcher = Fetcher { operation: Operation::read(self), bucket, name };
         let accept = |start| Cursor::new(start, &options);
         let (exchange, cursor) = fetcher.open(&options, accept).await?;
-        let berth = self.shared.downloads.moor(exchange);
+        let berth = Arc::new(Berth::new(Moored { exchange: Some(exchange), unread_since: None }));
+        if self.read_ahead.is_none() {
+            self.shared.downloads.watch(&berth);
+        }
         let mut download = Download { fetcher, cursor, berth, error: None };
         download.close_if_done();
         Ok(download)

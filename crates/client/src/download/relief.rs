@@ -38,8 +38,7 @@ pub(super) struct Moored {
 pub(crate) struct Downloads(Mutex<Vec<Weak<Berth>>>);
 
 impl Downloads {
-    pub(super) fn moor(&self, exchange: Exchange) -> Arc<Berth> {
-        let berth = Arc::new(Mutex::new(Moored { exchange: Some(exchange), unread_since: None }));
+    pub(super) fn watch(&self, berth: &Arc<Berth>) {
         let mut berths = self.0.lock();
         if berths.len() == berths.capacity() {
             berths.retain(|berth| berth.strong_count() > 0);
@@ -47,8 +46,7 @@ impl Downloads {
             let live = berths.len();
             berths.reserve(live);
         }
-        berths.push(Arc::downgrade(&berth));
-        berth
+        berths.push(Arc::downgrade(berth));
     }
 
     /// Runs for as long as the client does.

@@ -25,11 +25,12 @@ impl State {
             return Err(Error::Unsent(loss));
         }
         let id = self.wire.open(open.request).ok_or(Error::Unsent(Loss::Closed))?;
+        let following =
+            || Window::following(self.account.child().empty_lease(), self.bounds().first);
         let window = match open.credit {
             Credit::None => None,
-            Credit::Window => {
-                Some(Window::following(self.account.child().empty_lease(), self.bounds().first))
-            }
+            Credit::Window => Some(following()),
+            Credit::Within(blocks) => Some(following().limited(blocks)),
             Credit::Exactly(lease) => {
                 self.wire.grant(id, lease.pages());
                 Some(Window::fixed(lease))

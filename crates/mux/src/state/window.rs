@@ -19,6 +19,12 @@ pub(super) struct Bounds {
     pub(super) largest: u32,
 }
 
+impl Bounds {
+    fn within(self, limit: u32) -> Self {
+        Self { first: self.first.min(limit), largest: self.largest.min(limit) }
+    }
+}
+
 /// The receiving half of a stream.
 #[derive(Debug)]
 pub(super) struct Window {
@@ -29,6 +35,8 @@ pub(super) struct Window {
     renews: bool,
     /// Zero until the peer asks, and again after a take-back.
     size: u32,
+    /// The application's own bound on `size`.
+    limit: u32,
     /// Blocks that the peer has asked for since the last grant.
     pub(super) wanted: u32,
     /// What has happened since `size` last had a chance to change.
@@ -64,7 +72,12 @@ impl Window {
     /// A window of `size` that follows demand, of which `credit` has been granted.
     pub(super) fn following(credit: Lease, size: u32) -> Self {
         let (unread, round, idle) = Default::default();
-        Self { credit, unread, renews: true, size, wanted: 0, round, idle }
+        Self { credit, unread, renews: true, size, limit: u32::MAX, wanted: 0, round, idle }
+    }
+
+    /// Never larger than `limit`. At zero, every block is asked for by a reader that is waiting.
+    pub(super) fn limited(self, limit: u32) -> Self {
+        Self { size: self.size.min(limit), limit, ..self }
     }
 
     /// Exactly this credit, and no more.
@@ -85,6 +98,7 @@ impl Window {
     }
 
     pub(super) fn sender_waits(&mut self, blocks: u32, answered: bool, bounds: Bounds) {
+        let bounds = bounds.within(self.limit);
         self.round.sender_waited = true;
         self.idle = Idle::default();
         if !answered {
@@ -104,6 +118,7 @@ impl Window {
         if !self.renews {
             return 0;
         }
+        let bounds = bounds.within(self.limit);
         self.resize(bounds);
         if self.credit.pages() == 0 {
             // The peer asks once for each grant, so a request made before a take-back still stands,
@@ -146,7 +161,7 @@ impl Window {
         let held = self.account().held();
         let is_stuck = self.wanted > 0 && self.credit.pages() == 0 && self.unread.is_empty();
         let step = if is_stuck { 1 } else { step(held) };
-        (self.renews && self.size > 0 && held > 0).then(|| held + 1 - step)
+        (self.renews && (self.size > 0 || self.limit == 0) && held > 0).then(|| held + 1 - step)
     }
 
     /// Whether the stream cannot move without a page from the reserve.

@@ -141,3 +141,24 @@ async fn retracting_the_last_block_ends_a_flush() {
     assert_eq!(server.retract(), 5);
     within(flush).await.unwrap().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_limited_window_keeps_to_its_limit_and_delivers_everything() {
+    let (peer, connection, budget) = pair().await;
+    for limit in [0, 1, 3] {
+        let open = Open { end: Some(Bytes::new()), credit: Credit::Within(limit), ..Open::new("") };
+        let download = connection.open(open).await.unwrap();
+        let (_, served) = peer.accept().await;
+        let block = block(&peer.budget, b"slowly").await;
+        (0..50).for_each(|_| served.send(block.clone()).unwrap());
+        served.finish(Code::OK, Bytes::new());
+
+        for _ in 0..50 {
+            drop(within(download.recv()).await.unwrap().unwrap());
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            let usage = budget.usage();
+            assert!(usage.granted + usage.held <= u64::from(limit) * PAGE, "{limit}: {usage:?}");
+        }
+        assert!(within(download.recv()).await.unwrap().is_none());
+    }
+}
