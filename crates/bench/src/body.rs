@@ -56,10 +56,23 @@ impl<'a> Producer<'a> {
             self.content.fill(offset, buffer);
             offset += buffer.len() as u64;
         }
+        if offset == self.length() {
+            self.last_byte.get_or_insert_with(Instant::now);
+        } else {
+            self.count_to(offset);
+        }
+    }
+
+    /// The store has the whole body. Its last piece counts only now: a small body is taken before
+    /// there is a connection to send it on, and would be "delivered" to a store that is down.
+    pub(crate) fn arrived(&mut self) {
+        self.count_to(self.length());
+    }
+
+    fn count_to(&mut self, offset: u64) {
         if offset > self.produced {
             self.meter.inspect(|meter| meter.moved(offset - self.produced));
             self.produced = offset;
-            self.last_byte = (offset == self.length()).then(Instant::now);
         }
     }
 }
@@ -91,6 +104,10 @@ impl<'a> Consumer<'a> {
     ) -> Self {
         let (content, first_byte, found) = (None, None, None);
         Self { seed, key, flow, meter, start, content, checked: 0, consumed: 0, first_byte, found }
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.flow.is_slow()
     }
 
     /// The object offsets that are still to come.

@@ -60,7 +60,7 @@ impl Traffic {
             position,
             timeline,
             window: timeline.window(&class),
-            meter: Meter::new(timeline),
+            meter: Meter::new(timeline, class.is_slow()),
             streams: connections.count() as u64 * u64::from(class.streams),
             turn: AtomicU64::new(0),
             runtime: runtime.clone(),

@@ -14,10 +14,13 @@ use crate::timeline::Timeline;
 /// How many different failures a class quotes.
 const MAX_REASONS: usize = 8;
 
-/// One class's figures. An operation counts if it ends after the warm-up, and it belongs to the
-/// second of its intended start. Bytes belong to the second in which they move.
+/// One class's figures. An operation belongs to the second of its intended start, and bytes to the
+/// second in which they move.
 pub(crate) struct Meter {
     timeline: Timeline,
+    /// Paced operations may last longer than the run, so those from the warm-up count if they end
+    /// after it. In any class, so do failures.
+    is_slow: bool,
     seconds: Box<[Second]>,
     first_byte: Recorder,
     commit: Recorder,
@@ -51,10 +54,11 @@ pub(crate) enum Milestone {
 }
 
 impl Meter {
-    pub(crate) fn new(timeline: Timeline) -> Self {
+    pub(crate) fn new(timeline: Timeline, is_slow: bool) -> Self {
         let zero = AtomicU64::default;
         Self {
             timeline,
+            is_slow,
             seconds: (0..timeline.seconds()).map(|_| Second::default()).collect(),
             first_byte: Recorder::default(),
             commit: Recorder::default(),
@@ -104,7 +108,7 @@ impl Meter {
         if let Some(failure) = failure.filter(|failure| failure.is_fault()) {
             return self.failed(intended, failure, got_to);
         }
-        if now < self.timeline.zero {
+        if (if self.is_slow { now } else { intended }) < self.timeline.zero {
             return;
         }
         match got_to {

@@ -165,6 +165,9 @@ impl<'a> Operation<'a> {
         let write = self.id.to_string();
         let written = self.in_time(|| self.connection.put(request, &write, &mut body)).await;
         *got_to = Milestone::LastByte(body.last_byte);
+        if matches!(written, Ok(_) | Err(Failure::ConditionFailed)) {
+            body.arrived();
+        }
         answer.object.insert(written?).check_size(&self.key)
     }
 

@@ -100,7 +100,7 @@ async fn prepare(
     } else {
         // Time to set up the streams, so that the first arrivals are not late.
         let streams = session.clients.iter().map(|client| {
-            client.connections.len() as u32 * session.workload.streams_of(client.number)
+            client.connections.len() as u32 * session.workload.streams_of(client.number, |_| true)
         });
         Instant::now() + Duration::from_millis(10) + Duration::from_micros(5) * streams.sum()
     };

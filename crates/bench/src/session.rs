@@ -12,9 +12,9 @@ use crate::dice::Dice;
 use crate::history::{Header, History};
 use crate::keys::Keys;
 use crate::meter::StreamGauge;
-use crate::store::{Client, Connection, Connector, Target};
+use crate::store::{Client, Connection, Connector, Shape, Target};
 use crate::timeline::unix_time;
-use crate::workload::{Part, Workload};
+use crate::workload::{Op, Part, Workload};
 
 const HISTORY_FORMAT: u32 = 1;
 
@@ -53,8 +53,14 @@ impl Session {
         let (Bucket::Make(name) | Bucket::Existing(name)) = &bucket;
         let gauge = Arc::<StreamGauge>::default();
         let connector = Connector::new(target, name, gauge.clone())?;
-        let places = workload.connections_per_client;
-        let client = |number| connector.client(number, places, workload.streams_of(number));
+        let client = |number| {
+            connector.client(&Shape {
+                number,
+                places: workload.connections_per_client,
+                streams: workload.streams_of(number, |_| true),
+                slow_downloads: workload.streams_of(number, |c| c.is_slow() && c.op != Op::Put),
+            })
+        };
         let clients: Vec<_> = part.share(workload.clients).map(client).collect::<Result<_, _>>()?;
         let first = &clients.first().ok_or(Error::NoClients(part))?.connections[0];
         let new_bucket = match bucket {

@@ -205,7 +205,8 @@ mod tests {
     /// A part of a 60 s run, after its trip through JSON.
     fn part(index: u32, successes: u32, failures: &[Failure], open_streams: [u64; 2]) -> Report {
         let zero = Instant::now();
-        let meter = Meter::new(Timeline { start: zero, zero, end: zero + Duration::from_secs(60) });
+        let end = zero + Duration::from_secs(60);
+        let meter = Meter::new(Timeline { start: zero, zero, end }, false);
         let endings = (0..successes).map(|_| None).chain(failures.iter().map(Some));
         endings.for_each(|failure| meter.ended(zero, failure, Milestone::LastByte(None)));
         let report = Report {

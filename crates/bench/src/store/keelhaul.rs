@@ -11,7 +11,7 @@ use keelhaul_client as client;
 use keelhaul_client::{AttemptOutcome, Client, ErrorKind, ObjectInfo, Observer, Pages, Source};
 use tokio::sync::watch;
 
-use super::{Condition, Entry, Failure, Object, Page, Request};
+use super::{Condition, Entry, Failure, Object, Page, Request, Shape};
 use crate::Error;
 use crate::body::{Consumer, Producer};
 use crate::content::WRITE_ATTRIBUTE;
@@ -24,18 +24,22 @@ pub(super) struct Connection {
     bucket: Arc<str>,
     gauge: Arc<StreamGauge>,
     welcomed: watch::Receiver<Instant>,
+    /// For paced and stalled downloads, in bytes.
+    read_ahead: u64,
 }
 
 /// The connections of one client.
 pub(super) fn connect(
     config: &client::Config,
-    number: u32,
-    places: u32,
+    &Shape { number, places, slow_downloads, .. }: &Shape,
     bucket: &Arc<str>,
     gauge: &Arc<StreamGauge>,
 ) -> Result<impl Iterator<Item = Connection>, Error> {
     let label = format!("bench-{number}");
     let config = client::Config { label, connections: places as usize, ..config.clone() };
+    // Slow downloads share a quarter of the memory. If they took what they liked, small ones would
+    // be short of credit, and the library would close stalled streams that the workload wants open.
+    let read_ahead = config.memory / 4 / u64::from((places * slow_downloads).max(1));
     let (welcomes, receivers): (_, Vec<_>) =
         (0..places).map(|_| watch::channel(Instant::now())).unzip();
     let watcher = Watcher { gauge: gauge.clone(), welcomes, trace: None };
@@ -45,6 +49,7 @@ pub(super) fn connect(
         bucket: bucket.clone(),
         gauge: gauge.clone(),
         welcomed,
+        read_ahead,
     }))
 }
 
@@ -110,7 +115,11 @@ impl Connection {
         body: &mut Consumer<'_>,
     ) -> Result<(), Failure> {
         let options = client::GetOptions { range: range.map(Into::into), ..Default::default() };
-        let mut download = self.view(request).get(&self.bucket, request.name, options).await?;
+        let mut client = self.view(request);
+        if body.is_slow() {
+            client = Cow::Owned(client.with_read_ahead(self.read_ahead));
+        }
+        let mut download = client.get(&self.bucket, request.name, options).await?;
         body.begin(download.info().into())?;
         // Once the object has been found, not even "not found" is an answer.
         while let Some(chunk) = download.next().await.map_err(Failure::error)? {

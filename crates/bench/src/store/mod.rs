@@ -122,6 +122,14 @@ pub(crate) struct Request<'a> {
     pub trace: Option<Arc<Trace>>,
 }
 
+/// What a client needs to know of its workload. Streams are counted for one connection.
+pub(crate) struct Shape {
+    pub number: u32,
+    pub places: u32,
+    pub streams: u32,
+    pub slow_downloads: u32,
+}
+
 /// One of a workload's clients.
 pub(crate) struct Client {
     /// Among the clients of all parts.
@@ -169,14 +177,15 @@ impl Connector {
     }
 
     /// Its connections will run on the current runtime.
-    pub(crate) fn client(&self, number: u32, places: u32, streams: u32) -> Result<Client, Error> {
+    pub(crate) fn client(&self, shape: &Shape) -> Result<Client, Error> {
+        let Shape { number, places, .. } = *shape;
         let Self { bucket, gauge, .. } = self;
         let backends: Vec<_> = match &self.service {
-            Service::Keelhaul(config) => keelhaul::connect(config, number, places, bucket, gauge)?
+            Service::Keelhaul(config) => keelhaul::connect(config, shape, bucket, gauge)?
                 .map(|connection| Backend::Keelhaul(Arc::new(connection)))
                 .collect(),
             Service::S3(service) => (0..places)
-                .map(|place| service.connection(number, place, places, streams, bucket, gauge))
+                .map(|place| service.connection(shape, place, bucket, gauge))
                 .map(|connection| Backend::S3(Arc::new(connection)))
                 .collect(),
         };

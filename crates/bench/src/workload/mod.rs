@@ -180,10 +180,10 @@ impl Workload {
         f64::from(client) < (share * f64::from(self.clients) * (1.0 - 1e-12)).ceil()
     }
 
-    /// The streams that each connection of `client` may have open.
-    pub(crate) fn streams_of(&self, client: u32) -> u32 {
+    /// How many streams the classes that are `wanted` have on each connection of `client`.
+    pub(crate) fn streams_of(&self, client: u32, wanted: impl Fn(&Class) -> bool) -> u32 {
         let runs = |class: &&Class| !class.left_out && self.picks(class.on_clients, client);
-        self.classes.iter().filter(runs).map(|class| class.streams).sum()
+        self.classes.iter().filter(runs).filter(|class| wanted(class)).map(|c| c.streams).sum()
     }
 }
 

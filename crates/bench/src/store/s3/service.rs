@@ -12,6 +12,7 @@ use super::sockets::Sockets;
 use super::{Connection, tls};
 use crate::Error;
 use crate::meter::StreamGauge;
+use crate::store::Shape;
 
 /// How to reach an S3 service.
 #[derive(Clone)]
@@ -64,14 +65,12 @@ impl Service {
     /// Connections take the endpoints in turn.
     pub(in crate::store) fn connection(
         self: &Arc<Self>,
-        client: u32,
+        &Shape { number, places, streams, .. }: &Shape,
         place: u32,
-        places: u32,
-        streams: u32,
         bucket: &Arc<str>,
         gauge: &Arc<StreamGauge>,
     ) -> Connection {
-        let endpoint = &self.endpoints[(client * places + place) as usize % self.endpoints.len()];
+        let endpoint = &self.endpoints[(number * places + place) as usize % self.endpoints.len()];
         let sockets = Arc::new(Sockets::new(endpoint.clone(), streams));
         let (bucket, gauge) = (bucket.clone(), gauge.clone());
         Connection { service: self.clone(), sockets, place, bucket, gauge }
