@@ -9,6 +9,12 @@ from .systems import SYSTEMS
 BEGIN = "<!-- `make bench` writes what follows. -->"
 END = "<!-- End of what `make bench` writes. -->"
 
+LEGEND = (
+    "Each cell is the median of the rounds, then their range. No run is left out. An operation"
+    " that fails waits longer than the run, so a percentile of that size means failures. A"
+    " gateway's memory is resident plus kernel socket memory, of the largest gateway."
+)
+
 # These figures get a row for the control as well.
 CONTROLLED = ["get_p99_ms", "put_p99_ms", "bulk_get_mb_s"]
 
@@ -80,9 +86,7 @@ def markdown(results: dict, plots: list[str]) -> str:
     lines = [
         results["setting"],
         "",
-        "Each cell is the median of the rounds, then their range. No run is left out. An operation"
-        " that fails waits longer than the run, so a percentile of that size means failures. A"
-        " gateway's memory is resident plus kernel socket memory, of the largest gateway.",
+        LEGEND,
         "",
     ]
     for system in distinct(trials, "system"):

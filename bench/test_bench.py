@@ -24,11 +24,14 @@ class Usage(unittest.TestCase):
 
     @unittest.skipUnless(shutil.which("ss"), "needs iproute2")
     def test_bytes_stuck_in_sockets_count_as_memory(self):
-        with socket.create_server(("127.0.0.1", 0)) as server:
-            with socket.create_connection(server.getsockname()) as sender, server.accept()[0]:
-                sender.setblocking(False)
-                stuck = sender.send(bytes(1 << 20))
-                self.assertGreaterEqual(usage.socket_bytes([os.getpid()])[0], stuck)
+        with (
+            socket.create_server(("127.0.0.1", 0)) as server,
+            socket.create_connection(server.getsockname()) as sender,
+            server.accept()[0],
+        ):
+            sender.setblocking(False)
+            stuck = sender.send(bytes(1 << 20))
+            self.assertGreaterEqual(usage.socket_bytes([os.getpid()])[0], stuck)
 
 
 class Tables(unittest.TestCase):
