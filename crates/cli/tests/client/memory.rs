@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use keelhaul_client::{Client, Config, Download, ErrorKind, GetOptions, PutOptions, ReaderSource};
+use keelhaul_client::{
+    AttemptOutcome, Client, Config, Download, ErrorKind, GetOptions, PutOptions, ReaderSource,
+};
 use keelhaul_testkit::Cluster;
 
 use crate::support::{BUCKET, Farm, Gated, KIB, MIB, eventually, keyed, random_bytes};
@@ -32,21 +34,37 @@ fn assert_within_budget(client: &Client) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_d_the_last_stream_works_with_127_stalled_after_running_fast() {
-    let farm = one_connection(8 * MIB).await;
-    let body = random_bytes(1, 6 * MIB);
+    one_stream_among_stalled(64 * MIB).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_d_the_last_stream_works_with_less_memory_than_a_block_for_each() {
+    one_stream_among_stalled(2 * MIB).await;
+}
+
+async fn one_stream_among_stalled(memory: usize) {
+    let farm = one_connection(memory).await;
+    let body = random_bytes(1, 4 * MIB);
     farm.put("master", &body).await;
     let mut stalled = Vec::new();
     for _ in 1..SLOTS {
-        stalled.push(stall_after(&farm.client, "master", MIB).await);
+        stalled.push(stall_after(&farm.client, "master", memory.min(32 * MIB) / 16).await);
         assert_within_budget(&farm.client);
     }
-    let other = random_bytes(2, 20 * MIB);
+    let other = random_bytes(2, 8 * MIB);
     farm.put("other", &other).await;
     farm.assert_holds("other", &other).await;
 
+    // Though nobody polls them, stalled downloads make way for one that wants their memory.
+    let (start, dropped) = (Instant::now(), AttemptOutcome::Failed(ErrorKind::Cancelled));
+    while !farm.log.take_attempts().iter().any(|attempt| attempt.outcome == dropped) {
+        assert!(start.elapsed() < Duration::from_secs(60), "no stalled download was dropped");
+        farm.assert_holds("other", &other).await;
+    }
+
     // What was dropped comes again, from the version that the download began with (P4.d).
     farm.put("master", &other).await;
-    for (download, read) in stalled.into_iter().step_by(10) {
+    for (download, read) in stalled.into_iter().step_by(3) {
         assert!(download.bytes().await.unwrap() == body[read..]);
     }
 }
