@@ -61,10 +61,3 @@ pub use options::{
 };
 pub use source::{FileSource, Pages, ReaderSource, Source};
 pub use upload::Upload;
-
-/// Whether `KEELHAUL_TRIAL` selects a simpler policy, to be measured against the usual one.
-fn on_trial(policy: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("KEELHAUL_TRIAL").unwrap_or_default());
-    *TRIAL == policy
-}

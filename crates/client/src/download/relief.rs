@@ -55,9 +55,7 @@ impl Downloads {
             budget.pressure().await;
             // A fast stream that has reached its own share is refused too, with memory to spare.
             let usage = budget.usage();
-            if usage.overhead + usage.granted + usage.held >= usage.limit / 4
-                && !crate::on_trial("no-sweep")
-            {
+            if usage.overhead + usage.granted + usage.held >= usage.limit / 4 {
                 self.sweep();
             }
             sleep(SWEEP_EVERY).await;

@@ -61,11 +61,6 @@ impl Keeper<'_> {
                     }
                     None
                 }
-                () = gone_silent(&link.connection), if crate::on_trial("silence-alone") => {
-                    self.pool.directory.gateways.lock().failed(&link.address);
-                    link.connection.abort();
-                    None
-                }
                 other = self.escape(&link) => {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a silent gateway");
                     link.connection.abort();

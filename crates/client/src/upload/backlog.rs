@@ -71,7 +71,7 @@ impl Backlog {
     /// The size to ask a checkpoint for, if one is due now that `sent` bytes have gone out.
     pub(super) fn due(&mut self, sent: u64) -> Option<u64> {
         let size = self.asked.max(self.start) + self.stride;
-        if sent < size || crate::on_trial("ask-when-full") {
+        if sent < size {
             return None;
         }
         // It got this far without running short, so there may be more memory than there was.

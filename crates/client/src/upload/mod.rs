@@ -146,7 +146,7 @@ impl<S: Source> Body<S> {
     fn new(source: S, client: &Client, resume: bool) -> Self {
         // A backlog needs far more than a stream's share, or its checkpoints would be tiny. As a
         // tenant of their own, pipes can have that, yet never all that the other streams need.
-        let account = match source.is_replayable() || crate::on_trial("stream-share") {
+        let account = match source.is_replayable() {
             true => client.shared.uploads.child(),
             false => client.budget().account("pipes"),
         };
