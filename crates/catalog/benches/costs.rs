@@ -151,7 +151,9 @@ impl Bench {
         let number = match operation {
             Operation::Put => put.fetch_add(1, Relaxed),
             Operation::Delete => deleted.fetch_add(1, Relaxed),
-            Operation::Get | Operation::Overwrite => rand::random_range(0..put.load(Relaxed)),
+            Operation::Get | Operation::Overwrite => {
+                rand::random_range(deleted.load(Relaxed)..put.load(Relaxed))
+            }
             Operation::HotPut | Operation::List(_) => u64::MAX,
         };
         let name = format!("jobs/{:06}/1080p/segment-{number:08}.ts", number / 1000);

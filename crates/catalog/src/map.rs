@@ -132,8 +132,10 @@ impl Catalog {
         let engines = self.0.router.engines(&*self.map().await);
         let probes = engines.into_iter().map(|(id, engine)| async move {
             let unavailable = |fault: Fault| Error::Unavailable(fault.to_string());
-            let members = engine.probe_members().await.into_iter();
-            members.map(move |(address, result)| (id, address, result.map_err(unavailable)))
+            let query = Query { keys: vec![Space::Single.key(EPOCH)], span: None };
+            let members = engine.read_from_each(query).await.into_iter();
+            members
+                .map(move |(address, result)| (id, address, result.map(drop).map_err(unavailable)))
         });
         join_all(probes).await.into_iter().flatten().collect()
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use parking_lot::{Mutex, RwLock};
 
-use crate::engine::{Cluster, Engine};
+use crate::engine::{Checked, Cluster, Engine};
 use crate::keys::{self, Space};
 use crate::records::{self, Guard};
 use crate::{Error, Result};
@@ -30,7 +30,7 @@ impl Router {
     pub(crate) fn new(cluster: Arc<dyn Cluster>) -> Self {
         // With no guard stored it reads as epoch 0, so the root works before there is a map.
         let root = Range {
-            engine: cluster.root(),
+            engine: Arc::new(Checked(cluster.root())),
             start: Vec::new(),
             end: None,
             epoch: 0,
@@ -52,7 +52,7 @@ impl Router {
     pub(crate) fn engines(&self, map: &ClusterMap) -> Vec<(u32, Arc<dyn Engine>)> {
         let engine = |index, shard| match index {
             0 => self.root.engine.clone(),
-            _ => self.cluster.shard(shard),
+            _ => Arc::new(Checked(self.cluster.shard(shard))),
         };
         map.shards.iter().enumerate().map(|(n, shard)| (shard.id, engine(n, shard))).collect()
     }

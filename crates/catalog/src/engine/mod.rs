@@ -3,12 +3,14 @@
 //! Keys and values are opaque bytes. There are no revisions, leases or watches here, so that any
 //! store with strictly serializable transactions can be an engine.
 
+mod checked;
 mod embedded;
 mod etcd;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use checked::Checked;
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 use futures::future::BoxFuture;
@@ -33,11 +35,14 @@ pub trait Engine: Send + Sync + 'static {
     /// Makes the writes, atomically and durably, if every check holds. Says whether they did.
     fn commit(&self, transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>>;
 
-    /// The address of each of the shard's servers, and whether it can serve a linearizable read.
-    fn probe_members(&self) -> BoxFuture<'_, Vec<(String, Result<(), Fault>)>> {
+    /// Like [`Self::read`], through each of the shard's servers. An embedded engine has none.
+    fn read_from_each(&self, _query: Query) -> BoxFuture<'_, Vec<Opinion>> {
         Box::pin(async { Vec::new() })
     }
 }
+
+/// A server's address, and its answer.
+pub type Opinion = (String, Result<Answer, Fault>);
 
 /// What to read.
 #[derive(Clone, Debug, Default)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Query, Span, Transaction};
+use keelhaul_catalog::engine::{Checked, Engine, Query, Span, Transaction};
 use keelhaul_catalog::{Catalog, Error};
 use keelhaul_model::cluster::ClusterMap;
 use tokio::time::timeout;
@@ -67,7 +67,7 @@ async fn p3_e_receipts_move_with_their_range_and_a_stale_map_costs_a_retry(world
     // Moves the second range to the first shard by hand, leaving a stale copy behind.
     let mut map = keeper.refresh_map().await.unwrap().as_ref().clone();
     let cluster = world.cluster(Default::default());
-    let (from, to) = (cluster.shard(&map.shards[1]), cluster.root());
+    let (from, to) = (Checked(cluster.shard(&map.shards[1])), Checked(cluster.root()));
     let everything = Span { start: "f".into(), end: "u".into(), limit: 1000 };
     let rows = from.read(Query { keys: vec![], span: Some(everything) }).await.unwrap().rows;
     let guard_at_epoch = |epoch| (Bytes::from("e\x08"), Some(vec![1, 0x08, epoch].into()));

@@ -1,4 +1,4 @@
-//! Members that are killed or paused under load.
+//! Members that are killed, paused or damaged.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -86,4 +86,28 @@ async fn p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on() {
             outcomes => panic!("{outcomes:?}"),
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_f_a_flipped_bit_is_read_from_another_member() {
+    let world = World::shared_etcd().await;
+    let (healthy, unlucky) = (world.gateway(), world.gateway());
+    unlucky.tap.damaging.store(true, SeqCst);
+    let all = List { bucket: BUCKET.name.into(), ..List::default() };
+    for version in 1..=5 {
+        assert_eq!(unlucky.put("a", new_key(), "bytes").await.unwrap().version, version);
+        assert_eq!(unlucky.get(BUCKET, "a").await, healthy.get(BUCKET, "a").await);
+        assert_eq!(unlucky.list("farm", &all).await, healthy.list("farm", &all).await);
+    }
+}
+
+#[tokio::test]
+async fn p4_f_a_flipped_bit_in_the_only_copy_is_an_error() {
+    let world = World::embedded().await;
+    world.gateway().put("a", new_key(), "bytes").await.unwrap();
+    let unlucky = world.gateway_with_patience(Duration::from_millis(200));
+    assert_eq!(unlucky.version("a").await, Some(1));
+    unlucky.tap.damaging.store(true, SeqCst);
+    let error = unlucky.get(BUCKET, "a").await.unwrap_err();
+    assert!(error.to_string().contains("damaged"), "{error}");
 }

@@ -10,7 +10,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -34,7 +33,7 @@ const FOLLOWER_GAP: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(super) struct Members {
-    channels: Vec<Arc<Channel>>,
+    pub(super) channels: Vec<Arc<Channel>>,
     choice: watch::Receiver<Result<Choice, Fault>>,
     doubts: mpsc::Sender<()>,
 }
@@ -55,22 +54,6 @@ impl Members {
         let channels: Vec<_> = endpoints.iter().map(channel).collect();
         tokio::spawn(keep_choosing(channels.clone(), chosen, doubted));
         Self { channels, choice, doubts }
-    }
-
-    /// Sends `request` through every member.
-    pub(super) async fn probe(&self, request: &TxnRequest) -> Vec<(String, Result<(), Fault>)> {
-        let probes = self.channels.iter().map(|channel| async move {
-            let probe = async {
-                channel.connect().await?;
-                channel.call::<TxnResponse>(TXN, request).await.map(drop)
-            };
-            let result = timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| {
-                channel.disconnect();
-                Err(Fault::Unavailable("no answer in time".into()))
-            });
-            (channel.address.clone(), result)
-        });
-        join_all(probes).await
     }
 
     /// One attempt, on one member.
@@ -121,6 +104,21 @@ impl Members {
         // If it is full, a survey is due anyway.
         let _ = self.doubts.try_send(());
     }
+}
+
+/// One attempt, on a member of the caller's choosing.
+pub(super) async fn transact_on(
+    channel: &Channel,
+    request: TxnRequest,
+) -> Result<TxnResponse, Fault> {
+    let attempt = async {
+        channel.connect().await?;
+        channel.call(TXN, &request).await
+    };
+    timeout(PROBE_TIMEOUT, attempt).await.unwrap_or_else(|_| {
+        channel.disconnect();
+        Err(Fault::Unknown("no answer in time".into()))
+    })
 }
 
 async fn keep_choosing(

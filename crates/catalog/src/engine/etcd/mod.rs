@@ -11,8 +11,7 @@ mod proto;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use keelhaul_model::cluster;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -20,8 +19,7 @@ use tokio_rustls::TlsConnector;
 
 use self::batch::{Batch, Commits, Reads};
 use self::members::Members;
-use self::proto::{RequestOp, TxnRequest};
-use super::{Answer, Cluster, Engine, Fault, Query, Transaction};
+use super::{Answer, Cluster, Engine, Fault, Opinion, Query, Transaction};
 
 /// How many operations of one kind may queue for a shard. Beyond that, callers wait to join.
 const QUEUE: usize = 1024;
@@ -99,10 +97,17 @@ impl Engine for Shard {
         Box::pin(self.commits.call(transaction))
     }
 
-    fn probe_members(&self) -> BoxFuture<'_, Vec<(String, Result<(), Fault>)>> {
-        let read = RequestOp::read(Bytes::from_static(b"probe"), Bytes::new(), 0);
-        let request = TxnRequest { compare: Vec::new(), success: vec![read] };
-        Box::pin(async move { self.members.probe(&request).await })
+    fn read_from_each(&self, query: Query) -> BoxFuture<'_, Vec<Opinion>> {
+        let opinions = self.members.channels.iter().map(|channel| {
+            let mut batch = Reads::default();
+            let _ = batch.add(query.clone());
+            async move {
+                let response = members::transact_on(channel, batch.request()).await;
+                let answer = |response| batch.outputs(response)?.pop();
+                (channel.address.clone(), response.and_then(|it| answer(it).ok_or_else(malformed)))
+            }
+        });
+        Box::pin(join_all(opinions))
     }
 }
 
@@ -162,11 +167,13 @@ async fn dispatch<B: Batch>(
 }
 
 async fn send<B: Batch>(members: &Members, mut batch: B, replies: Vec<Reply<B>>) {
-    let outputs = members.transact(batch.request()).await.and_then(|response| {
-        batch.outputs(response).ok_or_else(|| Fault::Unknown("etcd's answer is malformed".into()))
-    });
-    match outputs {
+    let response = members.transact(batch.request()).await;
+    match response.and_then(|response| batch.outputs(response).ok_or_else(malformed)) {
         Ok(outputs) => replies.into_iter().zip(outputs).for_each(|(to, it)| drop(to.send(Ok(it)))),
         Err(fault) => replies.into_iter().for_each(|to| drop(to.send(Err(fault.clone())))),
     }
+}
+
+fn malformed() -> Fault {
+    Fault::Unknown("etcd's answer is malformed".into())
 }

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use keelhaul_catalog::engine::{Answer, Cluster, Engine, Fault, Query, Transaction};
+use keelhaul_catalog::engine::{Answer, Cluster, Engine, Fault, Opinion, Query, Transaction};
 use keelhaul_model::cluster::Shard;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -15,6 +16,8 @@ pub(crate) struct Tap {
     /// What happens to each coming commit. After these, they all pass.
     script: Mutex<VecDeque<Fate>>,
     counts: Mutex<Counts>,
+    /// The server that reads go to first flips a bit in every value.
+    pub(crate) damaging: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,6 +83,17 @@ impl<T: ?Sized> Tapped<T> {
         Arc::new(Tapped { inner, tap: self.tap.clone(), namespace: self.namespace })
     }
 
+    fn prefixed(&self, mut query: Query) -> Query {
+        let span = query.span.iter_mut().flat_map(|span| [&mut span.start, &mut span.end]);
+        query.keys.iter_mut().chain(span).for_each(|key| self.prefix(key));
+        query
+    }
+
+    fn unprefixed(&self, mut answer: Answer) -> Answer {
+        answer.rows.iter_mut().for_each(|(key, _)| *key = key.slice(self.namespace.len()..));
+        answer
+    }
+
     fn prefix(&self, key: &mut Bytes) {
         *key = [&self.namespace, &key[..]].concat().into();
     }
@@ -96,12 +110,17 @@ impl Cluster for Tapped<dyn Cluster> {
 }
 
 impl Engine for Tapped<dyn Engine> {
-    fn read(&self, mut query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
-        let span = query.span.iter_mut().flat_map(|span| [&mut span.start, &mut span.end]);
-        query.keys.iter_mut().chain(span).for_each(|key| self.prefix(key));
+    fn read(&self, query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
         Box::pin(async move {
-            let mut answer = self.inner.read(query).await?;
-            answer.rows.iter_mut().for_each(|(key, _)| *key = key.slice(self.namespace.len()..));
+            let mut answer = self.unprefixed(self.inner.read(self.prefixed(query)).await?);
+            if self.tap.damaging.load(Relaxed) {
+                let rows = answer.rows.iter_mut().map(|(_, value)| value);
+                for value in answer.values.iter_mut().flatten().chain(rows) {
+                    let mut flipped = value.to_vec();
+                    flipped[rand::random_range(0..value.len())] ^= 1 << rand::random_range(0..8);
+                    *value = flipped.into();
+                }
+            }
             let mut counts = self.tap.counts.lock();
             counts.reads += 1;
             counts.rows += answer.rows.len();
@@ -133,7 +152,12 @@ impl Engine for Tapped<dyn Engine> {
         })
     }
 
-    fn probe_members(&self) -> BoxFuture<'_, Vec<(String, Result<(), Fault>)>> {
-        self.inner.probe_members()
+    fn read_from_each(&self, query: Query) -> BoxFuture<'_, Vec<Opinion>> {
+        Box::pin(async move {
+            let opinions = self.inner.read_from_each(self.prefixed(query)).await.into_iter();
+            opinions
+                .map(|(server, answer)| (server, answer.map(|it| self.unprefixed(it))))
+                .collect()
+        })
     }
 }
