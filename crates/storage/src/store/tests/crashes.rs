@@ -88,6 +88,8 @@ async fn a_compaction_cut_short_at_any_step_loses_nothing_and_revives_nothing() 
             let keys = |first| every_third(first).map(|sample| sample.label.key).collect();
             store.remove(0, keys(0)).await.unwrap();
             store = cut_power(&disk, store);
+            // A spare may or may not have been begun, and removing it would shift the steps.
+            store.core.remove_empty_segments().unwrap();
 
             disk.plan(fault, step);
             let was_cut_short = store.reclaim().await.is_err();
