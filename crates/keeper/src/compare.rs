@@ -12,7 +12,7 @@ use keelhaul_model::chunk::Status;
 
 use crate::fleet::Fleet;
 use crate::survey::{agree, digest_of};
-use crate::walk::{Copies, Walk};
+use crate::walk::{Copies, Detail, Walk};
 
 /// How far back to look for agreement, before comparing everything.
 const AGES_MS: [u64; 5] = [5_000, 30_000, 300_000, 3_600_000, 86_400_000];
@@ -56,9 +56,14 @@ impl<'a> Comparison<'a> {
                 break;
             }
             tokio::time::sleep(pause).await;
-            suspects = self.0.revisit(&suspects).await?;
+            suspects = self.0.revisit(&suspects, Detail::Brief).await?;
             suspects.retain(&short);
         }
         Ok(Some(suspects))
+    }
+
+    /// All that the nodes know of these chunks, which is needed to copy them.
+    pub(crate) async fn describe(&self, chunks: &[Copies]) -> Result<Vec<Copies>, Error> {
+        self.0.revisit(chunks, Detail::Full).await
     }
 }

@@ -49,10 +49,9 @@ impl Fleet {
     pub(crate) async fn inventory(
         &self,
         node: u32,
-        group: u32,
-        after: Option<ChunkId>,
+        page: Inventory,
     ) -> Result<InventoryPage, Error> {
-        self.ask(node, Operation::Inventory(Inventory { group, after, limit: 0 }), TIMEOUT).await
+        self.ask(node, Operation::Inventory(page), TIMEOUT).await
     }
 
     pub(crate) async fn fence(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use keelhaul_model::Error;
-use keelhaul_model::chunk::{Chunk, ChunkId, Holding, InventoryPage, Owner, UploadId};
+use keelhaul_model::chunk::{Chunk, ChunkId, Holding, Inventory, InventoryPage, Owner, UploadId};
 
 use crate::fleet::Fleet;
 
@@ -29,6 +29,16 @@ impl Key {
 
     pub(crate) fn id(self) -> ChunkId {
         ChunkId { upload: Some(self.upload()), sequence: self.sequence }
+    }
+
+    /// The greatest key that is less, whether or not a chunk has it.
+    fn before(self) -> Option<Self> {
+        let (random, sequence) = (u64::MAX, u32::MAX);
+        Some(match self {
+            Self { sequence: 1.., .. } => Self { sequence: self.sequence - 1, ..self },
+            Self { random: 1.., .. } => Self { random: self.random - 1, sequence, ..self },
+            _ => Self { started_ms: self.started_ms.checked_sub(1)?, random, sequence },
+        })
     }
 }
 
@@ -68,6 +78,15 @@ impl Copies {
     }
 }
 
+/// How much to learn of each chunk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Detail {
+    /// Enough to compare copies. Nodes have this in memory.
+    Brief,
+    /// Enough to copy it, or to ask the catalog about it. Each copy costs a read of a disk.
+    Full,
+}
+
 pub(crate) struct Walk<'a> {
     fleet: &'a Fleet,
     group: u32,
@@ -79,36 +98,51 @@ pub(crate) struct Walk<'a> {
 impl<'a> Walk<'a> {
     /// Covers the chunks whose uploads started at `from_ms` or later.
     pub(crate) fn new(fleet: &'a Fleet, group: u32, nodes: &'a [u32], from_ms: u64) -> Self {
-        let last_of = |started_ms| Key { started_ms, random: u64::MAX, sequence: u32::MAX };
-        Self { fleet, group, nodes, after: from_ms.checked_sub(1).map(last_of), ended: false }
+        let after = Key { started_ms: from_ms, random: 0, sequence: 0 }.before();
+        Self { fleet, group, nodes, after, ended: false }
     }
 
-    /// The next stretch, of a few thousand chunks at most.
+    /// The next stretch, of a few thousand chunks at most, in brief.
     pub(crate) async fn next(&mut self) -> Result<Option<Vec<Copies>>, Error> {
         if self.ended {
             return Ok(None);
         }
-        let page = |&node: &u32| self.fleet.inventory(node, self.group, self.after.map(Key::id));
-        let pages = try_join_all(self.nodes.iter().map(page)).await?;
-        let (stretch, horizon) = merge(self.nodes.iter().copied().zip(pages).collect());
+        let (stretch, horizon) = self.stretch(self.after, u32::MAX, Detail::Brief).await?;
         (self.after, self.ended) = (horizon, horizon.is_none());
         Ok(Some(stretch))
     }
 
     /// What the nodes now hold of `chunks`, which are in order. Those that none has are left out.
-    pub(crate) async fn revisit(&self, chunks: &[Copies]) -> Result<Vec<Copies>, Error> {
-        let (Some(first), Some(last)) = (chunks.first(), chunks.last()) else {
-            return Ok(Vec::new());
-        };
-        let wanted = |it: &Copies| chunks.binary_search_by_key(&it.key, |it| it.key).is_ok();
-        let mut walk = Walk::new(self.fleet, self.group, self.nodes, first.key.started_ms);
+    pub(crate) async fn revisit(
+        &self,
+        mut chunks: &[Copies],
+        detail: Detail,
+    ) -> Result<Vec<Copies>, Error> {
         let mut found = Vec::new();
-        while walk.after < Some(last.key)
-            && let Some(stretch) = walk.next().await?
-        {
+        // Pages are no longer than the list, and skip the gaps in it.
+        while let Some(first) = chunks.first() {
+            let (stretch, horizon) =
+                self.stretch(first.key.before(), chunks.len() as u32, detail).await?;
+            let wanted = |it: &Copies| chunks.binary_search_by_key(&it.key, |it| it.key).is_ok();
             found.extend(stretch.into_iter().filter(wanted));
+            let covered =
+                chunks.partition_point(|it| horizon.is_none_or(|horizon| it.key <= horizon));
+            chunks = &chunks[covered..];
         }
         Ok(found)
+    }
+
+    async fn stretch(
+        &self,
+        after: Option<Key>,
+        limit: u32,
+        detail: Detail,
+    ) -> Result<(Vec<Copies>, Option<Key>), Error> {
+        let (after, brief) = (after.map(Key::id), detail == Detail::Brief);
+        let request = Inventory { group: self.group, after, limit, brief };
+        let pages =
+            try_join_all(self.nodes.iter().map(|&node| self.fleet.inventory(node, request)));
+        Ok(merge(self.nodes.iter().copied().zip(pages.await?).collect()))
     }
 }
 
@@ -151,6 +185,15 @@ mod tests {
         let holders: Vec<Vec<_>> = stretch.iter().map(|it| it.intact().collect()).collect();
         assert_eq!(holders, [vec![1, 2], vec![1], vec![1, 2]]);
         assert_eq!(horizon.map(|key| key.started_ms), Some(3));
+    }
+
+    #[test]
+    fn the_key_before_borrows_like_a_subtraction() {
+        let key = |started_ms, random, sequence| Key { started_ms, random, sequence };
+        assert_eq!(key(5, 5, 5).before(), Some(key(5, 5, 4)));
+        assert_eq!(key(5, 5, 0).before(), Some(key(5, 4, u32::MAX)));
+        assert_eq!(key(5, 0, 0).before(), Some(key(4, u64::MAX, u32::MAX)));
+        assert_eq!(key(0, 0, 0).before(), None);
     }
 
     #[test]

@@ -50,7 +50,7 @@ impl Restore {
         let mut comparison = Comparison::start(fleet, number, &holders).await?;
         let mut whole = true;
         while let Some(short) = comparison.next(is_short, [SECOND_LOOK]).await? {
-            whole &= self.copy(short, &members).await?;
+            whole &= self.copy(comparison.describe(&short).await?, &members).await?;
         }
 
         let Some(fenced) = fenced else { return Ok(whole) };

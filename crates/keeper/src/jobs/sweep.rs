@@ -14,7 +14,7 @@ use super::lingering::Lingering;
 use super::marks::Marks;
 use super::{Job, Scan, rest_for};
 use crate::survey::{Sighting, Survey, ids};
-use crate::walk::{Copies, Key, Walk};
+use crate::walk::{Copies, Detail, Key, Walk};
 use crate::{Error, Keeper, now_ms};
 
 /// Passes are spaced so that, on average, they cover no more chunks in a second than this.
@@ -73,6 +73,7 @@ impl Sweep {
         let mut walk = Walk::new(&keeper.fleet, sighting.number, &holders, 0);
         while let Some(mut chunks) = walk.next().await? {
             chunks.retain(&is_suspect);
+            let chunks = walk.revisit(&chunks, Detail::Full).await?;
             let abandoned: HashSet<_> = (chunks.iter().map(|copies| copies.key))
                 .filter(|&key| self.suspects.see(upload_of(key)) >= keeper.config.abandon_after.0)
                 .collect();

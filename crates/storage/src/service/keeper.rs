@@ -19,11 +19,15 @@ impl StorageService {
     pub(super) async fn upkeep(&self, operation: Operation, stream: &Stream) -> Result<(), Error> {
         match operation {
             Operation::Status(status) => send_result(stream, self.status(status).await?).await,
-            Operation::Inventory(Inventory { group, after, limit }) => {
+            Operation::Inventory(Inventory { group, after, limit, brief }) => {
                 let after = after.is_some().then(|| Key::try_from(after)).transpose()?;
                 let limit =
                     if limit == 0 { MAX_PAGE_HOLDINGS } else { limit.min(MAX_PAGE_HOLDINGS) };
-                send_result(stream, self.store.inventory(group, after, limit as usize).await?).await
+                let page = match brief {
+                    true => self.store.brief_inventory(group, after, limit as usize),
+                    false => self.store.inventory(group, after, limit as usize).await?,
+                };
+                send_result(stream, page).await
             }
             Operation::Fence(Fence { groups }) => {
                 let mut fences = BTreeMap::new();

@@ -91,6 +91,26 @@ impl Store {
         self.blocking(move |core| core.inventory(group, after, limit)).await
     }
 
+    /// An inventory of what the index alone knows.
+    pub(crate) fn brief_inventory(
+        &self,
+        group: u32,
+        after: Option<Key>,
+        limit: usize,
+    ) -> InventoryPage {
+        let index = self.core.index.read();
+        let page = index.page(group, after, limit + 1);
+        let holding = |&Sealed { key, size, checksum, .. }: &Sealed| Holding {
+            chunk: Some(Chunk { id: Some(key.into()), group, size, checksum, ..Chunk::default() }),
+            owner: None,
+            damaged: index.is_damaged(group, key),
+        };
+        InventoryPage {
+            holdings: page.iter().take(limit).map(holding).collect(),
+            more: page.len() > limit,
+        }
+    }
+
     /// Durably refuses seals from before each group's epoch, and waits for those under way.
     pub(crate) async fn fence(&self, fences: BTreeMap<u32, u64>) -> Result<(), Error> {
         self.blocking(move |core| core.fence(&fences)).await

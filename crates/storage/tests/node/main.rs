@@ -216,7 +216,7 @@ async fn the_keeper_lists_fences_removes_and_drops() {
     let samples: Vec<_> = (0..1001).map(|number| Sample::new(number, 100)).collect();
     try_join_all(samples.iter().map(|sample| keeper.put(sample))).await.unwrap();
     let list = async |after| {
-        let inventory = Operation::Inventory(Inventory { group: 3, after, limit: 0 });
+        let inventory = Operation::Inventory(Inventory { group: 3, after, limit: 0, brief: false });
         keeper.ask::<InventoryPage>(inventory).await.unwrap()
     };
     let holdings: Vec<_> = samples.iter().map(Sample::holding).collect();
