@@ -21,8 +21,9 @@ use tokio::time::timeout;
 use super::StorageService;
 use crate::store::{self, Draft, Label, Store, block_count};
 
-/// With [`STEP_BLOCKS`], this bounds what repair can have queued ahead of a client, to 2 MiB.
-pub(super) const CONCURRENT_CHUNKS: usize = 8;
+/// The most that repair can have queued ahead of a client: 2 MiB. It counts blocks and not chunks,
+/// so that many small chunks share a sync.
+pub(super) const CONCURRENT_BLOCKS: usize = 128;
 const STEP_BLOCKS: u32 = 16;
 
 /// For a source that answers pings while its disk hangs.
@@ -50,7 +51,8 @@ impl StorageService {
         let source = |&node| Source { node, link: OnceCell::new(), is_hung: false.into() };
         let sources: Vec<_> = fetch.sources.iter().map(source).collect();
         let fetch_one = async |Holding { chunk, owner, .. }| {
-            let _turn = self.fetches.acquire().await;
+            let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
+            let _turn = self.fetches.acquire_many(step).await;
             let copying =
                 async { self.copy(Label::new(chunk, owner)?, fetch.epoch, &sources).await };
             let Error { kind, reason, .. } = Box::pin(copying).await.err()?;

@@ -56,7 +56,7 @@ impl StorageService {
             incarnation: rand::random(),
             map: Mutex::default(),
             dialer: node.dialer(link_config()),
-            fetches: Semaphore::new(fetch::CONCURRENT_CHUNKS),
+            fetches: Semaphore::new(fetch::CONCURRENT_BLOCKS),
         }
     }
 
