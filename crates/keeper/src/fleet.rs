@@ -80,6 +80,12 @@ impl Fleet {
         self.replicas.chunks(layout, &self.account).await
     }
 
+    /// Like [`chunks`](Self::chunks), but if a manifest cannot be read, only the layout's own.
+    pub(crate) async fn known_chunks(&self, layout: &Layout) -> Vec<Chunk> {
+        let outermost = || layout.extents.iter().filter_map(|extent| extent.chunk).collect();
+        self.chunks(layout).await.unwrap_or_else(|_| outermost())
+    }
+
     async fn ask<T: Message + Default>(
         &self,
         node: u32,

@@ -33,7 +33,7 @@ pub use config::{Config, Roster, Storage};
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::{Node, Role, Shutdown};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 use fleet::Fleet;
 use metrics::Metrics;
@@ -53,6 +53,9 @@ pub enum Error {
     /// Its config is for another cluster than the catalog is.
     #[error("the catalog belongs to cluster {0}, and this keeper does not")]
     WrongCluster(String),
+    /// A group moved again while its last move was being finished.
+    #[error("the group has moved again")]
+    Moved,
     /// The catalog failed.
     #[error(transparent)]
     Catalog(#[from] keelhaul_catalog::Error),
@@ -86,7 +89,8 @@ async fn serve(
     };
     let maps = maps?;
     let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
-    let keeper = Arc::new(Keeper { config, node, catalog, maps, fleet, metrics });
+    let map_turn = Mutex::default();
+    let keeper = Arc::new(Keeper { config, node, catalog, maps, fleet, metrics, map_turn });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
         keeper.stand_for_office(&shutdown).await;
@@ -120,6 +124,8 @@ struct Keeper {
     maps: watch::Receiver<Arc<ClusterMap>>,
     fleet: Fleet,
     metrics: Metrics,
+    /// Without turns, moves that end together would only spoil each other's swaps.
+    map_turn: Mutex<()>,
 }
 
 impl Keeper {
@@ -144,6 +150,43 @@ impl Keeper {
     fn map(&self) -> Arc<ClusterMap> {
         self.maps.borrow().clone()
     }
+
+    /// Changes the map by compare-and-swap. If another keeper got there first, `edit` is given the
+    /// newer map to decide on afresh.
+    async fn edit_map(
+        &self,
+        mut edit: impl FnMut(&mut ClusterMap) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let _turn = self.map_turn.lock().await;
+        loop {
+            let current = self.map();
+            let mut next = ClusterMap::clone(&current);
+            edit(&mut next)?;
+            if next == *current {
+                return Ok(());
+            }
+            match self.catalog.update_map(next).await {
+                Ok(next) => {
+                    log_changes(&current, &next);
+                    return Ok(());
+                }
+                Err(keelhaul_catalog::Error::Conflict) => drop(self.catalog.refresh_map().await?),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+fn log_changes(old: &ClusterMap, new: &ClusterMap) {
+    for (was, is) in old.storage_nodes.iter().zip(&new.storage_nodes) {
+        match (was.down, is.down) {
+            (false, true) => tracing::warn!(node = is.name, "a storage node is down"),
+            (true, false) => tracing::info!(node = is.name, "a storage node is back"),
+            _ => {}
+        }
+    }
+    let moving = new.groups.iter().filter(|group| !group.leavers.is_empty()).count();
+    tracing::info!(epoch = new.epoch, moving, "the cluster map has changed");
 }
 
 /// The wall clock decides when some work is done, and never whether it is safe.

@@ -78,7 +78,7 @@ pub(crate) fn enrol(map: &mut ClusterMap, roster: &Roster) {
         name,
         address: listed.address,
         domain: listed.domain,
-        down: false,
+        ..StorageNode::default()
     }));
 }
 

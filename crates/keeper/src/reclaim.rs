@@ -29,8 +29,7 @@ impl Keeper {
     /// Removes a garbage note, and gives those of its chunks that can go.
     pub(crate) async fn condemn_note(&self, note: &Garbage) -> Result<Vec<Condemned>, Error> {
         // A manifest that cannot be read must not keep its note for ever. The sweep finds the rest.
-        let outermost = || note.layout.extents.iter().filter_map(|extent| extent.chunk).collect();
-        let chunks = self.fleet.chunks(&note.layout).await.unwrap_or_else(|_| outermost());
+        let chunks = self.fleet.known_chunks(&note.layout).await;
         let mut uploads: Vec<_> = chunks.iter().map(|chunk| Key::of(chunk).upload()).collect();
         uploads.sort_by_key(|upload| (upload.started_ms, upload.random));
         uploads.dedup();

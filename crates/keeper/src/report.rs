@@ -1,8 +1,8 @@
 //! The report behind `keelhaul admin status`.
 //!
 //! Operators take `healthy` as leave to stop the next node, so it must never be left over from
-//! before the last one stopped. Nothing here is cached: every fact is observed after the request
-//! arrived. That also lets a standby answer as well as the leader.
+//! before the last one stopped. Nothing here is cached: every node, and the map, is read after
+//! the request arrived. That also lets a standby answer as well as the leader.
 
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub(crate) struct Report {
     healthy: bool,
     /// Copies on nodes that are down do not count. When it is large, it is an estimate.
     under_replicated_chunks: u64,
+    /// Those of them that have no copy at all. The leading keeper's log names their objects.
+    lost_chunks: u64,
     /// Why it is not healthy, for people.
     problems: Vec<String>,
     /// Each counted once, with those that await collection.
@@ -94,6 +96,13 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
 
+    if survey.may_have_lost_chunks() {
+        problems.push("disks were replaced together, and the audit has yet to end".to_owned());
+    }
+    if map.lost_chunks > 0 {
+        problems.push(format!("{} chunks have no copy left", map.lost_chunks));
+    }
+
     let sightings = survey.sightings();
     // With a node down the verdict is known, and only the count is wanted.
     let lenience = if problems.is_empty() { LENIENCE } else { Duration::ZERO };
@@ -107,7 +116,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     let fullest = || sightings.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
     Report {
         healthy: problems.is_empty(),
-        under_replicated_chunks: short,
+        under_replicated_chunks: short + map.lost_chunks,
+        lost_chunks: map.lost_chunks,
         problems,
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
         bytes: fullest().map(|(_, digest)| digest.bytes).sum(),

@@ -40,6 +40,15 @@ impl Survey {
         self.statuses.get(&node)?.as_ref().ok()
     }
 
+    /// Whether enough disks have been replaced, since every chunk was last accounted for, to have
+    /// held all the copies of one.
+    pub(crate) fn may_have_lost_chunks(&self) -> bool {
+        let replaced = self.map.storage_nodes.iter().filter(|node| {
+            node.disk_id != 0 && self.status(node.id).is_some_and(|it| it.disk_id != node.disk_id)
+        });
+        replaced.count() >= self.map.write_quorum as usize
+    }
+
     /// One for each group, in order.
     pub(crate) fn sightings(&self) -> Vec<Sighting> {
         let sight = |(number, group): (u32, &Group)| {
@@ -67,6 +76,17 @@ impl Survey {
 }
 
 impl Sighting {
+    /// Whether every member and every leaver answered.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.members.len() + self.leavers.len()
+            == self.group.members.len() + self.group.leavers.len()
+    }
+
+    /// How many chunks the fullest node has.
+    pub(crate) fn chunks(&self) -> u64 {
+        self.holders().map(|(_, digest)| digest.chunks).max().unwrap_or(0)
+    }
+
     /// Whether any node but the members may hold chunks of the group.
     pub(crate) fn is_moving(&self) -> bool {
         !(self.group.leavers.is_empty() && self.strays.is_empty())

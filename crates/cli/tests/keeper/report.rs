@@ -1,6 +1,6 @@
 //! `healthy` is leave to stop the next node.
 
-use keelhaul_testkit::Cluster;
+use keelhaul_testkit::{Cluster, wait_until};
 
 use crate::harness::Harness;
 
@@ -40,4 +40,25 @@ fn it_is_healthy_under_load_but_not_while_a_node_that_is_up_lacks_chunks() {
         status["nodes"].as_array().unwrap().iter().all(|node| node["up"] == true),
         "{status:#}"
     );
+}
+
+#[test]
+fn it_is_not_healthy_when_the_nodes_agree_only_because_every_copy_is_gone() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.fill("lost", 20);
+    cluster.wait_healthy();
+    wait_until("the disks are known", || {
+        cluster.keeper_metric(r#"passes_total{job="audit"}"#) > 2.0
+    });
+    let chunks = cluster.admin_status()["chunks"].clone();
+    cluster.names("storage").iter().for_each(|node| cluster.wipe(node));
+    cluster.names("storage").iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_status("the loss is counted", |status| {
+        assert_eq!(status["healthy"], false);
+        status["lost_chunks"] == chunks && status["under_replicated_chunks"] == chunks
+    });
+
+    cluster.fill("lost", 20);
+    cluster.wait_healthy();
+    cluster.verify();
 }

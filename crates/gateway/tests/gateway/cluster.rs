@@ -85,7 +85,7 @@ impl Cluster {
             let address = relay.address.to_string();
             nodes.push((
                 storage,
-                StorageNode { id, domain: name.clone(), name, address, down: false },
+                StorageNode { id, domain: name.clone(), name, address, ..StorageNode::default() },
             ));
             relays.push(relay);
         }

@@ -1,5 +1,6 @@
 //! The leader's work, as jobs that each make a pass, rest, and make another.
 
+mod audit;
 mod collect;
 mod lingering;
 mod marks;
@@ -33,6 +34,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
     tokio::join!(
         run(keeper, watch),
         run(keeper, place::Place::new(observations.clone())),
+        run(keeper, audit::Audit { observations: observations.clone() }),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, collect::Collect),
         run(keeper, collect::Expire::default()),
@@ -67,6 +69,13 @@ async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {
 /// How long to rest, so that what falls due after `time` is done soon after.
 fn rest_for(time: Duration) -> Duration {
     (time / 8).clamp(Duration::from_millis(250), Duration::from_secs(3600))
+}
+
+/// How long to rest after going through every chunk, so that this takes a small share of the
+/// cluster's time however large it is.
+fn rest_after_scan(chunks: u64) -> Duration {
+    const CHUNKS_PER_SECOND: u64 = 2000;
+    Duration::from_secs(chunks / CHUNKS_PER_SECOND)
 }
 
 /// A place in a scan of the catalog, which also knows when the scan has ended.

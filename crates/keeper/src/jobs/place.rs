@@ -28,6 +28,18 @@ impl Place {
         Self { observations, failing: HashMap::new() }
     }
 
+    fn update(&mut self, map: &mut ClusterMap, seen: &Observation, config: &Config) {
+        placement::enrol(map, &config.roster);
+        let mut standings = HashMap::new();
+        for node in &mut map.storage_nodes {
+            // A new leader has heard little silence yet. That is no reason to say a node is up.
+            let silence = seen.silences.get(&node.id);
+            node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
+            standings.insert(node.id, self.standing(node, seen, config));
+        }
+        placement::begin_moves(map, |id| *standings.get(&id).unwrap_or(&Standing::Silent));
+    }
+
     fn standing(&mut self, node: &StorageNode, seen: &Observation, config: &Config) -> Standing {
         let patience = config.dead_after.0;
         let Some(status) = seen.survey.status(node.id) else {
@@ -55,44 +67,16 @@ impl Job for Place {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let seen = self.observations.next().await;
-        let current = keeper.map();
-        let mut next = ClusterMap::clone(&current);
-        placement::enrol(&mut next, &keeper.config.roster);
-        for node in &mut next.storage_nodes {
-            // A new leader has heard little silence yet. That is no reason to say a node is up.
-            let silence = seen.silences.get(&node.id);
-            node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
-        }
-        let standings =
-            next.storage_nodes.iter().map(|n| (n.id, self.standing(n, &seen, &keeper.config)));
-        let standings: HashMap<_, _> = standings.collect();
-        placement::begin_moves(&mut next, |id| *standings.get(&id).unwrap_or(&Standing::Silent));
-
-        let down = next.storage_nodes.iter().filter(|node| node.down).count();
-        let moving = next.groups.iter().filter(|group| !group.leavers.is_empty()).count();
+        let update = keeper.edit_map(|map| {
+            self.update(map, &seen, &keeper.config);
+            Ok(())
+        });
+        update.await?;
+        let map = keeper.map();
+        let down = map.storage_nodes.iter().filter(|node| node.down).count();
+        let moving = map.groups.iter().filter(|group| !group.leavers.is_empty()).count();
         keeper.metrics.storage_nodes_down.set(down as i64);
         keeper.metrics.groups_moving.set(moving as i64);
-        if next != *current {
-            match keeper.catalog.update_map(next).await {
-                Ok(next) => log_changes(&current, &next),
-                // The next pass decides afresh.
-                Err(keelhaul_catalog::Error::Conflict) => drop(keeper.catalog.refresh_map().await?),
-                Err(error) => return Err(error.into()),
-            }
-        }
         Ok(Duration::ZERO)
     }
-}
-
-fn log_changes(old: &ClusterMap, new: &ClusterMap) {
-    for (was, is) in old.storage_nodes.iter().zip(&new.storage_nodes) {
-        match (was.down, is.down) {
-            (false, true) => tracing::warn!(node = is.name, "a storage node is down"),
-            (true, false) => tracing::info!(node = is.name, "a storage node is back"),
-            _ => {}
-        }
-    }
-    let moves =
-        old.groups.iter().zip(&new.groups).filter(|(was, is)| was.epoch != is.epoch).count();
-    tracing::info!(epoch = new.epoch, moves, "the cluster map has changed");
 }

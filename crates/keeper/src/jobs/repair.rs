@@ -87,8 +87,7 @@ fn needs_work(sighting: &Sighting) -> bool {
 
 /// How many nodes seem to hold all that the fullest does: the copies that the group has left.
 fn full_holders(sighting: &Sighting) -> usize {
-    let most = sighting.holders().map(|(_, digest)| digest.chunks).max();
-    sighting.holders().filter(|(_, digest)| Some(digest.chunks) == most).count()
+    sighting.holders().filter(|(_, digest)| digest.chunks == sighting.chunks()).count()
 }
 
 #[cfg(test)]

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, Holding};
-use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::units::Rate;
 use parking_lot::Mutex;
 use prost::Message;
@@ -143,18 +142,15 @@ impl Restore {
 
     /// Takes the leavers off the map, unless the group has moved again since it was sighted.
     async fn retire_leavers(&self) -> Result<(), Error> {
-        let Keeper { catalog, .. } = &*self.keeper;
-        // One at a time, or groups that finish together would only undo each other's swaps.
-        let _turn = self.pacer.map_turn.lock().await;
-        let mut map = ClusterMap::clone(&*catalog.refresh_map().await?);
-        let group = map.groups.get_mut(self.sighting.number as usize);
-        let unchanged = group.filter(|group| group.epoch == self.sighting.group.epoch);
-        let group = unchanged.ok_or(keelhaul_catalog::Error::Conflict)?;
-        if !std::mem::take(&mut group.leavers).is_empty() {
-            catalog.update_map(map).await?;
-            tracing::info!(group = self.sighting.number, "a move has ended");
-        }
-        Ok(())
+        let Sighting { number, group: sighted, .. } = &self.sighting;
+        let retire = self.keeper.edit_map(|map| match map.groups.get_mut(*number as usize) {
+            Some(group) if group.epoch == sighted.epoch => {
+                group.leavers.clear();
+                Ok(())
+            }
+            _ => Err(Error::Moved),
+        });
+        retire.await
     }
 }
 
@@ -181,12 +177,11 @@ impl Batch {
     }
 }
 
-/// What the groups being restored share: each node's bandwidth, and turns at changing the map.
+/// Holds each node to the repair rate, over all the groups that are being restored.
 #[derive(Default)]
 pub(super) struct Pacer {
     /// When each node will have had time for all that it was sent.
     free_at: Mutex<HashMap<u32, Instant>>,
-    map_turn: tokio::sync::Mutex<()>,
 }
 
 impl Pacer {

@@ -12,13 +12,10 @@ use keelhaul_model::chunk::{Layout, Status};
 
 use super::lingering::Lingering;
 use super::marks::Marks;
-use super::{Job, Scan, rest_for};
+use super::{Job, Scan, rest_after_scan, rest_for};
 use crate::survey::{Sighting, Survey, ids};
 use crate::walk::{Copies, Detail, Key, Walk};
 use crate::{Error, Keeper, now_ms};
-
-/// Passes are spaced so that, on average, they cover no more chunks in a second than this.
-const CHUNKS_PER_SECOND: f64 = 2000.0;
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -39,8 +36,7 @@ impl Job for Sweep {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let digests = Status { digests: true, ..Status::default() };
         let sightings = Survey::take(&keeper.fleet, keeper.map(), &digests).await.sightings();
-        let fullest = |sighting: &Sighting| sighting.holders().map(|(_, it)| it.chunks).max();
-        let chunks: u64 = sightings.iter().filter_map(fullest).sum();
+        let chunks = sightings.iter().map(Sighting::chunks).sum();
 
         // A busy cluster has many chunks that are unmarked just because they are new. If a clock
         // is wrong, that hides an orphan for a while or makes a needless suspect, and no more.
@@ -51,14 +47,13 @@ impl Job for Sweep {
                 && !marks.may_contain(Mark::Chunk(*key))
                 && !marks.may_contain(Mark::Upload(upload_of(*key)))
         };
-        for sighting in sightings.iter().filter(|sighting| fullest(sighting) > Some(0)) {
+        for sighting in sightings.iter().filter(|sighting| sighting.chunks() > 0) {
             if let Err(error) = self.sweep_group(keeper, sighting, is_suspect).await {
                 tracing::warn!(group = sighting.number, %error, "a group was not swept");
             }
         }
         self.suspects.end_pass();
-        let earned = Duration::from_secs_f64(chunks as f64 / CHUNKS_PER_SECOND);
-        Ok(rest_for(keeper.config.abandon_after.0).max(earned))
+        Ok(rest_for(keeper.config.abandon_after.0).max(rest_after_scan(chunks)))
     }
 }
 
@@ -111,10 +106,9 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
     Ok(marks)
 }
 
-/// None if a manifest cannot be read. The same failure then keeps those chunks from being condemned.
+/// What an unreadable manifest hides goes unmarked, but the same failure spares it from deletion.
 async fn keys(keeper: &Keeper, layout: &Layout) -> impl Iterator<Item = Key> + use<> {
-    let chunks = keeper.fleet.chunks(layout).await.unwrap_or_default();
-    chunks.into_iter().map(|chunk| Key::of(&chunk))
+    keeper.fleet.known_chunks(layout).await.into_iter().map(|chunk| Key::of(&chunk))
 }
 
 fn upload_of(key: Key) -> (u64, u64) {
