@@ -96,30 +96,6 @@ fn clock_ms() -> u64 {
     START.elapsed().as_millis() as u64
 }
 
-/// The running mean and deviation of how long a kind of request takes, over all nodes. A figure
-/// for each node would learn to excuse a slow one.
-#[derive(Default)]
-pub(crate) struct Latency {
-    mean_us: AtomicU64,
-    deviation_us: AtomicU64,
-}
-
-impl Latency {
-    pub(crate) fn record(&self, took: Duration) {
-        let (took_us, mean_us) = (took.as_micros() as u64, self.mean_us.load(Relaxed));
-        let blend = |old: u64, new: u64| (old * 31 + new) / 32;
-        self.mean_us.store(blend(mean_us, took_us), Relaxed);
-        let deviation_us = blend(self.deviation_us.load(Relaxed), took_us.abs_diff(mean_us));
-        self.deviation_us.store(deviation_us, Relaxed);
-    }
-
-    /// A time that few healthy requests exceed. It rises with load, so hedging does not add to an
-    /// overload.
-    pub(crate) fn unusually_long(&self) -> Duration {
-        Duration::from_micros(2 * self.mean_us.load(Relaxed) + 6 * self.deviation_us.load(Relaxed))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -8,6 +8,7 @@
 mod chunk;
 mod copies;
 mod health;
+mod hedge;
 mod layout;
 mod link;
 mod metrics;
@@ -37,7 +38,7 @@ pub use link::Lane;
 pub use reader::Reader;
 pub use writer::{Saved, Upload, Writer};
 
-use health::Latency;
+use hedge::Hedging;
 use metrics::Metrics;
 use topology::Topology;
 
@@ -51,6 +52,9 @@ const ERRAND_BYTES: u64 = 4096;
 
 /// How long to wait for a newer map, when a storage node has said that there is one.
 const MAP_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The least time that a replica gets before another is asked too, in each lane.
+const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(30)];
 
 /// When to give up on a replica, a chunk or a link.
 #[derive(Clone, Debug)]
@@ -85,8 +89,8 @@ struct Shared {
     maps: watch::Receiver<Arc<ClusterMap>>,
     topology: RwLock<Arc<Topology>>,
     map_doubted: Notify,
-    /// How long reads take, in each lane.
-    read_latency: [Latency; 2],
+    /// For each lane.
+    hedging: [Hedging; 2],
     errands: Arc<Semaphore>,
     metrics: Metrics,
 }
@@ -108,7 +112,7 @@ impl Replicas {
             maps,
             topology: RwLock::new(Arc::new(topology)),
             map_doubted: Notify::new(),
-            read_latency: Default::default(),
+            hedging: MIN_HEDGE_DELAYS.map(Hedging::new),
             errands: Arc::new(Semaphore::new(MAX_ERRANDS)),
             metrics: Metrics::default(),
         }))

@@ -66,13 +66,15 @@ impl Replicas {
             return Err(failure.map_or_else(too_few, |error| *error));
         }
 
-        if synced + waiting.len() < terms.group.members.len() {
-            self.0.metrics.short_chunks.inc();
-        }
-        if !waiting.is_empty() {
+        waiting.iter().for_each(|node| node.writes.was_late());
+        let mut expected = synced;
+        if !waiting.is_empty() && !terms.late_patience.is_zero() {
+            expected += waiting.len();
             self.0.metrics.late_seals.inc();
-            waiting.iter().for_each(|node| node.writes.was_late());
             self.run_errand(terms.late_patience, calls.for_each(|_| async {}));
+        }
+        if expected < terms.group.members.len() {
+            self.0.metrics.short_chunks.inc();
         }
         Ok(())
     }

@@ -16,11 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::link::Lane;
 use crate::node::Node;
-use crate::{REQUEST_TIMEOUT, Replicas, for_client};
-
-/// The least time that a replica gets before another is asked too, in each lane; and the most.
-const MIN_HEDGE_DELAY: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(30)];
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+use crate::{REQUEST_TIMEOUT, Replicas, for_client, hedge};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]
@@ -89,9 +85,7 @@ impl Replicas {
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
         let nodes = self.topology().readers(wanted.chunk)?;
-        let latency = &self.0.read_latency[wanted.lane as usize];
-        let hedge_delay =
-            latency.unusually_long().clamp(MIN_HEDGE_DELAY[wanted.lane as usize], MAX_HEDGE_DELAY);
+        let hedging = &self.0.hedging[wanted.lane as usize];
         let pages = lease.pages();
         let mut lease = Some(lease);
         let (mut untried, mut attempts) = (nodes.iter(), FuturesUnordered::new());
@@ -101,10 +95,14 @@ impl Replicas {
             if let Some(node) = asked {
                 attempts.push(wanted.attempt(node, lease.take().ok_or(pages), account));
             }
-            let patience = if untried.len() > 0 { hedge_delay } else { REQUEST_TIMEOUT };
-            match timeout(patience, attempts.next()).await {
+            let patience = if untried.len() > 0 { hedging.delay() } else { REQUEST_TIMEOUT };
+            let mut next = timeout(patience, attempts.next()).await;
+            if next.is_err() && untried.len() > 0 && !hedging.permits() {
+                next = timeout(hedge::MAX_DELAY.saturating_sub(patience), attempts.next()).await;
+            }
+            match next {
                 Ok(Some((node, took, Ok(blocks)))) => {
-                    latency.record(took);
+                    hedging.record(took);
                     node.reads.was_timely();
                     if let Some(beaten) = overdue.filter(|overdue| overdue.id != node.id) {
                         beaten.reads.was_late();

@@ -1,0 +1,69 @@
+//! When a read has taken long enough that another replica should be asked too.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+/// No replica is waited for longer than this, whatever the statistics say.
+pub(crate) const MAX_DELAY: Duration = Duration::from_millis(500);
+
+/// A hedge adds this much debt, and each successful read pays off one. So when everything is slow
+/// at once, because this process or the whole cluster is overloaded, hedges add a twentieth.
+const DEBT_PER_HEDGE: u32 = 20;
+
+/// Enough for the reads that are in flight to one node when it stops.
+const MAX_DEBT: u32 = 64 * DEBT_PER_HEDGE;
+
+/// The policy for one lane. Its figures cover all nodes, since a figure for each node would learn
+/// to excuse a slow one.
+pub(crate) struct Hedging {
+    min_delay: Duration,
+    mean_us: AtomicU64,
+    deviation_us: AtomicU64,
+    debt: AtomicU32,
+}
+
+impl Hedging {
+    pub(crate) fn new(min_delay: Duration) -> Self {
+        let (mean_us, deviation_us, debt) = Default::default();
+        Self { min_delay, mean_us, deviation_us, debt }
+    }
+
+    /// Notes a successful read.
+    pub(crate) fn record(&self, took: Duration) {
+        let (took_us, mean_us) = (took.as_micros() as u64, self.mean_us.load(Relaxed));
+        let blend = |old: u64, new: u64| (old * 31 + new) / 32;
+        self.mean_us.store(blend(mean_us, took_us), Relaxed);
+        let deviation_us = blend(self.deviation_us.load(Relaxed), took_us.abs_diff(mean_us));
+        self.deviation_us.store(deviation_us, Relaxed);
+        let _ = self.debt.fetch_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+    }
+
+    /// A time that few healthy reads exceed.
+    pub(crate) fn delay(&self) -> Duration {
+        let delay_us = 2 * self.mean_us.load(Relaxed) + 6 * self.deviation_us.load(Relaxed);
+        Duration::from_micros(delay_us).clamp(self.min_delay, MAX_DELAY)
+    }
+
+    /// Whether a read that has passed the delay may be hedged now, rather than at [`MAX_DELAY`].
+    pub(crate) fn permits(&self) -> bool {
+        let borrow = |debt| Some(debt + DEBT_PER_HEDGE).filter(|debt| *debt <= MAX_DEBT);
+        self.debt.fetch_update(Relaxed, Relaxed, borrow).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn when_every_read_is_slow_few_are_hedged() {
+        let hedging = Hedging::new(Duration::from_millis(5));
+        let hedged = (0..10_000).filter(|_| {
+            hedging.record(Duration::from_millis(50));
+            hedging.permits()
+        });
+        assert!((500..600).contains(&hedged.count()));
+        assert!(hedging.delay() > Duration::from_millis(50));
+    }
+}
