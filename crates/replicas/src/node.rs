@@ -63,8 +63,8 @@ impl Node {
         }
     }
 
-    pub(crate) async fn open(&self, _lane: Lane, open: Open) -> Result<Stream, Error> {
-        let connection = self.links[0].connection().await?;
+    pub(crate) async fn open(&self, lane: Lane, open: Open) -> Result<Stream, Error> {
+        let connection = self.links[lane as usize].connection().await?;
         connection.open(open).await.map_err(|error| self.error(error))
     }
 
