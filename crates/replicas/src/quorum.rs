@@ -13,8 +13,8 @@ use crate::node::Node;
 use crate::{REQUEST_TIMEOUT, Replicas};
 
 /// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds.
-const MIN_MARGIN: Duration = Duration::from_millis(500);
-const MAX_MARGIN: Duration = Duration::from_millis(500);
+const MIN_MARGIN: Duration = Duration::from_millis(2);
+const MAX_MARGIN: Duration = Duration::from_millis(100);
 
 /// What it takes to seal one chunk.
 pub(crate) struct Terms<'a> {
