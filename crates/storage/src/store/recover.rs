@@ -1,6 +1,6 @@
 //! Rebuilding the index and the heap's bookkeeping from the segments' tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -120,14 +120,21 @@ fn revive(core: &Core, sealed: &Sealed, bytes: &[u8], is_intact: bool) -> bool {
 }
 
 fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
+    let place = |sealed: &Sealed| (sealed.segment, sealed.entry);
+    let damaged: BTreeSet<_> = findings.damaged.iter().map(|(_, sealed)| place(sealed)).collect();
     let mut index = core.index.write();
     let mut duplicates: BTreeMap<FileId, Vec<u32>> = BTreeMap::new();
     for (group, mut chunks) in findings.groups {
-        // Either of two records will do. Keeping the earlier undoes an unfinished compaction.
         chunks.sort_unstable_by_key(|sealed| (sealed.key, sealed.segment));
         for records in chunks.chunk_by(|a, b| a.key == b.key) {
-            index.insert(group, records[0]);
-            records[1..].iter().for_each(|s| duplicates.entry(s.file()).or_default().push(s.entry));
+            // Any good record will do. Keeping the earliest undoes an unfinished compaction.
+            let good = records.iter().find(|sealed| !damaged.contains(&place(sealed)));
+            let kept = good.unwrap_or(&records[0]);
+            index.insert(group, *kept);
+            for duplicate in records.iter().filter(|&sealed| sealed != kept) {
+                duplicates.entry(duplicate.file()).or_default().push(duplicate.entry);
+                free_unshared_slots(core, duplicate, kept);
+            }
         }
     }
     for (group, sealed) in findings.damaged {
@@ -141,6 +148,14 @@ fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// A copy made by compaction names the same slots. A failed seal and its retry name different ones.
+fn free_unshared_slots(core: &Core, duplicate: &Sealed, kept: &Sealed) {
+    let (slots, kept_slots) = (core.slots_of(duplicate), core.slots_of(kept));
+    if !kept_slots.is_empty() && slots != kept_slots {
+        core.heap.free(slots);
+    }
 }
 
 /// The stretch of a segment that holds some records.

@@ -229,8 +229,9 @@ impl Core {
         Ok(())
     }
 
-    /// A damaged table might name another chunk's slots, so its own are left until a restart.
-    fn slots_of(&self, sealed: &Sealed) -> Vec<Slot> {
+    /// None if the table is damaged, for it might name another chunk's. Its own then stay in use
+    /// until a restart.
+    pub(super) fn slots_of(&self, sealed: &Sealed) -> Vec<Slot> {
         if sealed.is_small() {
             return Vec::new();
         }

@@ -75,6 +75,25 @@ async fn p1_e_a_failed_seal_that_a_restart_finds_is_whole_and_stays() {
 }
 
 #[tokio::test]
+async fn p2_f_a_failed_seal_and_its_retry_leave_one_set_of_blocks() {
+    for seed in 0..20 {
+        let disk = SimulatedDisk::new(seed);
+        let store = open(&disk);
+        let [neighbour, struck] = [1, 2].map(|number| Sample::new(number, 17 * BLOCK_SIZE));
+        neighbour.put(&store, 1).await.unwrap();
+        struck.append_all(&store).await.unwrap();
+        disk.plan(Fault::Error, 3);
+        assert!(struck.seal(&store, 1).await.is_err());
+        struck.put(&store, 1).await.unwrap();
+
+        let store = cut_power(&disk, store);
+        assert_eq!(store.core.heap.usage().0, 2 * 17 * BLOCK_SIZE as u64);
+        reclaim_all(&store).await;
+        struck.read_all(&cut_power(&disk, store)).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_compaction_cut_short_at_any_step_loses_nothing_and_revives_nothing() {
     for (fault, restarts) in [(Fault::Halt, true), (Fault::Error, true), (Fault::Error, false)] {
         for step in 0..=16 {
