@@ -1,6 +1,6 @@
 """The cluster that each workload is meant for, and its control."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -41,7 +41,6 @@ PLANS = {
 
 
 def plan_for(workload: str) -> Plan:
-    """A workload from `workloads/` by its name, or any file, on one gateway with no control."""
-    if workload.endswith(".toml"):
-        return Plan(Path(workload).resolve())
-    return PLANS.get(workload) or standard(workload)
+    """A name in `workloads/`, or a file. One that is not listed gets 1 gateway and no control."""
+    file = Path(workload).resolve() if workload.endswith(".toml") else standard(workload).file
+    return replace(PLANS.get(file.stem, Plan(file)), file=file)
