@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::store::Failure;
-use crate::workload::{Part, WorkloadError};
+use crate::workload::WorkloadError;
 
 /// Why there is no report.
 #[derive(Debug, thiserror::Error)]
@@ -25,9 +25,9 @@ pub enum Error {
         /// What is wrong with it.
         source: WorkloadError,
     },
-    /// There are more parts than clients.
-    #[error("part {0} has no clients")]
-    NoClients(Part),
+    /// Some part would have no client.
+    #[error("there are more parts than clients")]
+    TooManyParts,
     /// The client library turned its settings down.
     #[error(transparent)]
     Client(#[from] keelhaul_client::Error),

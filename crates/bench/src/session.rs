@@ -50,6 +50,10 @@ impl Session {
         bucket: Bucket,
         history: Option<&Path>,
     ) -> Result<Self, Error> {
+        // Every part says so, or those that have clients would wait for one that has none.
+        if part.count > workload.clients {
+            return Err(Error::TooManyParts);
+        }
         let (Bucket::Make(name) | Bucket::Existing(name)) = &bucket;
         let gauge = Arc::<StreamGauge>::default();
         let connector = Connector::new(target, name, gauge.clone())?;
@@ -62,7 +66,7 @@ impl Session {
             })
         };
         let clients: Vec<_> = part.share(workload.clients).map(client).collect::<Result<_, _>>()?;
-        let first = &clients.first().ok_or(Error::NoClients(part))?.connections[0];
+        let first = &clients[0].connections[0];
         let new_bucket = match bucket {
             Bucket::Make(_) => {
                 first.make_bucket().await.map_err(Error::store("make the bucket"))?

@@ -130,7 +130,10 @@ impl Connection {
                 let Range { start, end } = body.remaining();
                 call = call.header("range", format!("bytes={start}-{}", end - 1));
             }
-            if let Some(etag) = &etag {
+            if body.checked == 0 {
+                // With no byte handed over yet, any version will do.
+                body.found = None;
+            } else if let Some(etag) = &etag {
                 call = call.header("if-match", etag);
             }
             let mut exchange = attempts.start();

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -51,6 +52,8 @@ pub(super) struct Sockets {
     idle: Mutex<Vec<Socket>>,
     /// Closes the sockets that are in use, too.
     generation: Mutex<CancellationToken>,
+    /// How many sockets are being replaced.
+    redials: watch::Sender<usize>,
 }
 
 impl Sockets {
@@ -61,6 +64,7 @@ impl Sockets {
             runtime: Handle::current(),
             idle: Mutex::default(),
             generation: Mutex::default(),
+            redials: watch::Sender::new(0),
         }
     }
 
@@ -76,9 +80,17 @@ impl Sockets {
 
     pub(super) async fn take(&self) -> io::Result<Socket> {
         loop {
-            let Some(mut socket) = self.idle.lock().pop() else { return self.dial().await };
-            if socket.sender.ready().await.is_ok() {
-                return Ok(socket);
+            let redials = *self.redials.borrow();
+            let idle = self.idle.lock().pop();
+            if let Some(mut socket) = idle {
+                if socket.sender.ready().await.is_ok() {
+                    return Ok(socket);
+                }
+            } else if redials == 0 {
+                return self.dial().await;
+            } else {
+                // Dialling as well would face the store with more handshakes than streams.
+                let _ = self.redials.subscribe().wait_for(|&now| now != redials).await;
             }
         }
     }
@@ -89,12 +101,14 @@ impl Sockets {
 
     /// Closes every socket. Each future dials a new one, and tells when it had it.
     pub(super) fn replace_all(self: &Arc<Self>) -> Vec<BoxFuture<'static, Instant>> {
+        self.redials.send_modify(|redials| *redials += self.streams);
         std::mem::take(&mut *self.generation.lock()).cancel();
         self.idle.lock().clear();
         let redial = |sockets: Arc<Self>| async move {
             loop {
                 if let Ok(socket) = sockets.dial().await {
                     sockets.give_back(socket);
+                    sockets.redials.send_modify(|redials| *redials -= 1);
                     return Instant::now();
                 }
                 tokio::time::sleep(REDIAL_PAUSE).await;
