@@ -27,14 +27,3 @@ pub(crate) fn run(mut lanes: Vec<(Arc<OpenLoop>, Arrivals)>) {
         due.extend(arrivals.next().map(|time| Reverse((time, index))));
     }
 }
-
-/// The obvious way, for comparison: a task for each lane.
-pub(crate) async fn run_on_tokio_timers(lanes: Vec<(Arc<OpenLoop>, Arrivals)>) {
-    let tasks = lanes.into_iter().map(|(lane, arrivals)| async move {
-        for time in arrivals {
-            tokio::time::sleep_until(time.into()).await;
-            lane.arrive();
-        }
-    });
-    tasks.collect::<tokio::task::JoinSet<_>>().join_all().await;
-}

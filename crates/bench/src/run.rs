@@ -116,7 +116,6 @@ async fn load(
     let workload = &session.workload;
     let traffic = |(position, class): (usize, &Class)| {
         let heavy = class.is_slow() || class.is_bulk(&workload.sets);
-        let heavy = heavy && std::env::var_os("BENCH_ONE_RUNTIME").is_none();
         let runtime = if heavy { &runtimes.bulk } else { &runtimes.prompt };
         Arc::new(Traffic::new(session, position, timeline, runtime.handle()))
     };
@@ -125,10 +124,7 @@ async fn load(
 
     session.gauge.take_peak();
     let open_loops = classes.iter().flat_map(Traffic::lanes).filter_map(Lane::start).collect();
-    let arrivals = match std::env::var_os("BENCH_TOKIO_TIMERS") {
-        Some(_) => tokio::spawn(metronome::run_on_tokio_timers(open_loops)),
-        None => tokio::task::spawn_blocking(|| metronome::run(open_loops)),
-    };
+    let arrivals = tokio::task::spawn_blocking(|| metronome::run(open_loops));
     let events = workload.events.iter().filter(|event| event.at < workload.duration);
     let events = events.map(|event| match event.action {
         Action::Reconnect => reconnect(session, timeline, event),
