@@ -46,9 +46,9 @@ use topology::Topology;
 /// because it only applies when no other replica can take that node's place.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The most requests that may outlive their callers, and what each is charged.
+/// The most requests that may outlive their callers. Their streams and blocks stay charged to the
+/// budget meanwhile (P5.f).
 const MAX_ERRANDS: usize = 4096;
-const ERRAND_BYTES: u64 = 4096;
 
 /// How long to wait for a newer map, when a storage node has said that there is one.
 const MAP_PATIENCE: Duration = Duration::from_secs(3);
@@ -173,11 +173,10 @@ impl Replicas {
     fn run_errand(&self, patience: Duration, errand: impl Future<Output = ()> + Send + 'static) {
         if let Ok(runtime) = tokio::runtime::Handle::try_current()
             && let Ok(permit) = self.0.errands.clone().try_acquire_owned()
-            && let Some(charge) = self.0.dialer.budget.try_charge(ERRAND_BYTES)
         {
             runtime.spawn(async move {
                 let _ = timeout(patience, errand).await;
-                drop((permit, charge));
+                drop(permit);
             });
         }
     }
