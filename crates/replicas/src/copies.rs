@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use keelhaul_model::Error;
 use keelhaul_mux::Block;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Replicas;
 use crate::health::Health;
@@ -32,6 +32,8 @@ pub(crate) struct Copies {
     /// Set while a member has answered fewer appends than the quorum has: how many it must have
     /// answered, and by when.
     catch_up: Option<(u32, Pin<Box<Sleep>>)>,
+    /// When the appends that the quorum is working on were started, roughly.
+    busy_since: Instant,
     is_degraded: bool,
 }
 
@@ -52,7 +54,7 @@ impl Copies {
             on_probation: node.writes.health() != Health::Good,
         };
         let members = nodes.iter().map(member).collect();
-        Self { members, quorum, catch_up: None, is_degraded: false }
+        Self { members, quorum, catch_up: None, busy_since: Instant::now(), is_degraded: false }
     }
 
     /// Whether a replica has failed, or fallen behind.
@@ -68,6 +70,9 @@ impl Copies {
     /// Starts the same append on every replica. They share the blocks' pages, each of which is
     /// free once the last socket has taken it.
     pub(crate) fn append(&mut self, lane: Lane, request: &Bytes, blocks: &[Block]) {
+        if self.in_flight() == 0 {
+            self.busy_since = Instant::now();
+        }
         for Member { node, appends, .. } in &mut self.members {
             let (node, request, blocks) = (node.clone(), request.clone(), blocks.to_vec());
             appends.push(Box::pin(async move { node.write(lane, request, blocks).await }));
@@ -108,15 +113,20 @@ impl Copies {
         self.members.drain(..).map(close).collect()
     }
 
-    /// Ready once a replica has not answered an append that the quorum answered `lag` ago.
+    /// Ready once a replica has not answered an append that the quorum answered `lag` ago. When
+    /// the quorum is slow too, the lag stretches: early seals would only add to an overload.
     fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<()> {
         let counts = || self.members.iter().map(|member| member.answered);
         let has_quorum =
             |count: &u32| counts().filter(|other| other >= count).count() >= self.quorum;
         let (least, by_quorum) = (counts().min(), counts().filter(has_quorum).max());
-        self.catch_up.take_if(|(target, _)| Some(*target) <= least);
+        if self.catch_up.take_if(|(target, _)| Some(*target) <= least).is_some() {
+            self.busy_since = Instant::now();
+        }
         if let Some(target) = by_quorum.filter(|_| by_quorum > least) {
-            let (_, deadline) = self.catch_up.get_or_insert_with(|| (target, Box::pin(sleep(lag))));
+            let (_, deadline) = self.catch_up.get_or_insert_with(|| {
+                (target, Box::pin(sleep(lag.max(2 * self.busy_since.elapsed()))))
+            });
             return deadline.as_mut().poll(context);
         }
         Poll::Pending

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-/// No replica is waited for longer than this, whatever the statistics say.
-pub(crate) const MAX_DELAY: Duration = Duration::from_millis(500);
+/// After this long a read is worth hedging, whatever the statistics say.
+const MAX_DELAY: Duration = Duration::from_millis(500);
 
 /// A hedge adds this much debt, and each successful read pays off one. So when everything is slow
 /// at once, because this process or the whole cluster is overloaded, hedges add a twentieth.
@@ -39,16 +39,26 @@ impl Hedging {
         let _ = self.debt.fetch_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
     }
 
-    /// A time that few healthy reads exceed.
+    /// How long a read runs before it is hedged, if the ration [`permits`](Self::permits).
     pub(crate) fn delay(&self) -> Duration {
-        let delay_us = 2 * self.mean_us.load(Relaxed) + 6 * self.deviation_us.load(Relaxed);
-        Duration::from_micros(delay_us).clamp(self.min_delay, MAX_DELAY)
+        self.unusually_long().clamp(self.min_delay, MAX_DELAY)
     }
 
-    /// Whether a read that has passed the delay may be hedged now, rather than at [`MAX_DELAY`].
+    /// How much longer it runs if the ration does not. This grows with the load, or an overload
+    /// that made every read late would triple itself.
+    pub(crate) fn further_delay(&self) -> Duration {
+        (2 * self.unusually_long()).max(MAX_DELAY)
+    }
+
+    /// Whether a read that has passed the delay may be hedged now.
     pub(crate) fn permits(&self) -> bool {
         let borrow = |debt| Some(debt + DEBT_PER_HEDGE).filter(|debt| *debt <= MAX_DEBT);
         self.debt.fetch_update(Relaxed, Relaxed, borrow).is_ok()
+    }
+
+    /// A time that few healthy reads exceed.
+    fn unusually_long(&self) -> Duration {
+        Duration::from_micros(2 * self.mean_us.load(Relaxed) + 6 * self.deviation_us.load(Relaxed))
     }
 }
 
@@ -60,10 +70,10 @@ mod tests {
     fn when_every_read_is_slow_few_are_hedged() {
         let hedging = Hedging::new(Duration::from_millis(5));
         let hedged = (0..10_000).filter(|_| {
-            hedging.record(Duration::from_millis(50));
+            hedging.record(Duration::from_secs(2));
             hedging.permits()
         });
         assert!((500..600).contains(&hedged.count()));
-        assert!(hedging.delay() > Duration::from_millis(50));
+        assert!(hedging.further_delay() > Duration::from_secs(2));
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::link::Lane;
 use crate::node::Node;
-use crate::{REQUEST_TIMEOUT, Replicas, for_client, hedge};
+use crate::{REQUEST_TIMEOUT, Replicas, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]
@@ -98,7 +98,7 @@ impl Replicas {
             let patience = if untried.len() > 0 { hedging.delay() } else { REQUEST_TIMEOUT };
             let mut next = timeout(patience, attempts.next()).await;
             if next.is_err() && untried.len() > 0 && !hedging.permits() {
-                next = timeout(hedge::MAX_DELAY.saturating_sub(patience), attempts.next()).await;
+                next = timeout(hedging.further_delay(), attempts.next()).await;
             }
             match next {
                 Ok(Some((node, took, Ok(blocks)))) => {
