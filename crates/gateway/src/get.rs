@@ -86,7 +86,7 @@ impl<'a> Download<'a> {
         Ok(Self { call, reader, head: Some(encode(&head)), is_small: end - start <= SMALL_BYTES })
     }
 
-    /// Returns when the body has been sent, or is sure to follow the CLOSE's turn.
+    /// Returns when the body has left, or if it is small, when all of it is queued.
     async fn run(&mut self) -> Result<(), Error> {
         let stream = self.call.stream;
         // A client that has given no credit may be waiting to see the head first (O-38).
