@@ -1,5 +1,6 @@
 //! A running cluster, and the faults that can be done to it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -7,6 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
@@ -16,7 +18,8 @@ use crate::seat::Seat;
 use crate::{Builder, PATIENCE, comes_true, keelhaul, wait_until};
 
 /// Waits for its input to close, which happens however the test ends, even by SIGKILL.
-const JANITOR: &str = r#"read _; "$0" cluster down --force "$1" 2>/dev/null; rm -rf "$1""#;
+const JANITOR: &str = r#"read _; "$0" cluster down --force "$1" 2>/dev/null
+    grep -o " $1/[^ ]*" /proc/self/mounts | xargs -r umount -l; rm -rf "$1""#;
 
 /// How much of each node's log a failed test shows.
 const LOG_LINES: usize = 25;
@@ -25,9 +28,17 @@ const LOG_LINES: usize = 25;
 pub struct Cluster {
     dir: PathBuf,
     environment: Vec<(String, String)>,
+    launches: Mutex<BTreeMap<String, Launch>>,
     janitor: Child,
     server: Option<Child>,
     _seat: Seat,
+}
+
+/// What sets one node's process apart from the others.
+#[derive(Clone, Default)]
+struct Launch {
+    environment: BTreeMap<String, String>,
+    group: Option<u32>,
 }
 
 /// A node, as `keelhaul cluster status` describes it.
@@ -91,7 +102,7 @@ impl Cluster {
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         // In a group of its own, so that it survives whatever ends the test's.
         let janitor = janitor.process_group(0).spawn().expect("sh");
-        Self { dir, environment, janitor, server: None, _seat: seat }
+        Self { dir, environment, launches: Mutex::default(), janitor, server: None, _seat: seat }
     }
 
     /// The cluster's folder. Tests may keep their own files in it.
@@ -176,7 +187,44 @@ impl Cluster {
 
     /// Starts a node that is down.
     pub fn start_node(&self, name: &str) {
-        stdout_of(self.control("start").arg(name));
+        let launch = self.launches.lock().get(name).cloned().unwrap_or_default();
+        let mut command = Command::new(keelhaul());
+        if let Some(group) = launch.group {
+            // `Command::gid` would fork this process, which may hold gigabytes of disks.
+            command = Command::new("setpriv");
+            command.arg(format!("--regid={group}")).arg("--clear-groups").arg(keelhaul());
+        }
+        command.envs(self.environment.clone()).envs(launch.environment);
+        stdout_of(command.args(["cluster", "start"]).arg(&self.dir).arg(name));
+    }
+
+    /// Starts all the nodes that are down at once, and waits until every node serves.
+    pub fn start_all(&self) {
+        std::thread::scope(|scope| {
+            for node in self.nodes().into_iter().filter(|node| node.pid.is_none()) {
+                scope.spawn(move || self.start_node(&node.name));
+            }
+        });
+        for node in self.nodes() {
+            let what = format!("{} serves", node.name);
+            wait_until(&what, || self.get(&node.name, "/readyz").is_some());
+        }
+    }
+
+    /// Sets an environment variable for one node, from its next start.
+    pub fn set_env(&self, name: &str, variable: &str, value: &str) {
+        let mut launches = self.launches.lock();
+        launches.entry(name.into()).or_default().environment.insert(variable.into(), value.into());
+    }
+
+    /// Runs a node with this group id, from its next start.
+    pub(crate) fn set_group(&self, name: &str, group: u32) {
+        self.launches.lock().entry(name.into()).or_default().group = Some(group);
+    }
+
+    /// Kills every node, and waits until all are gone.
+    pub fn kill_all(&self) {
+        stdout_of(self.control("down").arg("--force"));
     }
 
     /// Kills a node and starts it again.
@@ -187,8 +235,8 @@ impl Cluster {
 
     /// Kills every node at once, and starts the cluster again.
     pub fn restart_all(&self) {
-        stdout_of(self.control("down").arg("--force"));
-        stdout_of(self.control("up").arg("--detach"));
+        self.kill_all();
+        self.start_all();
     }
 
     /// Kills a node and deletes its data. It stays down.
@@ -278,6 +326,6 @@ impl Drop for Cluster {
     }
 }
 
-fn send(pid: i32, signal: Signal) {
+pub(crate) fn send(pid: i32, signal: Signal) {
     kill_process(Pid::from_raw(pid).expect("a positive pid"), signal).expect("a live process");
 }

@@ -1,7 +1,8 @@
 //! Starts real Keelhaul clusters for end-to-end tests, and breaks them.
 //!
 //! Everything goes through the `keelhaul` binary, as it would in a script. Calls block, and panic
-//! if they fail.
+//! if they fail. A [`Cluster`] needs no privilege, and its nodes can be killed, paused and wiped.
+//! A [`Lab`] needs root, and adds faults of power, disks, links and clocks.
 //!
 //! ```no_run
 //! let cluster = keelhaul_testkit::Cluster::builder().storage(3).set("keeper.grace=2s").start();
@@ -13,6 +14,7 @@
 
 mod builder;
 mod cluster;
+mod lab;
 mod programs;
 mod seat;
 
@@ -20,6 +22,7 @@ use std::time::{Duration, Instant};
 
 pub use builder::Builder;
 pub use cluster::{Cluster, NodeStatus};
+pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network};
 pub use programs::keelhaul;
 
 /// Long enough for a busy machine. It bounds a hang; it is not a speed target.

@@ -1,0 +1,3 @@
+//! Real clusters under load, with faults of processes, power, disks, links and clocks.
+
+mod tools;
