@@ -16,6 +16,7 @@ use crate::view::{Snapshot, View};
 use crate::{Catalog, Object, Result, now_ms, rules};
 
 pub(crate) const PAGE_ROWS: usize = 256;
+const FIRST_ROWS: usize = 4;
 
 /// A place in a scan of the whole catalog. The default is the beginning.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -179,7 +180,9 @@ impl Catalog {
         let until = keys::successor(prefix);
         let (mut values, mut next) = (Vec::new(), Some(prefix.to_vec()));
         while let Some(from) = next {
-            let bounds = Bounds { space, from: &from, until: until.as_deref(), limit: PAGE_ROWS };
+            // There is nearly always nothing, and a scan takes room in a batch by its limit.
+            let limit = if values.is_empty() { FIRST_ROWS } else { PAGE_ROWS };
+            let bounds = Bounds { space, from: &from, until: until.as_deref(), limit };
             let scan = self.scan(bounds, None, &mut self.patience()).await?;
             values.extend(scan.rows.into_iter().map(|(_, value)| value));
             next = scan.next;
