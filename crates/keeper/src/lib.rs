@@ -89,8 +89,9 @@ async fn serve(
     };
     let maps = maps?;
     let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
-    let map_turn = Mutex::default();
-    let keeper = Arc::new(Keeper { config, node, catalog, maps, fleet, metrics, map_turn });
+    let (deleting, map_turn) = Default::default();
+    let keeper =
+        Arc::new(Keeper { config, node, catalog, maps, fleet, metrics, deleting, map_turn });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
         keeper.stand_for_office(&shutdown).await;
@@ -124,6 +125,7 @@ struct Keeper {
     maps: watch::Receiver<Arc<ClusterMap>>,
     fleet: Fleet,
     metrics: Metrics,
+    deleting: reclaim::Deleting,
     /// Without turns, moves that end together would only spoil each other's swaps.
     map_turn: Mutex<()>,
 }

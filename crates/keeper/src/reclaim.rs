@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, HashSet};
 
 use futures::StreamExt;
 use keelhaul_catalog::Garbage;
-use keelhaul_model::chunk::{Chunk, ChunkId, Layout};
+use keelhaul_model::chunk::{ChunkId, Layout};
+use parking_lot::Mutex;
 
 use crate::walk::{Copies, Key};
 use crate::{Error, Keeper};
@@ -20,9 +21,35 @@ const PARALLEL_REMOVES: usize = 32;
 /// A chunk that nothing names, or ever will.
 pub(crate) struct Condemned {
     group: u32,
-    id: ChunkId,
+    key: Key,
     /// Nodes on which it was seen. They may have no part in the group.
     seen_on: Vec<u32>,
+}
+
+/// The chunks that are being deleted just now. Their copies go one by one, and repair would take
+/// that for a loss.
+#[derive(Default)]
+pub(crate) struct Deleting(Mutex<HashSet<Key>>);
+
+impl Deleting {
+    pub(crate) fn contains(&self, key: Key) -> bool {
+        self.0.lock().contains(&key)
+    }
+
+    fn add(&self, keys: Vec<Key>) -> Listed<'_> {
+        self.0.lock().extend(&keys);
+        Listed(self, keys)
+    }
+}
+
+/// Takes its chunks off the list when it is dropped.
+struct Listed<'a>(&'a Deleting, Vec<Key>);
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        let mut deleting = self.0.0.lock();
+        self.1.iter().for_each(|key| _ = deleting.remove(key));
+    }
 }
 
 impl Keeper {
@@ -34,12 +61,10 @@ impl Keeper {
         uploads.sort_by_key(|upload| (upload.started_ms, upload.random));
         uploads.dedup();
         let named = self.named_by(&self.catalog.collect(note, &uploads).await?).await?;
-        let condemn = |chunk: &Chunk| {
-            let key = Key::of(chunk);
-            let condemned = Condemned { group: chunk.group, id: key.id(), seen_on: Vec::new() };
-            (!named.contains(&key)).then_some(condemned)
-        };
-        Ok(chunks.iter().filter_map(condemn).collect())
+        let unnamed = chunks.iter().filter(|chunk| !named.contains(&Key::of(chunk)));
+        Ok(unnamed
+            .map(|it| Condemned { group: it.group, key: Key::of(it), seen_on: Vec::new() })
+            .collect())
     }
 
     /// Deletes the orphans among `candidates`, and gives back the others.
@@ -62,7 +87,7 @@ impl Keeper {
             let verdict = verdict.inspect_err(|error| tracing::debug!(%error, "sparing a chunk"));
             if verdict.unwrap_or(false) {
                 let seen_on = copies.held.iter().map(|(node, _)| *node).collect();
-                orphans.push(Condemned { group, id: copies.key.id(), seen_on });
+                orphans.push(Condemned { group, key: copies.key, seen_on });
             } else {
                 others.push(copies);
             }
@@ -92,17 +117,18 @@ impl Keeper {
 
     /// Deletes chunks from the nodes that are up. What a node misses is an orphan when it returns.
     pub(crate) async fn delete(&self, chunks: Vec<Condemned>) {
+        let _listed = self.deleting.add(chunks.iter().map(|chunk| chunk.key).collect());
         let map = self.map();
         let down: Vec<_> = map.storage_nodes.iter().filter(|n| n.down).map(|n| n.id).collect();
         let mut orders = BTreeMap::<_, Vec<_>>::new();
-        for Condemned { group, id, seen_on: mut nodes } in chunks {
+        for Condemned { group, key, seen_on: mut nodes } in chunks {
             let listed = map.groups.get(group as usize).into_iter();
             nodes.extend(listed.flat_map(|group| group.members.iter().chain(&group.leavers)));
             nodes.sort_unstable();
             nodes.dedup();
             for node in nodes.into_iter().filter(|node| !down.contains(node)) {
                 // By group first, so that a chunk's copies go at nearly the same moment.
-                orders.entry((group, node)).or_default().push(id);
+                orders.entry((group, node)).or_default().push(key.id());
             }
         }
         let remove = async |((group, node), ids): ((u32, u32), Vec<ChunkId>)| {

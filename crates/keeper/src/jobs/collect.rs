@@ -8,12 +8,17 @@ use keelhaul_catalog::{Garbage, Unfinished};
 
 use super::lingering::Lingering;
 use super::{Job, Scan, rest_for};
-use crate::reclaim::PARALLEL_PROOFS;
+use crate::reclaim::{Condemned, PARALLEL_PROOFS};
 use crate::walk::Key;
 use crate::{Error, Keeper, millis, now_ms};
 
-/// Deletions are gathered up to this many chunks, since each request costs a node a sync.
-const CHUNKS_PER_DELETE: usize = 4096;
+/// Due notes are gathered from several pages, up to this many. Their deletions go together, since
+/// each request costs a node a sync.
+const NOTES_PER_ROUND: usize = 2048;
+
+/// Catalog calls in flight once a note is late by a whole grace time. Until then there are fewer,
+/// so that they take less of the batches in which clients' commits wait.
+const HURRIED_PROOFS: usize = 512;
 
 /// Deletes the chunks of replaced and deleted versions, and of attempts that lost.
 pub(super) struct Collect;
@@ -22,33 +27,54 @@ impl Job for Collect {
     const NAME: &str = "collect";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let grace = keeper.config.grace.0;
-        // Only a version can have readers.
-        let is_due = |note: &Garbage| {
-            note.version.is_none() || note.since_ms.saturating_add(millis(grace)) <= now_ms()
-        };
-        let (catalog, mut scan, mut failure) = (&keeper.catalog, Scan::start(), None);
-        // If the scan fails, these are lost from view until the sweep finds them.
-        let mut condemned = Vec::new();
+        let (catalog, grace) = (&keeper.catalog, keeper.config.grace.0);
+        let (mut scan, mut due, mut condemned) = (Scan::start(), Vec::new(), Vec::new());
+        let mut failure = None;
+        // If the scan fails, what is condemned and not yet deleted waits for the sweep.
         while let Some(notes) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
-            let due = notes.iter().filter(|note| is_due(note));
-            let proofs: Vec<_> = due.map(|note| keeper.condemn_note(note)).collect();
-            let mut proofs = futures::stream::iter(proofs).buffer_unordered(PARALLEL_PROOFS);
-            while let Some(proof) = proofs.next().await {
-                match proof {
-                    Ok(chunks) => condemned.extend(chunks),
-                    // One bad note must not keep the others waiting.
-                    Err(error) => failure = Some(error),
-                }
-            }
-            if scan.has_ended() || condemned.len() >= CHUNKS_PER_DELETE {
-                let count = condemned.len() as u64;
-                keeper.delete(std::mem::take(&mut condemned)).await;
-                keeper.metrics.collected_chunks.inc_by(count);
+            due.extend(notes.into_iter().filter(|note| lateness_ms(note, grace).is_some()));
+            if scan.has_ended() || due.len() >= NOTES_PER_ROUND {
+                // The catalog works on this round while the disks work on the last.
+                let proofs = condemn(keeper, std::mem::take(&mut due), &mut failure);
+                (condemned, ()) = tokio::join!(proofs, delete(keeper, condemned));
             }
         }
+        delete(keeper, condemned).await;
         failure.map_or(Ok(rest_for(grace)), Err)
     }
+}
+
+/// `None` if it is not yet due. Only a version can have readers to wait for.
+fn lateness_ms(note: &Garbage, grace: Duration) -> Option<u64> {
+    let wait_ms = if note.version.is_some() { millis(grace) } else { 0 };
+    now_ms().checked_sub(note.since_ms.saturating_add(wait_ms))
+}
+
+/// A `failure` does not keep the other notes waiting.
+async fn condemn(
+    keeper: &Keeper,
+    notes: Vec<Garbage>,
+    failure: &mut Option<Error>,
+) -> Vec<Condemned> {
+    let grace = keeper.config.grace.0;
+    let is_behind = notes.iter().any(|note| lateness_ms(note, grace) > Some(millis(grace)));
+    let mut proofs = futures::stream::iter(&notes)
+        .map(|note| keeper.condemn_note(note))
+        .buffer_unordered(if is_behind { HURRIED_PROOFS } else { PARALLEL_PROOFS });
+    let mut condemned = Vec::new();
+    while let Some(proof) = proofs.next().await {
+        match proof {
+            Ok(chunks) => condemned.extend(chunks),
+            Err(error) => *failure = Some(error),
+        }
+    }
+    condemned
+}
+
+async fn delete(keeper: &Keeper, chunks: Vec<Condemned>) {
+    let count = chunks.len() as u64;
+    keeper.delete(chunks).await;
+    keeper.metrics.collected_chunks.inc_by(count);
 }
 
 /// Gives up on uploads whose checkpoints have stopped changing, which makes them garbage.

@@ -45,7 +45,10 @@ impl Restore {
         let (members, holders) = (ids(&self.sighting.members), ids(self.sighting.holders()));
         let fenced = if self.sighting.is_moving() { Some(self.fence().await) } else { None };
 
-        let is_short = |copies: &Copies| members.iter().any(|&node| !copies.is_intact_on(node));
+        let is_short = |copies: &Copies| {
+            members.iter().any(|&node| !copies.is_intact_on(node))
+                && !self.keeper.deleting.contains(copies.key)
+        };
         let mut comparison = Comparison::start(fleet, number, &holders).await?;
         let mut whole = true;
         while let Some(short) = comparison.next(is_short, [SECOND_LOOK]).await? {
