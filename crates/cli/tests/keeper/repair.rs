@@ -84,6 +84,24 @@ fn p1_b_a_node_that_was_given_up_for_dead_gets_its_share_back() {
 }
 
 #[test]
+fn a_drained_node_hands_everything_over_while_clients_write() {
+    let cluster = Harness::start(Cluster::builder());
+    cluster.fill("before", 200);
+    cluster.under_load(|| {
+        cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
+        let drain = "--set=keeper.roster.storage.storage-0.drain=true";
+        cluster.run(&["cluster", "up", cluster.dir().to_str().unwrap(), "--detach", drain]);
+        cluster.wait_status("it is empty", |status| {
+            let mut nodes = status["nodes"].as_array().into_iter().flatten();
+            is_whole(status) && nodes.any(|node| node["name"] == "storage-0" && node["chunks"] == 0)
+        });
+    });
+    cluster.wait_healthy();
+    ["storage-0", "storage-1", "storage-2"].iter().for_each(|node| cluster.wipe(node));
+    cluster.verify();
+}
+
+#[test]
 fn p4_h_a_paused_leader_that_wakes_in_mid_move_does_no_harm() {
     let settings = ["keeper.dead_after=3s", "keeper.repair_rate=4MB/s", "keeper.grace=1s"];
     let cluster = Harness::start(settings.iter().fold(Cluster::builder(), |b, s| b.set(s)));
