@@ -20,7 +20,8 @@ use crate::{Error, Result};
 /// The bytes of a position that come before the name.
 const NAME_OFFSET: usize = 9;
 
-/// A kind of record. The letters are part of the stored format.
+/// A kind of record. The letters are part of the stored format, and their case matters: see
+/// [`is_by_position`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub(crate) enum Space {
@@ -40,6 +41,12 @@ pub(crate) enum Space {
     Guard = b'e',
     /// By the start of its range, and bucket id.
     Closure = b'x',
+
+    // These belong to one shard, and never move.
+    /// What has changed in a range that is departing, by random ids.
+    Log = b'+',
+    /// How far each move has come, by its epoch.
+    Move = b'-',
 
     // The rest are in the root shard only.
     /// By tenant and name.
@@ -73,6 +80,11 @@ impl Space {
     pub(crate) fn end(self) -> Bytes {
         vec![self as u8 + 1].into()
     }
+}
+
+/// Whether the space with this letter is keyed by position, and so moves with its range.
+pub(crate) fn is_by_position(letter: u8) -> bool {
+    letter.is_ascii_lowercase() && letter != Space::Guard as u8 && letter != Space::Closure as u8
 }
 
 /// Why some chunks may be garbage.

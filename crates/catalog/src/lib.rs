@@ -6,7 +6,8 @@
 //! point, for any time, and what it does on waking is either still right or has no effect.
 //!
 //! - Gateways use [`Catalog::get`], [`Catalog::list`], [`Catalog::begin`] and [`Catalog::delete`].
-//! - The keeper uses [`Catalog::garbage`], [`Catalog::fence`] and [`Catalog::purge`].
+//! - The keeper uses [`Catalog::garbage`], [`Catalog::fence`] and [`Catalog::purge`], and moves
+//!   ranges between shards with [`Catalog::plan_move`] and [`Catalog::advance_move`].
 //! - Everyone follows the cluster map with [`Catalog::watch_map`].
 //!
 //! Timeouts, leader changes, stale maps and lost races are retried inside. An [`Error`] means that
@@ -14,6 +15,7 @@
 
 mod buckets;
 mod collect;
+mod delta;
 pub mod engine;
 mod error;
 mod intent;
@@ -22,6 +24,7 @@ mod lanes;
 mod leadership;
 mod list;
 mod map;
+mod moves;
 mod purge;
 mod read;
 mod records;
@@ -40,6 +43,7 @@ pub use collect::{Cursor, Garbage, Page, Unfinished};
 pub use error::Error;
 pub use intent::{Source, WriteKey, WriteRequest};
 pub use leadership::Leadership;
+pub use moves::Step;
 pub use purge::Purged;
 pub use read::Object;
 pub use rules::holds;

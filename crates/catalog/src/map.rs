@@ -1,6 +1,7 @@
 //! Keeps the cluster map in the root shard, and follows it.
 //!
-//! The map's epoch has a key of its own, so a poll that finds no change moves a few bytes.
+//! The map's epoch has a key of its own, so a poll that finds no change moves a few bytes. The
+//! latest changes are kept as deltas, so one that finds a change moves little more.
 
 use std::sync::{Arc, Once, Weak};
 
@@ -10,6 +11,7 @@ use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
 use prost::Message;
 use tokio::sync::{Mutex, watch};
 
+use crate::delta::Delta;
 use crate::engine::{Fault, Query, Transaction};
 use crate::keys::Space;
 use crate::records::{self, Counter, Guard};
@@ -23,6 +25,8 @@ const MAP: &[u8] = b"map";
 const EPOCH: &[u8] = b"epoch";
 /// The first map, while its guards are being written.
 const DRAFT: &[u8] = b"draft";
+/// How many changes are kept. A node that is further behind reads the whole map.
+const DELTAS: u64 = 64;
 
 pub(crate) struct Follower {
     /// Its epoch is 0 until a map has been read.
@@ -104,7 +108,9 @@ impl Catalog {
             Some(stored) if stored.stripes != next.stripes => {
                 Err(Error::Invalid("the number of stripes cannot change".into()))
             }
-            Some(_) => {
+            Some(stored) => {
+                let delta = Delta::between(&stored.encode_to_vec(), &next.encode_to_vec());
+                view.put(delta_key(next.epoch), &delta);
                 store(view, &next);
                 Ok(())
             }
@@ -129,8 +135,9 @@ impl Catalog {
 
     /// Whether each member of each shard is up and caught up, by shard id and address.
     pub async fn probe_members(&self) -> Vec<(u32, String, Result<()>)> {
-        let engines = self.0.router.engines(&*self.map().await);
-        let probes = engines.into_iter().map(|(id, engine)| async move {
+        let map = self.map().await;
+        let engines = map.shards.iter().map(|shard| (shard.id, self.0.router.as_listed(shard)));
+        let probes = engines.map(|(id, engine)| async move {
             let unavailable = |fault: Fault| Error::Unavailable(fault.to_string());
             let query = Query { keys: vec![Space::Single.key(EPOCH)], span: None };
             let members = engine.read_from_each(query).await.into_iter();
@@ -153,10 +160,33 @@ impl Catalog {
         let follower = &self.0.follower;
         let epoch = self.read_single::<Counter>(EPOCH, patience).await?.value;
         let _fetching = follower.fetching.lock().await;
-        if follower.latest.borrow().epoch < epoch {
-            self.adopt(&Arc::new(self.read_single(MAP, patience).await?))?;
+        let known = follower.latest.borrow().clone();
+        if known.epoch < epoch {
+            let map = match self.catch_up(&known, epoch, patience).await {
+                Some(map) => map,
+                None => self.read_single(MAP, patience).await?,
+            };
+            self.adopt(&Arc::new(map))?;
         }
         Ok(())
+    }
+
+    /// The map of `epoch`, if the deltas lead to it from `known`.
+    async fn catch_up(
+        &self,
+        known: &ClusterMap,
+        epoch: u64,
+        patience: &Patience,
+    ) -> Option<ClusterMap> {
+        if known.epoch == 0 || epoch - known.epoch > DELTAS {
+            return None;
+        }
+        let query = Query { keys: (known.epoch + 1..=epoch).map(delta_key).collect(), span: None };
+        let deltas = patience.attempt(self.0.router.root.engine.read(query)).await.ok()?.values;
+        let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
+            records::decode::<Delta>(&delta?).ok()?.apply(&map)
+        })?;
+        ClusterMap::decode(&*map).ok().filter(|map| map.epoch == epoch)
     }
 
     fn adopt(&self, map: &Arc<ClusterMap>) -> Result<()> {
@@ -164,7 +194,7 @@ impl Catalog {
         self.0.follower.latest.send_if_modified(|latest| {
             let newer = map.epoch > latest.epoch;
             if newer {
-                self.0.router.install(routes);
+                self.0.router.install(map, routes);
                 *latest = map.clone();
             }
             newer
@@ -201,6 +231,11 @@ impl Catalog {
         }
         Ok(())
     }
+}
+
+/// The change that led to `epoch`. The keys are used in rotation.
+fn delta_key(epoch: u64) -> Bytes {
+    Space::Single.suffixed(b"delta", &(epoch % DELTAS).to_be_bytes())
 }
 
 fn store(view: &mut View<'_>, map: &ClusterMap) {

@@ -60,7 +60,7 @@ impl Catalog {
 
 fn remove(view: &mut View<'_>, space: Space, due: &[Bytes], before_ms: u64) -> Result<u64> {
     let old = view.guard()?;
-    let (mut guard, mut removed) = (old, 0);
+    let (mut guard, mut removed) = (old.clone(), 0);
     // The range may have been split since the scan.
     let end = view.range().end.as_deref();
     for position in due.iter().filter(|position| end.is_none_or(|end| position[..] < *end)) {

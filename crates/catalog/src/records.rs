@@ -24,7 +24,7 @@ pub(crate) fn decode<T: Message + Default>(bytes: &[u8]) -> Result<T> {
 }
 
 /// What every read and commit in a range checks.
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct Guard {
     /// Equals the map's epoch for the range only while this shard owns it. A shard that gives a
     /// range away must change its guard, not remove it: a slow creator would write it again.
@@ -36,6 +36,55 @@ pub(crate) struct Guard {
     /// No purged tombstone had a higher version.
     #[prost(uint64, tag = "3")]
     pub(crate) floor: u64,
+    /// Set while part of the range is on its way to another shard.
+    #[prost(message, optional, tag = "4")]
+    pub(crate) departure: Option<Departure>,
+}
+
+/// What a move asks of a range's writers.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Departure {
+    /// They log their changes from this position on.
+    #[prost(bytes = "vec", tag = "1")]
+    pub(crate) start: Vec<u8>,
+    /// They wait.
+    #[prost(bool, tag = "2")]
+    pub(crate) frozen: bool,
+    /// Tells one freeze from the next.
+    #[prost(uint32, tag = "3")]
+    pub(crate) freezes: u32,
+}
+
+/// The keys of a departing range that one transaction changed.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Changes {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub(crate) keys: Vec<Bytes>,
+}
+
+/// How far a move has come, on its destination. It stays for ever, to stop movers that wake late.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Arrival {
+    /// Rises with every write of moved records.
+    #[prost(uint64, tag = "1")]
+    pub(crate) deliveries: u64,
+    /// The source's key from which to go on copying.
+    #[prost(bytes = "vec", tag = "2")]
+    pub(crate) next: Vec<u8>,
+    /// Only what the log names is still to come.
+    #[prost(bool, tag = "3")]
+    pub(crate) copied: bool,
+    /// The range is this shard's.
+    #[prost(bool, tag = "4")]
+    pub(crate) active: bool,
+}
+
+/// The source of a move still has copies of what it gave up.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Leftovers {
+    /// The key from which to go on deleting.
+    #[prost(bytes = "vec", tag = "1")]
+    pub(crate) next: Vec<u8>,
 }
 
 /// A live object, with what its write's [`Receipt`] needs beyond `info`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_model::cluster::{ClusterMap, KeyRange};
+use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
 use parking_lot::{Mutex, RwLock};
 
 use crate::engine::{Checked, Cluster, Engine};
@@ -44,7 +44,8 @@ impl Router {
         self.current.read().clone()
     }
 
-    pub(crate) fn install(&self, routes: Routes) {
+    pub(crate) fn install(&self, map: &ClusterMap, routes: Routes) {
+        map.shards.iter().take(1).for_each(|root| self.cluster.follow_root(root));
         *self.current.write() = Some(Arc::new(routes));
     }
 
@@ -52,9 +53,14 @@ impl Router {
     pub(crate) fn engines(&self, map: &ClusterMap) -> Vec<(u32, Arc<dyn Engine>)> {
         let engine = |index, shard| match index {
             0 => self.root.engine.clone(),
-            _ => Arc::new(Checked(self.cluster.shard(shard))),
+            _ => self.as_listed(shard),
         };
         map.shards.iter().enumerate().map(|(n, shard)| (shard.id, engine(n, shard))).collect()
+    }
+
+    /// The engine that has exactly the members which the map lists.
+    pub(crate) fn as_listed(&self, shard: &Shard) -> Arc<dyn Engine> {
+        Arc::new(Checked(self.cluster.shard(shard)))
     }
 
     /// Checks `map`, and works out its routes.

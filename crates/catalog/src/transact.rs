@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::engine::{Answer, Fault, Query, Span, Transaction};
 use crate::keys::{self, Space};
+use crate::moves::log;
 use crate::routes::{Place, Range};
 use crate::view::{Snapshot, View};
 use crate::{Catalog, Error, Result};
@@ -110,19 +111,29 @@ impl Catalog {
         let mut hopeful = hope.is_some() && guard.is_some();
         let mut snapshot = hope.unwrap_or_default();
         snapshot.insert(range.guard_key.clone(), guard);
-        let mut was_read = false;
+        let (mut was_read, mut wait) = (false, log::Wait::default());
         loop {
             let mut view = View::new(&range, &snapshot);
+            let guard = view.guard()?;
             let result = decide(&mut view);
             let exact = was_read && !view.guessed();
-            let transaction = view.into_transaction();
+            let mut transaction = view.into_transaction();
             let mut keys: Vec<_> = transaction.checks.iter().map(|(key, _)| key.clone()).collect();
             if result.is_err() || transaction.writes.is_empty() {
                 if exact {
                     return result.map_err(|error| patience.blame(error));
                 }
-            } else if (exact || hopeful) && commit(&range, transaction, patience).await? {
-                return result;
+            } else if guard.departure.as_ref().is_some_and(|departure| departure.frozen) {
+                if exact {
+                    wait.bear(&range, guard, patience).await?;
+                }
+            } else if exact || hopeful {
+                if let Some(departure) = &guard.departure {
+                    log::record(&mut transaction, departure);
+                }
+                if commit(&range, transaction, patience).await? {
+                    return result;
+                }
             }
             if was_read {
                 keys.extend(snapshot.into_keys());

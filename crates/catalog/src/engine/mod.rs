@@ -21,8 +21,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// The shard that holds the cluster map. It is the map's first.
     fn root(&self) -> Arc<dyn Engine>;
 
-    /// Any other shard of the map.
+    /// Any shard of the map.
     fn shard(&self, shard: &Shard) -> Arc<dyn Engine>;
+
+    /// Tells [`Self::root`] where the latest map says that its members are.
+    fn follow_root(&self, _root: &Shard) {}
 }
 
 /// One shard: an ordered, durable, strictly serializable map.

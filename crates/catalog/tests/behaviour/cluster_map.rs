@@ -1,19 +1,18 @@
-//! The cluster map, guards, and choosing a keeper.
+//! The cluster map, and choosing a keeper.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
-use keelhaul_catalog::engine::{Checked, Engine, Query, Span, Transaction};
 use keelhaul_catalog::{Catalog, Error};
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, Group};
 use tokio::time::timeout;
 
-use crate::harness::{BUCKET, World, key, new_key};
+use crate::harness::{BUCKET, World, new_key};
 
 on_both_engines!(
     the_map_changes_only_by_compare_and_swap,
     making_the_map_may_stop_at_any_step,
-    p3_e_receipts_move_with_their_range_and_a_stale_map_costs_a_retry,
+    a_follower_reads_only_the_changes_unless_it_is_far_behind,
     a_standby_takes_over_only_from_a_silent_leader,
 );
 
@@ -55,34 +54,21 @@ async fn making_the_map_may_stop_at_any_step(mut world: World) {
     }
 }
 
-async fn p3_e_receipts_move_with_their_range_and_a_stale_map_costs_a_retry(world: World) {
-    let (writer, reader, keeper) = (world.gateway(), world.gateway(), world.gateway());
-    let names: Vec<_> = (0..20).map(|n| n.to_string()).collect();
-    for name in &names {
-        writer.put(name, key("first"), "first").await.unwrap();
-        writer.put(name, key("second"), "second").await.unwrap();
-        assert_eq!(reader.version(name).await, Some(2));
-    }
-
-    // Moves the second range to the first shard by hand, leaving a stale copy behind.
+async fn a_follower_reads_only_the_changes_unless_it_is_far_behind(world: World) {
+    let (keeper, follower) = (world.gateway(), world.gateway());
     let mut map = keeper.refresh_map().await.unwrap().as_ref().clone();
-    let cluster = world.cluster(Default::default());
-    let (from, to) = (Checked(cluster.shard(&map.shards[1])), Checked(cluster.root()));
-    let everything = Span { start: "f".into(), end: "u".into(), limit: 1000 };
-    let rows = from.read(Query { keys: vec![], span: Some(everything) }).await.unwrap().rows;
-    let guard_at_epoch = |epoch| (Bytes::from("e\x08"), Some(vec![1, 0x08, epoch].into()));
-    from.commit(Transaction { checks: vec![], writes: vec![guard_at_epoch(9)] }).await.unwrap();
-    let writes = rows.into_iter().map(|(key, value)| (key, Some(value))).chain([guard_at_epoch(2)]);
-    to.commit(Transaction { checks: vec![], writes: writes.collect() }).await.unwrap();
-    (map.ranges[1].shard, map.ranges[1].epoch) = (0, 2);
-    keeper.update_map(map).await.unwrap();
-
-    for name in &names {
-        writer.put(&format!("new {name}"), new_key(), "fresh").await.unwrap();
-        assert_eq!(keeper.version(&format!("new {name}")).await, Some(1));
-        assert_eq!(writer.put(name, key("first"), "first").await.unwrap().version, 1);
-        keeper.put(name, key("third"), "third").await.unwrap();
-        assert_eq!(reader.version(name).await, Some(3));
+    map.groups = (0..2000).map(|epoch| Group { epoch, ..Group::default() }).collect();
+    for (changes, whole) in [(1, true), (1, false), (10, false), (70, true)] {
+        for group in 0..changes {
+            map.groups[group].members.push(1);
+            map = keeper.update_map(map).await.unwrap().as_ref().clone();
+        }
+        assert_eq!(*follower.refresh_map().await.unwrap(), map);
+        assert_eq!(
+            follower.tap.bytes_read.swap(0, Relaxed) > 4000,
+            whole,
+            "after {changes} changes"
+        );
     }
 }
 

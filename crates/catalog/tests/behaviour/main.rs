@@ -26,5 +26,6 @@ mod collection;
 mod failures;
 mod harness;
 mod lists;
+mod moves;
 mod receipts;
 mod uploads;

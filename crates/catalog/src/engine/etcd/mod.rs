@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, join_all};
 use keelhaul_model::cluster;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_rustls::TlsConnector;
 
@@ -32,19 +32,22 @@ const SCANS_IN_FLIGHT: usize = 4;
 /// The etcd shards of one Keelhaul cluster.
 pub struct Etcd {
     tls: TlsConnector,
-    root: Arc<Shard>,
+    configured: Vec<String>,
+    root: Arc<Root>,
     others: Mutex<HashMap<u32, Arc<Shard>>>,
 }
 
 impl Etcd {
     /// Connects when first used. Must be called inside a tokio runtime.
     ///
-    /// The root shard is always reached at `root_endpoints`, whatever the map says.
+    /// The root shard is sought at `root_endpoints`, and also wherever the map says. With the map
+    /// alone, a mistake in it could never be put right.
     pub fn new(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
         let mut tls = tls.clone();
         tls.alpn_protocols = vec![b"h2".to_vec()];
         let tls = TlsConnector::from(Arc::new(tls));
-        Self { root: Shard::start(root_endpoints, &tls), tls, others: Mutex::default() }
+        let root = Arc::new(Root(RwLock::new(Shard::start(root_endpoints.clone(), &tls))));
+        Self { tls, configured: root_endpoints, root, others: Mutex::default() }
     }
 }
 
@@ -61,6 +64,35 @@ impl Cluster for Etcd {
         let engine = Shard::start(shard.endpoints.clone(), &self.tls);
         others.insert(shard.id, engine.clone());
         engine
+    }
+
+    fn follow_root(&self, root: &cluster::Shard) {
+        let mut endpoints = self.configured.clone();
+        endpoints.extend(root.endpoints.iter().filter(|it| !self.configured.contains(it)).cloned());
+        let mut current = self.root.0.write();
+        if current.endpoints != endpoints {
+            *current = Shard::start(endpoints, &self.tls);
+        }
+    }
+}
+
+/// The root shard, wherever its members are now.
+struct Root(RwLock<Arc<Shard>>);
+
+impl Engine for Root {
+    fn read(&self, query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
+        let shard = self.0.read().clone();
+        Box::pin(async move { shard.read(query).await })
+    }
+
+    fn commit(&self, transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>> {
+        let shard = self.0.read().clone();
+        Box::pin(async move { shard.commit(transaction).await })
+    }
+
+    fn read_from_each(&self, query: Query) -> BoxFuture<'_, Vec<Opinion>> {
+        let shard = self.0.read().clone();
+        Box::pin(async move { shard.read_from_each(query).await })
     }
 }
 

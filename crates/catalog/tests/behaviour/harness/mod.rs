@@ -71,7 +71,7 @@ impl World {
 
     pub(crate) fn map(&self) -> ClusterMap {
         let shards = match &self.backend {
-            Backend::Embedded { .. } => [0, 1].map(|id| Shard { id, endpoints: vec![] }).into(),
+            Backend::Embedded { .. } => [0, 1].map(|id| Shard { id, ..Shard::default() }).into(),
             Backend::Etcd(shards) => shards.map(),
         };
         ClusterMap { cluster_id: "test".into(), shards, ..ClusterMap::default() }

@@ -82,7 +82,7 @@ impl Shards {
 
     pub(crate) fn map(&self) -> Vec<Shard> {
         let endpoints = |members: &[Member]| members.iter().map(|it| it.client.clone()).collect();
-        let shard = |(id, members)| Shard { id, endpoints: endpoints(members) };
+        let shard = |(id, members)| Shard { id, endpoints: endpoints(members), leaving: false };
         (0..).zip(self.members.chunks(3)).map(shard).collect()
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -16,6 +16,8 @@ pub(crate) struct Tap {
     /// What happens to each coming commit. After these, they all pass.
     script: Mutex<VecDeque<Fate>>,
     counts: Mutex<Counts>,
+    /// Of single keys.
+    pub(crate) bytes_read: AtomicUsize,
     /// The server that reads go to first flips a bit in every value.
     pub(crate) damaging: AtomicBool,
 }
@@ -107,6 +109,10 @@ impl Cluster for Tapped<dyn Cluster> {
     fn shard(&self, shard: &Shard) -> Arc<dyn Engine> {
         self.wrap(self.inner.shard(shard))
     }
+
+    fn follow_root(&self, root: &Shard) {
+        self.inner.follow_root(root);
+    }
 }
 
 impl Engine for Tapped<dyn Engine> {
@@ -123,6 +129,8 @@ impl Engine for Tapped<dyn Engine> {
             }
             let mut counts = self.tap.counts.lock();
             counts.reads += 1;
+            let bytes = answer.values.iter().flatten().map(Bytes::len).sum();
+            self.tap.bytes_read.fetch_add(bytes, Relaxed);
             counts.rows += answer.rows.len();
             Ok(answer)
         })

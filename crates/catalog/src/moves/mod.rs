@@ -1,0 +1,243 @@
+//! Moves a range of positions to another shard while it is being written.
+//!
+//! The map says which move is under way. All else about it is in the two shards, so any process
+//! can take the next [`Step`], several may try at once, and one may stop or be paused anywhere.
+//! No step rests on a clock, or on being the only mover. Three rules make that so:
+//!
+//! 1. Every commit checks its range's guard. So from the moment when the guard asks for it, every
+//!    commit also [logs](log) the keys that it changes; and once the guard is frozen, none commits.
+//! 2. A mover reads the destination's [`Arrival`], *then* the source, and writes only if the
+//!    arrival is unchanged, changing it. So a value never replaces one that was read later.
+//! 3. The source gives the range up only under the very freeze in which its log was seen empty,
+//!    and the destination takes it only after that. So there is never a second owner.
+//!
+//! `journal/range-moves.md` has the alternatives and the measurements.
+
+mod carry;
+pub(crate) mod log;
+mod plan;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
+
+use self::carry::{Cargo, Side};
+use crate::engine::{Answer, Query};
+use crate::keys::Space;
+use crate::records::{self, Arrival, Departure, Guard, Leftovers};
+use crate::{Catalog, Error, Result};
+
+/// A log this short is carried with the range frozen.
+const SHORT_LOG: usize = 32;
+
+/// What [`Catalog::advance_move`] did. They come in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// The range's writers have begun to log their changes.
+    Marked,
+    /// One more page of records is on the destination.
+    Copied,
+    /// The destination has nearly caught up, and writes to the range wait.
+    Frozen,
+    /// It has caught up, and the source has given the range up. Reads wait too.
+    Released,
+    /// The destination owns the range.
+    Activated,
+    /// The map says so, and the waiting is over.
+    Published,
+    /// One more page of old records is gone from the source.
+    Swept,
+    /// The move is off the map.
+    Finished,
+    /// Nothing: another mover got there first, or a writer lifted the freeze.
+    Overtaken,
+}
+
+impl Catalog {
+    /// Takes the next step of the move in this process's map, if there is one.
+    pub async fn advance_move(&self) -> Result<Option<Step>> {
+        let map = self.map().await;
+        let Some(plan) = &map.range_move else { return Ok(None) };
+        let mover = Mover::new(self, &map, plan)?;
+        let step = if is_published(&map, plan) { mover.sweep().await } else { mover.carry().await };
+        match step {
+            Err(Error::Conflict) => self.refresh_map().await.map(|_| Some(Step::Overtaken)),
+            step => step.map(Some),
+        }
+    }
+}
+
+fn is_published(map: &ClusterMap, plan: &RangeMove) -> bool {
+    map.ranges.iter().any(|range| range.start == plan.start && range.epoch == plan.epoch)
+}
+
+/// Its methods fail with [`Error::Conflict`] when what they read has changed.
+struct Mover<'a> {
+    catalog: &'a Catalog,
+    map: &'a ClusterMap,
+    plan: &'a RangeMove,
+    cargo: Cargo,
+    source: Side<'a>,
+    destination: Side<'a>,
+    /// The source's.
+    guard_key: Bytes,
+}
+
+impl<'a> Mover<'a> {
+    fn new(catalog: &'a Catalog, map: &'a ClusterMap, plan: &'a RangeMove) -> Result<Self> {
+        let engines = catalog.0.router.engines(map);
+        let side = |shard| match engines.iter().find(|(id, _)| *id == shard) {
+            Some((_, engine)) => Ok(Side { catalog, engine: Arc::clone(engine) }),
+            None => {
+                Err(Error::Invalid(format!("a move names shard {shard}, and the map does not")))
+            }
+        };
+        let source = plan.source.clone().unwrap_or_default();
+        let end = map.ranges.iter().map(|range| &range.start).find(|start| **start > plan.start);
+        Ok(Self {
+            catalog,
+            map,
+            plan,
+            source: side(source.shard)?,
+            destination: side(plan.destination)?,
+            guard_key: Space::Guard.key(&source.start),
+            cargo: Cargo { range: source.start, start: plan.start.clone(), end: end.cloned() },
+        })
+    }
+
+    /// The steps before the map changes.
+    async fn carry(&self) -> Result<Step> {
+        let arrival = self.destination.get::<Arrival>(&self.arrival_key()).await?;
+        let guard = self.source.get::<Guard>(&self.guard_key).await?.unwrap_or_default();
+        let copied = arrival.as_ref().is_some_and(|arrival| arrival.copied);
+        let owned = self.plan.source.as_ref().is_some_and(|source| source.epoch == guard.epoch);
+        match &guard.departure {
+            _ if arrival.as_ref().is_some_and(|arrival| arrival.active) => self.publish().await,
+            _ if guard.epoch >= self.plan.epoch && copied => self.activate(arrival, &guard).await,
+            _ if !owned => Err(Error::Conflict),
+            None => self.mark(guard).await,
+            Some(_) if !copied => self.copy_page(arrival).await,
+            Some(departure) if !departure.frozen => self.freeze().await,
+            Some(_) => self.release(guard).await,
+        }
+    }
+
+    async fn mark(&self, guard: Guard) -> Result<Step> {
+        let departure = Departure { start: self.plan.start.clone(), ..Departure::default() };
+        let marked = Guard { departure: Some(departure), ..guard.clone() };
+        self.source.swap(&self.guard_key, Some(&guard), Some(&marked), Vec::new()).await?;
+        Ok(Step::Marked)
+    }
+
+    async fn copy_page(&self, arrival: Option<Arrival>) -> Result<Step> {
+        // Were the shards one database under two names, the sweep would delete the only copy.
+        if arrival.is_none()
+            && self.departing_guard(self.destination.get(&self.guard_key).await?).is_ok()
+        {
+            return Err(Error::Invalid("the two shards of a move are the same one".into()));
+        }
+        let from = arrival.as_ref().map_or(&[][..], |arrival| &arrival.next);
+        let (rows, next) = self.source.page(self.cargo.spans(true), from).await?;
+        let rows = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        let progress = |arrival: &mut Arrival| {
+            (arrival.copied, arrival.next) = (next.is_none(), next.unwrap_or_default());
+        };
+        self.deliver(arrival, rows, progress).await?;
+        Ok(Step::Copied)
+    }
+
+    /// Carries the log until it is short, or gets no shorter.
+    async fn freeze(&self) -> Result<Step> {
+        let mut before = usize::MAX;
+        loop {
+            let carried = self.carry_log().await?;
+            if carried <= SHORT_LOG || carried >= std::mem::replace(&mut before, carried) {
+                break;
+            }
+        }
+        let guard = self.departing_guard(self.source.get(&self.guard_key).await?)?;
+        let mut frozen = guard.clone();
+        if let Some(departure) = &mut frozen.departure {
+            (departure.frozen, departure.freezes) = (true, departure.freezes + 1);
+        }
+        self.source.swap(&self.guard_key, Some(&guard), Some(&frozen), Vec::new()).await?;
+        Ok(Step::Frozen)
+    }
+
+    /// What stays behind gets the move's epoch too, so every older map is refused.
+    async fn release(&self, frozen: Guard) -> Result<Step> {
+        self.carry_log().await?;
+        let released = Guard { epoch: self.plan.epoch, departure: None, ..frozen.clone() };
+        let leftovers = vec![(self.leftovers_key(), Some(records::encode(&Leftovers::default())))];
+        self.source.swap(&self.guard_key, Some(&frozen), Some(&released), leftovers).await?;
+        Ok(Step::Released)
+    }
+
+    /// `released` was read after the last purge of the moved records, so it covers them all.
+    async fn activate(&self, arrival: Option<Arrival>, released: &Guard) -> Result<Step> {
+        let guard = Guard { epoch: self.plan.epoch, departure: None, ..released.clone() };
+        let guard = vec![(Space::Guard.key(&self.plan.start), Some(records::encode(&guard)))];
+        let active = Arrival { active: true, ..arrival.clone().unwrap_or_default() };
+        self.destination.swap(&self.arrival_key(), arrival.as_ref(), Some(&active), guard).await?;
+        Ok(Step::Activated)
+    }
+
+    async fn publish(&self) -> Result<Step> {
+        let RangeMove { start, destination, epoch, .. } = self.plan.clone();
+        let hand_over = |map: &mut ClusterMap| {
+            let at = map.ranges.partition_point(|range| range.start < self.cargo.range);
+            let kept = map.ranges.drain(at..=at).next().filter(|old| old.start < start);
+            let kept = kept.map(|old| KeyRange { epoch, ..old });
+            let moved = KeyRange { start: start.clone(), shard: destination, epoch };
+            map.ranges.splice(at..at, kept.into_iter().chain([moved]));
+        };
+        self.edit_map(hand_over).await?;
+        Ok(Step::Published)
+    }
+
+    /// Each page is deleted only if the record of leftovers is unchanged, and that record is never
+    /// made again. So a mover that wakes after the range has come back deletes nothing.
+    async fn sweep(&self) -> Result<Step> {
+        let key = self.leftovers_key();
+        let Some(leftovers) = self.source.get::<Leftovers>(&key).await? else {
+            self.edit_map(|map| map.range_move = None).await?;
+            return Ok(Step::Finished);
+        };
+        let spans = self.cargo.spans(self.cargo.is_whole());
+        let (rows, next) = self.source.page(spans, &leftovers.next).await?;
+        let removals = rows.into_iter().map(|(key, _)| (key, None)).collect();
+        let rest = next.map(|next| Leftovers { next });
+        self.source.swap(&key, Some(&leftovers), rest.as_ref(), removals).await?;
+        Ok(Step::Swept)
+    }
+
+    async fn edit_map(&self, edit: impl FnOnce(&mut ClusterMap)) -> Result<()> {
+        let mut map = ClusterMap::clone(self.map);
+        edit(&mut map);
+        self.catalog.update_map(map).await.map(drop)
+    }
+
+    /// Fails unless `guard` shows that this move has begun, and the source still has the range.
+    fn departing_guard(&self, guard: Option<Guard>) -> Result<Guard> {
+        let epoch = self.plan.source.as_ref().map(|source| source.epoch);
+        let is_departing = |guard: &Guard| Some(guard.epoch) == epoch && guard.departure.is_some();
+        guard.filter(is_departing).ok_or(Error::Conflict)
+    }
+
+    /// Reads from the source, if it still has the range.
+    async fn read_departing(&self, mut query: Query) -> Result<Answer> {
+        query.keys.push(self.guard_key.clone());
+        let mut answer = self.source.read(query).await?;
+        let guard = answer.values.pop().flatten().as_deref().map(records::decode).transpose()?;
+        self.departing_guard(guard).map(|_| answer)
+    }
+
+    fn arrival_key(&self) -> Bytes {
+        Space::Move.suffixed(b"arrival", &self.plan.epoch.to_be_bytes())
+    }
+
+    fn leftovers_key(&self) -> Bytes {
+        Space::Move.suffixed(b"leftovers", &self.plan.epoch.to_be_bytes())
+    }
+}

@@ -1,0 +1,238 @@
+//! Ranges that move between shards, against writers, stale maps and movers that stop anywhere.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::join_all;
+use keelhaul_catalog::engine::{Query, Span};
+use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
+use keelhaul_model::cluster::{ClusterMap, RangeMove};
+use keelhaul_model::object::List;
+
+use crate::harness::{BUCKET, Gateway, World, key, new_key, request};
+use crate::uploads::{checkpointed, resumed};
+
+/// Enough that some are on each side of every boundary here.
+const NAMES: usize = 40;
+
+fn names(prefix: &str) -> Vec<String> {
+    (0..NAMES).map(|n| format!("{prefix} {n}")).collect()
+}
+
+async fn edit_map(keeper: &Gateway, edit: impl FnOnce(&mut ClusterMap)) {
+    let mut map = keeper.refresh_map().await.unwrap().as_ref().clone();
+    edit(&mut map);
+    keeper.update_map(map).await.unwrap();
+}
+
+/// Begins to move the range that holds `stripe`, from there on, to the other of the two shards.
+async fn begin(keeper: &Gateway, stripe: u8) {
+    let begin = |map: &mut ClusterMap| {
+        let start = vec![stripe];
+        let source = map.ranges.iter().rfind(|range| range.start <= start).cloned();
+        let (destination, epoch) = (1 - source.as_ref().unwrap().shard, map.epoch + 1);
+        map.range_move = Some(RangeMove { source, start, destination, epoch });
+    };
+    edit_map(keeper, begin).await;
+}
+
+async fn advance_to(keeper: &Gateway, step: Step) {
+    while keeper.advance_move().await.unwrap().expect("a move") != step {}
+}
+
+async fn finish(keeper: &Gateway) {
+    while keeper.advance_move().await.unwrap().is_some() {}
+}
+
+/// How many records of this space the two shards hold, whether they own them or not.
+async fn stored(world: &World, space: u8) -> [usize; 2] {
+    let (cluster, mut counts) = (world.cluster(Default::default()), [0; 2]);
+    for (shard, count) in world.map().shards.iter().zip(&mut counts) {
+        let span = Span { start: vec![space].into(), end: vec![space + 1].into(), limit: 1 << 20 };
+        let query = Query { keys: Vec::new(), span: Some(span) };
+        *count = cluster.shard(shard).read(query).await.unwrap().rows.len();
+    }
+    counts
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_all_that_a_name_has_moves_with_it_and_a_stale_map_costs_a_retry() {
+    let world = World::shared_etcd().await;
+    let (writer, reader, keeper) = (world.gateway(), world.gateway(), world.gateway());
+    let gone = BucketName { name: "gone", ..BUCKET };
+    keeper.create_bucket(gone, new_key()).await.unwrap();
+    let mut before = Vec::new();
+    for name in names("purged") {
+        let old_key = new_key();
+        writer.put(&name, old_key, "old").await.unwrap();
+        writer.remove(&name, new_key()).await.unwrap();
+        before.push((name, old_key));
+    }
+    keeper.purge_all().await;
+    let mut attempts = Vec::new();
+    for name in names("kept") {
+        let first = writer.put(&name, key("first"), "first").await.unwrap();
+        writer.put(&name, key("second"), "second").await.unwrap();
+        assert_eq!(reader.version(&name).await, Some(first.version + 1));
+        let saved = checkpointed(&writer, &name, key("long")).await;
+        let fenced = writer.upload(&name, key("fenced"), "collected").await;
+        keeper.fence(&fenced.write.owner(), &[fenced.id]).await.unwrap();
+        let late = writer.start(WriteRequest { bucket: gone, ..request(&name, new_key()) }).await;
+        attempts.push((name, first, saved, fenced, late));
+    }
+    keeper.delete_bucket(gone, new_key()).await.unwrap();
+    let objects = stored(&world, b'o').await;
+
+    // The source keeps its stale copy for now.
+    begin(&keeper, 2).await;
+    advance_to(&keeper, Step::Published).await;
+    for (name, first, saved, fenced, late) in attempts {
+        assert_eq!(writer.put(&name, key("first"), "first").await, Ok(first));
+        assert_eq!(keeper.get_version(BUCKET, &name, first.version).await.unwrap().info.size, 5);
+        assert_eq!(fenced.finish().await, Err(Error::Superseded));
+        assert_eq!(late.with("late").finish().await, Err(Error::BucketNotFound));
+        let retry = resumed(&keeper, &name, key("long")).await;
+        assert_eq!(retry.progress(), saved.progress());
+        retry.finish().await.unwrap();
+        assert_eq!(reader.version(&name).await, Some(first.version + 2));
+    }
+    for (name, old_key) in before {
+        assert_eq!(writer.put(&name, old_key, "old").await, Err(Error::KeyExpired));
+        assert!(writer.put(&name, new_key(), "new").await.unwrap().version > 1);
+        writer.remove(&name, new_key()).await.unwrap();
+    }
+
+    finish(&keeper).await;
+    let after = stored(&world, b'o').await;
+    assert!(after[0] < objects[0] && after[0] + after[1] == NAMES, "{objects:?} {after:?}");
+    assert_eq!(stored(&world, b'+').await, [0, 0]);
+}
+
+/// A mover is paused before each of its commits in turn. Meanwhile every name changes, and another
+/// mover takes the range away and brings it back. The first wakes both during and after that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_a_mover_may_sleep_before_any_commit_and_wake_at_any_time() {
+    let world = World::shared_etcd().await;
+    let (writer, keeper, names) = (world.gateway(), world.gateway(), names("name"));
+    let mut version = 0;
+    let mut overwrite = async || {
+        version += 1;
+        let put = async |name: &String| writer.put(name, new_key(), "bytes").await.unwrap().version;
+        assert_eq!(join_all(names.iter().map(put)).await, [version; NAMES]);
+    };
+    overwrite().await;
+    // Mark, copy, two for the log, freeze, release, activate, publish, sweep, finish.
+    for (commits, wake_early) in (0..10).flat_map(|commits| [(commits, true), (commits, false)]) {
+        begin(&keeper, 8).await;
+        let sleeper = world.gateway();
+        let mut pause = sleeper.tap.pause_after(commits);
+        let (marked, has_marked) = tokio::sync::oneshot::channel();
+        let (written, has_written) = tokio::sync::oneshot::channel::<()>();
+        let slow = tokio::spawn(async move {
+            sleeper.advance_move().await.unwrap();
+            let _ = (marked.send(()), has_written.await);
+            // It stops with its own move, or it would help with the next.
+            while !matches!(
+                sleeper.advance_move().await.unwrap(),
+                None | Some(Step::Finished | Step::Overtaken)
+            ) {}
+        });
+        if commits > 0 {
+            has_marked.await.unwrap();
+            overwrite().await;
+        }
+        drop(written);
+        pause.reached().await;
+
+        // Between the release and the new map, writers can only wait.
+        if !(6..=7).contains(&commits) {
+            overwrite().await;
+        }
+        if wake_early && commits < 6 {
+            advance_to(&keeper, Step::Frozen).await;
+        }
+        if !wake_early {
+            finish(&keeper).await;
+            overwrite().await;
+            begin(&keeper, 8).await;
+            finish(&keeper).await;
+        }
+        pause.wake();
+        slow.await.unwrap();
+        finish(&keeper).await;
+        overwrite().await;
+        assert_eq!(stored(&world, b'o').await.iter().sum::<usize>(), NAMES);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_rival_movers_under_load_lose_no_write_and_bring_back_no_deleted_object() {
+    let world = World::shared_etcd().await;
+    let (keeper, rival, lister) = (world.gateway(), world.gateway(), world.gateway());
+    let still: Vec<_> = (0..1500).map(|n| format!("still {n:04}")).collect();
+    join_all(still.iter().map(async |name| keeper.put(name, new_key(), "x").await.unwrap())).await;
+
+    let stop = Arc::new(AtomicBool::new(false));
+    let churn = |(gateway, name): (Gateway, String)| {
+        let stop = stop.clone();
+        tokio::spawn(async move {
+            let mut last = 0;
+            while !stop.load(Relaxed) {
+                let key = new_key();
+                let written = gateway.put(&name, key, "bytes").await.unwrap();
+                assert!(written.version > std::mem::replace(&mut last, written.version));
+                assert_eq!(gateway.version(&name).await, Some(last));
+                assert_eq!(gateway.remove(&name, new_key()).await, Ok(Some(last)));
+                assert_eq!(gateway.put(&name, key, "bytes").await, Ok(written));
+                assert_eq!(gateway.version(&name).await, None);
+            }
+        })
+    };
+    let gateways = [world.gateway(), world.gateway()].into_iter().cycle();
+    let writers: Vec<_> = gateways.zip(names("busy")).map(churn).collect();
+    for stripe in [4, 12, 8, 4, 1] {
+        begin(&keeper, stripe).await;
+        rival.refresh_map().await.unwrap();
+        let request =
+            List { bucket: BUCKET.name.into(), prefix: "still".into(), ..List::default() };
+        let (.., page) =
+            tokio::join!(finish(&keeper), finish(&rival), lister.list("farm", &request));
+        assert!(page.unwrap().entries.iter().map(|entry| &entry.name).eq(&still[..1000]));
+    }
+    stop.store(true, Relaxed);
+    join_all(writers).await.into_iter().for_each(Result::unwrap);
+    assert_eq!(stored(&world, b'o').await.iter().sum::<usize>(), still.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shard_that_leaves_gives_up_its_ranges_and_an_empty_one_gets_half_of_one() {
+    // With a single stripe, the split has to be found among the names.
+    let world = World::shared_etcd().await.emptied();
+    let keeper = world.gateway();
+    let mut map = ClusterMap { stripes: 1, ..world.map() };
+    let second = map.shards.pop().unwrap();
+    keeper.create_map(map).await.unwrap();
+    keeper.create_bucket(BUCKET, new_key()).await.unwrap();
+    edit_map(&keeper, |map| map.shards.push(second)).await;
+    assert_eq!(keeper.plan_move().await, Ok(false));
+    for name in names("name") {
+        keeper.put(&name, new_key(), "bytes").await.unwrap();
+    }
+
+    for (leaving, expected) in [(false, [NAMES / 2; 2]), (true, [NAMES, 0])] {
+        edit_map(&keeper, |map| map.shards[1].leaving = leaving).await;
+        assert_eq!(keeper.plan_move().await, Ok(true));
+        finish(&keeper).await;
+        assert_eq!(keeper.plan_move().await, Ok(false));
+        assert_eq!(stored(&world, b'o').await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_moves_between_two_names_for_one_database() {
+    let world = World::embedded().await;
+    let keeper = world.gateway();
+    begin(&keeper, 4).await;
+    assert_eq!(keeper.advance_move().await, Ok(Some(Step::Marked)));
+    assert!(matches!(keeper.advance_move().await, Err(Error::Invalid(_))));
+}
