@@ -1,0 +1,66 @@
+// Package keelhaul is a client for Keelhaul object storage.
+//
+// A [Client] carries any number of operations over a few connections, within a memory budget, and
+// a transfer that stalls holds up no other. It retries by itself, moves off a gateway that fails,
+// and resumes uploads and downloads where they stopped. Every block is verified before any of its
+// bytes are handed over.
+//
+// A write ends in one of three ways: it succeeds, its error matches [ErrFailed], or its error
+// matches [ErrOutcomeUnknown].
+//
+// Comments cite the requirements of docs/protocol.md (T-n) and docs/operations.md (O-n).
+package keelhaul
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelhaul/sdk/go/internal/budget"
+	"keelhaul/sdk/go/internal/frame"
+	"keelhaul/sdk/go/internal/pb"
+)
+
+const blockSize = frame.BlockSize
+
+// Client is safe for concurrent use. A program should make one, and keep it.
+type Client struct {
+	config Config
+	memory *budget.Budget
+	pool   *pool
+}
+
+// Open makes a client from a client.toml, as LoadConfig and New do.
+func Open(path string) (*Client, error) {
+	config, err := LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(config)
+}
+
+// New makes a client. It connects when it is first used.
+func New(config Config) (*Client, error) {
+	roots, err := config.complete()
+	if err != nil {
+		return nil, fmt.Errorf("keelhaul: config: %w", err)
+	}
+	hello, err := proto.Marshal(&pb.Hello{Token: config.Token, Label: config.Label})
+	if err != nil || len(hello) > frame.MaxMessage || len(config.Label) > 256 {
+		return nil, fmt.Errorf("keelhaul: config: the token or the label is too long, or not UTF-8")
+	}
+	memory := budget.New(int(config.Memory / blockSize))
+	return &Client{config, memory, newPool(config, roots, hello, memory)}, nil
+}
+
+// Close closes the connections. Operations that are under way end with ErrClosed.
+func (c *Client) Close() error {
+	c.pool.close()
+	return nil
+}
+
+// MemoryUsage returns how many bytes of Config.Memory are in use, and the most that ever were.
+func (c *Client) MemoryUsage() (used, peak int64) {
+	usedPages, peakPages := c.memory.Usage()
+	return int64(usedPages) * blockSize, int64(peakPages) * blockSize
+}

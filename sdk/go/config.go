@@ -1,0 +1,132 @@
+package keelhaul
+
+import (
+	"cmp"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+)
+
+// Config says how to reach a cluster. Only the first three fields are needed.
+type Config struct {
+	// Gateways are addresses, as host:port.
+	Gateways []string
+	// CA is the cluster's certificate authority, as PEM.
+	CA []byte
+	// Token is the client's signed token.
+	Token string
+	// Label tells apart clients that share a token. Idempotency keys are scoped to it.
+	Label string
+	// Connections is how many connections the client spreads its streams over. The default is 4.
+	Connections int
+	// Memory bounds the bytes that all transfers together buffer. The default is 256 MiB. Each
+	// open upload has one block of 16 KiB besides, and each connection about 0.5 MiB of buffers.
+	Memory int64
+	// Timeout is how long an operation may go without progress. The default is 30 seconds. Time
+	// spent waiting for the caller to read or write does not count.
+	Timeout time.Duration
+	// Discover lets the client also use the gateways that those in Gateways name.
+	Discover bool
+}
+
+const minMemory = 256 << 10
+
+// LoadConfig reads a client.toml. An empty path stands for the file that $KEELHAUL_CONFIG names.
+func LoadConfig(path string) (Config, error) {
+	if path = cmp.Or(path, os.Getenv("KEELHAUL_CONFIG")); path == "" {
+		return Config{}, errors.New("keelhaul: no config file is given, and KEELHAUL_CONFIG is not set")
+	}
+	config, err := readConfig(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("keelhaul: %s: %w", path, err)
+	}
+	return config, nil
+}
+
+func readConfig(path string) (Config, error) {
+	var file struct {
+		Gateways         []string
+		CA, Token, Label string
+		Connections      int
+		Memory           size
+		Timeout          duration
+		Discover         bool
+	}
+	meta, err := toml.DecodeFile(path, &file)
+	if err != nil {
+		return Config{}, err
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return Config{}, fmt.Errorf("unknown field %q", unknown[0].String())
+	}
+	if file.CA == "" {
+		return Config{}, errors.New("ca is missing")
+	}
+	if !filepath.IsAbs(file.CA) {
+		file.CA = filepath.Join(filepath.Dir(path), file.CA)
+	}
+	ca, err := os.ReadFile(file.CA)
+	return Config{
+		Gateways: file.Gateways, CA: ca, Token: file.Token, Label: file.Label, Connections: file.Connections,
+		Memory: int64(file.Memory), Timeout: time.Duration(file.Timeout), Discover: file.Discover,
+	}, err
+}
+
+// complete fills in the defaults, checks the result, and parses the CA.
+func (c *Config) complete() (*x509.CertPool, error) {
+	c.Connections = cmp.Or(c.Connections, 4)
+	c.Memory = cmp.Or(c.Memory, 256<<20)
+	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
+	roots := x509.NewCertPool()
+	switch {
+	case len(c.Gateways) == 0:
+		return nil, errors.New("there are no gateways")
+	case !roots.AppendCertsFromPEM(c.CA):
+		return nil, errors.New("the CA holds no certificate")
+	case c.Connections < 0 || c.Timeout < 0:
+		return nil, errors.New("connections and timeout must be positive")
+	case c.Memory < minMemory:
+		return nil, fmt.Errorf("memory must be at least %d bytes", minMemory)
+	}
+	return roots, nil
+}
+
+type (
+	size     int64
+	duration time.Duration
+)
+
+var (
+	sizeUnits = map[string]float64{
+		"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12,
+		"k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40,
+		"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
+	}
+	timeUnits = map[string]float64{"ns": 1, "us": 1e3, "ms": 1e6, "s": 1e9, "m": 60e9, "min": 60e9, "h": 3600e9, "d": 86400e9}
+)
+
+func (s *size) UnmarshalText(text []byte) error {
+	return parseQuantity((*int64)(s), string(text), sizeUnits, `a size, such as "64MiB"`)
+}
+
+func (d *duration) UnmarshalText(text []byte) error {
+	return parseQuantity((*int64)(d), string(text), timeUnits, `a time, such as "30s"`)
+}
+
+func parseQuantity(into *int64, text string, units map[string]float64, expected string) error {
+	suffix := strings.TrimLeft(text, "0123456789.")
+	number, err := strconv.ParseFloat(strings.TrimSuffix(text, suffix), 64)
+	unit, known := units[strings.ToLower(strings.TrimSpace(suffix))]
+	if err != nil || !known || number*unit >= 1<<63 {
+		return fmt.Errorf("%q is not %s", text, expected)
+	}
+	*into = int64(number * unit)
+	return nil
+}

@@ -1,0 +1,241 @@
+package keelhaul
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelhaul/sdk/go/internal/checksum"
+	"keelhaul/sdk/go/internal/mux"
+	"keelhaul/sdk/go/internal/pb"
+)
+
+// stalledAfter is how long a caller must have left a transfer alone before it has to give up its
+// memory to others who are short.
+const stalledAfter = 250 * time.Millisecond
+
+// GetOptions may be nil.
+type GetOptions struct {
+	Range Range
+	If    Condition
+	// Version, unless it is 0, is the version to read. One that has been replaced stays readable
+	// for a grace time, so several ranges can be read from the same.
+	Version uint64
+}
+
+// Reader is a download. All its bytes are verified, and belong to one version, even if it has to
+// move to another gateway. It returns io.EOF only after the last of them.
+//
+// The caller may stop reading for as long as it likes. If memory runs short meanwhile, what was
+// read ahead is dropped, and fetched again later.
+type Reader struct {
+	info       ObjectInfo
+	start, end uint64
+	cancel     context.CancelFunc
+	closed     atomic.Bool
+	stream     atomic.Pointer[mux.Stream] // op.stream, for use without mu
+
+	mu       sync.Mutex // held throughout a Read
+	op       *operation
+	started  bool   // info, start and end are set
+	position uint64 // the object offset of the caller's next byte
+	salt     uint64
+	offset   uint64          // the object offset of the stream's next block
+	verified []byte          // the bytes from position on, of the last block
+	prefix   checksum.Prefix // of what the caller has had, if that is to be the whole object
+	lastRead time.Time
+	err      error
+}
+
+// Get starts a download, which lasts until ctx ends or the Reader is closed.
+func (c *Client) Get(ctx context.Context, bucket, name string, options *GetOptions) (*Reader, error) {
+	options = orDefault(options)
+	get := &pb.Get{Bucket: bucket, Name: name, Range: options.Range.wire, Condition: options.If.wire}
+	if options.Version != 0 {
+		get.Version = new(options.Version)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	r := &Reader{cancel: cancel, op: c.begin(ctx, "get", bucket, name, &pb.Request{Operation: &pb.Request_Get{Get: get}})}
+	context.AfterFunc(ctx, func() { c.memory.Leave((*readerMemory)(r)) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if options.Range.negative {
+		return nil, r.finish(r.op.fail(fmt.Errorf("%w: the range is negative", ErrInvalid)))
+	}
+	for err := r.open(); err != nil; err = r.open() {
+		if err := r.op.recover(err); err != nil {
+			return nil, r.finish(err)
+		}
+	}
+	r.op.progressed()
+	r.lastRead = time.Now()
+	return r, nil
+}
+
+// GetBytes reads an object, or a range of it, into memory.
+func (c *Client) GetBytes(ctx context.Context, bucket, name string, options *GetOptions) ([]byte, ObjectInfo, error) {
+	r, err := c.Get(ctx, bucket, name, options)
+	if err != nil {
+		return nil, ObjectInfo{}, err
+	}
+	defer r.Close()
+	data := make([]byte, r.end-r.start)
+	if _, err := io.ReadFull(r, data); err != nil {
+		return nil, ObjectInfo{}, err
+	}
+	return data, r.info, nil
+}
+
+// Info describes the whole object.
+func (r *Reader) Info() ObjectInfo { return r.info }
+
+// Range returns the offsets that the download covers: from start up to, but not including, end.
+func (r *Reader) Range() (start, end int64) { return int64(r.start), int64(r.end) }
+
+// Read waits for at least one byte, and returns as many as have arrived.
+func (r *Reader) Read(p []byte) (n int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for n < len(p) && r.err == nil && r.position < r.end {
+		if len(r.verified) == 0 {
+			if n > 0 && (r.op.stream == nil || !r.op.stream.Buffered()) {
+				break
+			}
+			r.advance()
+		}
+		copied := copy(p[n:], r.verified)
+		n, r.verified, r.position = n+copied, r.verified[copied:], r.position+uint64(copied)
+	}
+	if r.err == nil && r.position == r.end {
+		r.finish(io.EOF)
+	}
+	r.lastRead = time.Now()
+	if n > 0 {
+		return n, nil
+	}
+	return 0, r.err
+}
+
+// Close ends the download. It may be called while a Read is waiting.
+func (r *Reader) Close() error {
+	r.closed.Store(true)
+	r.cancel()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.finish(r.op.fail(ErrClosed))
+	return nil
+}
+
+// advance makes one try at the next block. It sets verified, or err, or neither.
+func (r *Reader) advance() {
+	err := r.receive()
+	if err != nil && r.closed.Load() {
+		err = ErrClosed
+	}
+	if err != nil {
+		if err := r.op.recover(err); err != nil {
+			r.finish(err)
+		}
+	}
+}
+
+func (r *Reader) receive() error {
+	if r.op.stream == nil {
+		if err := r.open(); err != nil {
+			return err
+		}
+	}
+	block, err := r.op.stream.Recv()
+	switch {
+	case err == io.EOF:
+		return fmt.Errorf("%w: the body ends early", ErrCorrupt) // O-40
+	case err != nil:
+		return err
+	case block.Checksum != checksum.Block(block.Data, r.salt, r.offset):
+		return fmt.Errorf("%w: the block at %d has the wrong checksum", ErrCorrupt, r.offset)
+	}
+	first := r.offset
+	if r.offset += uint64(len(block.Data)); r.offset <= r.position {
+		return nil
+	}
+	r.verified = block.Data[r.position-first : min(r.offset, r.end)-first] // O-37
+	r.op.progressed()
+	r.checkWhole(first, block.Data)
+	return nil
+}
+
+// checkWhole withholds the last block of an object whose body checksum is wrong (O-40).
+func (r *Reader) checkWhole(offset uint64, data []byte) {
+	if r.start != 0 || r.end != uint64(r.info.Size) || r.prefix.Size >= min(r.offset, r.end) {
+		return // only a range is read, or the block was counted before it was dropped
+	}
+	r.prefix = r.prefix.Add(data[r.prefix.Size-offset : min(r.offset, r.end)-offset])
+	if r.prefix.Size == r.end && r.prefix.Sum != r.info.Checksum {
+		r.finish(r.op.fail(fmt.Errorf("%w: the object has the wrong checksum", ErrCorrupt)))
+	}
+}
+
+// open starts an attempt: the caller's request at first, and later the rest of that version (O-41).
+func (r *Reader) open() error {
+	get := r.op.request.GetGet()
+	if r.started {
+		get.Version, get.Condition, get.Range = &r.info.Version, nil, Between(int64(r.position), int64(r.end)).wire
+	}
+	r.op.client.memory.Join((*readerMemory)(r))
+	if err := r.op.open(mux.Opening{Window: firstWindow}); err != nil {
+		return err
+	}
+	r.stream.Store(r.op.stream)
+	payload, err := r.op.stream.Head()
+	if err != nil {
+		return err
+	}
+	var head pb.GetStart
+	if err := decode(payload, &head); err != nil {
+		return err
+	}
+	info := infoFrom(head.Object)
+	sound := head.Start <= head.End && head.End <= uint64(info.Size) && info.Size >= 0 && head.FirstBlockOffset <= head.Start
+	if !sound || (r.started && (info.Version != r.info.Version || head.Start != r.position || head.End != r.end)) {
+		return fmt.Errorf("%w: it is not what was asked for", ErrCorrupt)
+	}
+	if !r.started {
+		r.started, r.info, r.start, r.end, r.position = true, info, head.Start, head.End, head.Start
+	}
+	r.salt, r.offset = head.Salt, head.FirstBlockOffset
+	return nil
+}
+
+// drop gives up the stream and its memory. The next Read asks for the rest.
+func (r *Reader) drop() {
+	r.verified = nil
+	r.op.hangUp()
+	r.op.client.memory.Leave((*readerMemory)(r))
+}
+
+func (r *Reader) finish(err error) error {
+	r.drop()
+	r.cancel()
+	r.err = err
+	return err
+}
+
+// readerMemory is a Reader as the budget sees it.
+type readerMemory Reader
+
+func (m *readerMemory) Shed() {
+	r := (*Reader)(m)
+	if !r.mu.TryLock() { // the caller is reading, but the gateway may be sitting on credit
+		if stream := r.stream.Load(); stream != nil {
+			stream.Reclaim()
+		}
+		return
+	}
+	defer r.mu.Unlock()
+	if time.Since(r.lastRead) >= stalledAfter {
+		r.drop()
+	}
+}

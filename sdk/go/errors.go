@@ -1,0 +1,194 @@
+package keelhaul
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelhaul/sdk/go/internal/mux"
+	"keelhaul/sdk/go/internal/pb"
+)
+
+// Every *Error matches exactly one of these two, by errors.Is.
+var (
+	// ErrFailed means that the operation had no effect, and never will.
+	ErrFailed = errors.New("failed")
+	// ErrOutcomeUnknown means that a write may have taken effect, or may yet. Repeating it with
+	// the Error's Key is safe, and tells which.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// Causes that arise in the client.
+var (
+	// ErrTimeout means that the operation made no progress for Config.Timeout.
+	ErrTimeout = errors.New("timed out")
+	// ErrClosed means that the Client, Reader or Writer has been closed.
+	ErrClosed = fs.ErrClosed
+	// ErrCorrupt means that what a gateway sent failed its check. None of a bad block's bytes
+	// reach the caller.
+	ErrCorrupt = errors.New("corrupt reply")
+	// ErrCannotResume means that an upload was interrupted, and that neither the cluster nor the
+	// source still has all that was sent.
+	ErrCannotResume = errors.New("the upload's checkpoint is gone, and its source cannot be read again")
+)
+
+// Code is a gateway's reason for ending a request. Test for one with errors.Is.
+type Code uint16
+
+// The codes of O-11. The client retries after the first four, so they appear only with ErrTimeout.
+const (
+	ErrBusy             Code = 0x0101
+	ErrDraining         Code = 0x0102
+	ErrUnavailable      Code = 0x0110
+	ErrSuperseded       Code = 0x0111
+	ErrUnauthenticated  Code = 0x0201
+	ErrForbidden        Code = 0x0210 // also matches fs.ErrPermission
+	ErrInvalid          Code = 0x0211
+	ErrUnsupported      Code = 0x0212 // also matches errors.ErrUnsupported
+	ErrNotFound         Code = 0x0220 // also matches fs.ErrNotExist
+	ErrBucketNotFound   Code = 0x0221 // also matches fs.ErrNotExist
+	ErrVersionGone      Code = 0x0222
+	ErrBadRange         Code = 0x0223
+	ErrConditionFailed  Code = 0x0230
+	ErrKeyReused        Code = 0x0231
+	ErrBucketExists     Code = 0x0232 // also matches fs.ErrExist
+	ErrBucketNotEmpty   Code = 0x0233
+	ErrKeyExpired       Code = 0x0234
+	ErrSizeMismatch     Code = 0x0240
+	ErrChecksumMismatch Code = 0x0241
+	ErrStorageFull      Code = 0x0250
+)
+
+var codeNames = map[Code]string{
+	ErrBusy:             "busy",
+	ErrDraining:         "the gateway is shutting down",
+	ErrUnavailable:      "unavailable",
+	ErrSuperseded:       "superseded",
+	ErrUnauthenticated:  "unauthenticated",
+	ErrForbidden:        "forbidden",
+	ErrInvalid:          "invalid request",
+	ErrUnsupported:      "unsupported",
+	ErrNotFound:         "not found",
+	ErrBucketNotFound:   "bucket not found",
+	ErrVersionGone:      "that version is gone",
+	ErrBadRange:         "the range selects no bytes",
+	ErrConditionFailed:  "condition failed",
+	ErrKeyReused:        "the idempotency key was used for another request",
+	ErrBucketExists:     "the bucket exists",
+	ErrBucketNotEmpty:   "the bucket is not empty",
+	ErrKeyExpired:       "the idempotency key has expired",
+	ErrSizeMismatch:     "size mismatch",
+	ErrChecksumMismatch: "checksum mismatch",
+	ErrStorageFull:      "storage is full",
+}
+
+func (c Code) Error() string {
+	if name, ok := codeNames[c]; ok {
+		return name
+	}
+	return fmt.Sprintf("code %#04x", uint16(c))
+}
+
+// Is relates codes to the standard library's errors.
+func (c Code) Is(target error) bool {
+	switch c {
+	case ErrNotFound, ErrBucketNotFound:
+		return target == fs.ErrNotExist
+	case ErrBucketExists:
+		return target == fs.ErrExist
+	case ErrForbidden:
+		return target == fs.ErrPermission
+	case ErrUnsupported:
+		return target == errors.ErrUnsupported
+	}
+	return false
+}
+
+func (c Code) refused() bool { return c>>8 == 1 }
+func (c Code) failed() bool  { return c>>8 == 2 }
+
+// Error is the type of every error that an operation returns.
+type Error struct {
+	Op           string
+	Bucket, Name string
+	// Unknown is set if the write may have taken effect.
+	Unknown bool
+	// Key is the idempotency key that a write used.
+	Key Key
+	// Err is what ended the last attempt.
+	Err error
+}
+
+func (e *Error) Error() string {
+	text := strings.TrimSpace("keelhaul: " + e.Op + " " + strings.TrimSuffix(e.Bucket+"/"+e.Name, "/"))
+	if e.Unknown {
+		text += ": " + ErrOutcomeUnknown.Error()
+	}
+	return text + ": " + e.Err.Error()
+}
+
+// Is matches ErrOutcomeUnknown or ErrFailed.
+func (e *Error) Is(target error) bool {
+	if e.Unknown {
+		return target == ErrOutcomeUnknown
+	}
+	return target == ErrFailed
+}
+
+// Unwrap returns the cause. When the outcome is unknown it tells only why the client stopped
+// trying, so that a later attempt's code cannot be taken for the fate of the write (O-14).
+func (e *Error) Unwrap() error {
+	if !e.Unknown {
+		return e.Err
+	}
+	for _, stop := range []error{context.Canceled, context.DeadlineExceeded, ErrTimeout, ErrClosed} {
+		if errors.Is(e.Err, stop) {
+			return stop
+		}
+	}
+	return nil
+}
+
+// verdict is a gateway's answer to one attempt.
+type verdict struct {
+	code       Code
+	reason     string
+	retryAfter time.Duration
+}
+
+func (v *verdict) Error() string {
+	if v.reason == "" {
+		return v.code.Error()
+	}
+	return v.code.Error() + ": " + v.reason
+}
+
+func (v *verdict) Unwrap() error { return v.code }
+
+// interpret turns the transport's errors into this package's.
+func interpret(err error) error {
+	if closed, ok := errors.AsType[*mux.Closed](err); ok {
+		var failure pb.Failure
+		_ = proto.Unmarshal(closed.Payload, &failure) // the code alone decides (O-11)
+		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond}
+	}
+	switch {
+	case errors.Is(err, mux.ErrStalled):
+		return fmt.Errorf("%w: %v", ErrTimeout, err)
+	case errors.Is(err, mux.ErrUnexpected):
+		return fmt.Errorf("%w: %v", ErrCorrupt, err)
+	}
+	return err
+}
+
+func decode(payload []byte, message proto.Message) error {
+	if err := proto.Unmarshal(payload, message); err != nil {
+		return fmt.Errorf("%w: %v", ErrCorrupt, err)
+	}
+	return nil
+}

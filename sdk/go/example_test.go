@@ -1,0 +1,114 @@
+package keelhaul_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	keelhaul "keelhaul/sdk/go"
+)
+
+func Example() {
+	ctx := context.Background()
+	client, err := keelhaul.Open("") // the path of client.toml, or "" for $KEELHAUL_CONFIG
+	if err != nil {
+		log.Panic(err)
+	}
+	defer client.Close()
+
+	if _, err := client.CreateBucket(ctx, "media", nil); err != nil && !errors.Is(err, keelhaul.ErrBucketExists) {
+		log.Panic(err)
+	}
+	if _, err := client.Put(ctx, "media", "hello.txt", strings.NewReader("hello, world"), nil); err != nil {
+		log.Panic(err)
+	}
+	r, err := client.Get(ctx, "media", "hello.txt", &keelhaul.GetOptions{Range: keelhaul.Last(5)})
+	if err != nil {
+		log.Panic(err)
+	}
+	defer r.Close()
+	if _, err := io.Copy(os.Stdout, r); err != nil {
+		log.Panic(err)
+	}
+	// Output: world
+}
+
+// connect gives an example a client, and the bucket "media".
+func connect() (context.Context, *keelhaul.Client) {
+	ctx, client := context.Background(), must(keelhaul.Open(""))
+	client.CreateBucket(ctx, "media", nil)
+	return ctx, client
+}
+
+func ExampleClient_Create() {
+	ctx, client := connect()
+	defer client.Close()
+
+	w := client.Create(ctx, "media", "live/index.m3u8", nil)
+	defer w.Abort() // does nothing after Close
+	for segment := range 3 {
+		if _, err := fmt.Fprintf(w, "%d.ts\n", segment); err != nil {
+			log.Panic(err)
+		}
+	}
+	if err := w.Close(); err != nil { // only now do readers see it
+		log.Panic(err)
+	}
+	fmt.Println(w.Info().Size)
+	// Output: 15
+}
+
+func ExampleClient_List() {
+	ctx, client := connect()
+	defer client.Close()
+	must(client.PutBytes(ctx, "media", "films/a.mp4", nil, nil))
+	must(client.PutBytes(ctx, "media", "films/stills/1.jpg", nil, nil))
+
+	for entry, err := range client.List(ctx, "media", &keelhaul.ListOptions{Prefix: "films/", Delimiter: "/"}) {
+		if err != nil {
+			log.Panic(err)
+		}
+		fmt.Println(entry.Name, entry.IsPrefix)
+	}
+	// Output:
+	// films/a.mp4 false
+	// films/stills/ true
+}
+
+func ExampleError() {
+	ctx, client := connect()
+	defer client.Close()
+
+	claim := &keelhaul.PutOptions{If: keelhaul.IfAbsent(), Key: keelhaul.Key{ID: "worker-7"}}
+	switch _, err := client.PutBytes(ctx, "media", "jobs/42", []byte("worker-7"), claim); {
+	case err == nil:
+		fmt.Println("the job is ours")
+	case errors.Is(err, keelhaul.ErrConditionFailed):
+		fmt.Println("another worker has it")
+	case errors.Is(err, keelhaul.ErrOutcomeUnknown):
+		fmt.Println("it may be ours: the same call, made again, will tell")
+	default: // errors.Is(err, keelhaul.ErrFailed)
+		fmt.Println("nothing was written:", err)
+	}
+	// Output: the job is ours
+}
+
+func TestTheGuideQuotesExamplesThatRun(t *testing.T) {
+	examples := string(must(os.ReadFile("example_test.go"))) + string(must(os.ReadFile("khblob/example_test.go")))
+	examples = strings.ReplaceAll(examples, "\n\t", "\n")
+	quotes := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("README.md"))), -1)
+	if len(quotes) == 0 {
+		t.Fatal("the guide has no examples")
+	}
+	for _, quote := range quotes {
+		if !strings.Contains(examples, quote[1]) {
+			t.Errorf("no example runs this:\n%s", quote[1])
+		}
+	}
+}

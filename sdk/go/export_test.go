@@ -1,0 +1,13 @@
+package keelhaul
+
+// Addresses returns where the client's connections lead.
+func (c *Client) Addresses() (addresses []string) {
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	for _, conn := range c.pool.connections {
+		if conn.State().Usable {
+			addresses = append(addresses, conn.gateway.address)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,228 @@
+// Package mux is the client's side of the transport in docs/protocol.md.
+//
+// One goroutine reads the socket and one writes it. Neither ever waits for a stream. Frames are
+// not queued: callers and the reader change state under the connection's lock, and the writer
+// turns that state into frames when the socket has room (T-40, T-41).
+package mux
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"keelhaul/sdk/go/internal/budget"
+	"keelhaul/sdk/go/internal/frame"
+)
+
+// The transport's own codes (T-60).
+const (
+	codeOK         = 0x0000
+	codeDraining   = 0x0102
+	codeCancelled  = 0x0301
+	codeCreditKept = 0x0302
+	codeTimedOut   = 0x0303
+)
+
+// Silence is counted in ticks rather than by the clock, so that a client which was itself paused
+// does not blame the gateway.
+const (
+	tick          = 250 * time.Millisecond
+	idlePingTicks = 12
+	suspectTicks  = 3
+	deadTicks     = 16
+)
+
+// ErrStalled means that a stream waited for longer than its patience.
+var ErrStalled = errors.New("the gateway made no progress")
+
+// ErrNoSlot means that it waited so long to be opened.
+var ErrNoSlot = fmt.Errorf("%w: every stream slot is taken", ErrStalled)
+
+var errSilent = errors.New("the gateway has gone silent")
+
+// Closed is the gateway's verdict on a stream or a greeting, when that is not OK.
+type Closed struct {
+	Code    uint16
+	Payload []byte
+}
+
+func (c *Closed) Error() string { return fmt.Sprintf("closed with code %#04x", c.Code) }
+
+// Lost is a stream's error when its connection ends, or it is closed for its sender's fault.
+// It hides its cause from errors.Is, since that is often io.EOF, which must never pass for the
+// end of a body.
+type Lost struct{ cause error }
+
+func (l *Lost) Error() string { return "connection lost: " + l.cause.Error() }
+
+// window is one direction's credit (T-20).
+type window struct{ granted, spent, forfeited uint64 }
+
+func (w *window) available() uint64 { return w.granted - w.spent - w.forfeited }
+
+// sendWindow is credit that this side spends.
+type sendWindow struct {
+	window
+	reported uint64 // the part of forfeited that the gateway has been told of
+	asked    bool   // WANT has been sent for this value of granted (T-23)
+}
+
+// Conn is a connection to a gateway.
+type Conn struct {
+	link   net.Conn
+	memory *budget.Budget
+	wake   chan struct{} // to the writer
+	done   chan struct{}
+
+	mu      sync.Mutex
+	err     error
+	goodbye []byte // the last frame to write
+	retired bool   // it takes no more streams, and closes after the last
+
+	streams               map[uint32]*Stream
+	unopened              []*Stream // waiting for slots, in order
+	lastOpened, lastAsked uint32
+	slots                 uint32
+	lastProcessed         uint32 // from GOAWAY, if goingAway
+	goingAway             bool
+
+	dirty       []*Stream // these have control frames to send
+	fresh, bulk []*Stream // these have blocks to send, and credit
+	closes      []frame.Frame
+
+	allowance     sendWindow
+	sendGranted   uint64
+	sendForfeited uint64
+	owed          uint64 // T-27
+	recvGranted   uint64
+	recvForfeited uint64
+	unsettled     uint64 // T-28
+
+	pingSent, pingAnswered uint64
+	pingDue                bool
+	pongDue                uint64
+	quietTicks             int // since anything was heard
+	silentTicks            int // those of them with a ping unanswered
+}
+
+func newConn(link net.Conn, memory *budget.Budget) *Conn {
+	c := &Conn{
+		link:    link,
+		memory:  memory,
+		wake:    make(chan struct{}, 1),
+		done:    make(chan struct{}),
+		streams: map[uint32]*Stream{},
+	}
+	go c.receive()
+	go c.transmit()
+	go c.watch()
+	return c
+}
+
+// State is what a pool needs to choose a connection.
+type State struct {
+	Usable  bool
+	Suspect bool // a ping is overdue
+	Streams int
+}
+
+// State describes the connection as it is now.
+func (c *Conn) State() State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return State{c.err == nil && !c.retired, c.silentTicks >= suspectTicks, c.load()}
+}
+
+// Done is closed when the connection has ended.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Retire lets the present streams finish, and then closes the connection (T-57).
+func (c *Conn) Retire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.retired = true
+	c.closeIfDrained()
+}
+
+// Close ends the connection and all its streams.
+func (c *Conn) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	code := uint16(codeOK)
+	if len(c.streams) > 0 {
+		code = codeCancelled
+	}
+	c.fail(net.ErrClosed, code)
+}
+
+func (c *Conn) load() int { return len(c.streams) + len(c.unopened) }
+
+func (c *Conn) closeIfDrained() {
+	if c.retired && c.load() == 0 {
+		c.fail(net.ErrClosed, codeOK)
+	}
+}
+
+// fail ends the connection. The writer then tries for a moment to send GOAWAY with code.
+func (c *Conn) fail(cause error, code uint16) {
+	if c.err != nil {
+		return
+	}
+	c.err = &Lost{cause}
+	for _, cancel := range c.closes {
+		c.goodbye = cancel.Append(c.goodbye)
+	}
+	c.goodbye = frame.Frame{Type: frame.GoAway, B: uint64(code)}.Append(c.goodbye)
+	c.refuseUnopened(c.err)
+	for id, s := range c.streams {
+		if c.goingAway && id > c.lastProcessed {
+			s.finish(&Closed{Code: codeDraining}) // T-56
+		} else {
+			s.finish(c.err)
+		}
+	}
+	_ = c.link.SetWriteDeadline(time.Now().Add(time.Second)) // an error means that it is closed already
+	close(c.done)
+	signal(c.wake)
+}
+
+func (c *Conn) refuseUnopened(err error) {
+	for _, s := range slices.Clone(c.unopened) {
+		s.finish(err)
+	}
+}
+
+// watch pings a quiet gateway, and gives up on one that does not answer (T-52).
+func (c *Conn) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.done:
+			return
+		case <-ticker.C:
+		}
+		c.mu.Lock()
+		c.quietTicks++
+		switch {
+		case c.pingDue || c.pingAnswered < c.pingSent:
+			if c.silentTicks++; c.silentTicks >= deadTicks {
+				c.fail(errSilent, codeTimedOut)
+			}
+		case c.quietTicks >= idlePingTicks, c.quietTicks > 1 && c.load() > 0:
+			c.pingDue = true
+			signal(c.wake)
+		}
+		c.mu.Unlock()
+	}
+}
+
+func signal(ch chan struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,215 @@
+package mux
+
+import (
+	"bytes"
+	"errors"
+
+	"keelhaul/sdk/go/internal/budget"
+	"keelhaul/sdk/go/internal/frame"
+)
+
+// receive reads frames until the connection ends.
+func (c *Conn) receive() {
+	for {
+		page := budget.NewPage()
+		f, err := readFrame(c.link, page)
+
+		c.mu.Lock()
+		if err == nil && c.err == nil {
+			c.quietTicks, c.silentTicks = 0, 0
+			if f.Type == frame.Data {
+				err = c.onData(f, page)
+			} else {
+				f.Bytes = bytes.Clone(f.Bytes)
+				page.Recycle()
+				err = c.onControl(f)
+			}
+		}
+		if violation, ok := errors.AsType[frame.Violation](err); ok {
+			c.fail(err, uint16(violation))
+		} else if err != nil {
+			c.fail(err, codeCancelled)
+		}
+		ended := c.err != nil
+		c.mu.Unlock()
+		if ended {
+			return
+		}
+	}
+}
+
+func (c *Conn) onData(f frame.Frame, page *budget.Page) error {
+	s := c.streams[f.Stream]
+	switch {
+	case f.Stream > c.lastOpened:
+		return frame.BadStream
+	case s == nil && c.unsettled == 0, s != nil && s.recv.available() == 0:
+		return frame.Overrun
+	case s == nil:
+		c.unsettled--
+		page.Recycle()
+		return nil
+	}
+	s.recv.spent++
+	s.inbox = append(s.inbox, received{Block{f.Bytes, uint32(f.A)}, page})
+	s.reclaimable = false
+	signal(s.changed)
+	return nil
+}
+
+func (c *Conn) onControl(f frame.Frame) error {
+	if f.Type >= frame.Optional {
+		return nil // T-7
+	}
+	if f.Stream > c.lastOpened {
+		return frame.BadStream
+	}
+	s := c.streams[f.Stream] // nil for stream 0, and for one that has ended (T-13)
+	switch f.Type {
+	case frame.GoAway:
+		return c.onGoAway(f)
+	case frame.Ping:
+		c.pongDue = f.A
+		signal(c.wake)
+	case frame.Pong:
+		return c.onPong(f.A)
+	case frame.Slots:
+		if uint32(f.A) < c.slots {
+			return frame.BadCounter
+		}
+		c.slots = uint32(f.A)
+		signal(c.wake)
+	case frame.WindowUpdate:
+		return c.onWindowUpdate(f, s)
+	case frame.Reclaim:
+		c.onReclaim(f.Stream, s)
+	case frame.Forfeit:
+		return c.onForfeit(f, s)
+	case frame.Head, frame.Note, frame.Close, frame.Want:
+		if f.Stream == 0 {
+			return frame.UnexpectedFrame // T-9
+		}
+		if s != nil {
+			return s.onFrame(f)
+		}
+	default:
+		return frame.UnexpectedFrame
+	}
+	return nil
+}
+
+func (s *Stream) onFrame(f frame.Frame) error {
+	switch f.Type {
+	case frame.Head:
+		if s.head != nil || s.recv.spent > 0 {
+			return frame.UnexpectedFrame
+		}
+		s.head = f.Bytes
+	case frame.Note:
+		s.note = f.Bytes
+	case frame.Want:
+		s.wanted = true
+	case frame.Close:
+		if f.A == codeOK {
+			s.answer = f.Bytes
+			s.finish(nil)
+		} else {
+			s.finish(&Closed{uint16(f.A), f.Bytes})
+		}
+	}
+	signal(s.changed)
+	return nil
+}
+
+func (c *Conn) onGoAway(f frame.Frame) error {
+	c.retired, c.goingAway, c.lastProcessed = true, true, uint32(f.A)
+	if f.B != codeOK {
+		// The code is about the connection. It says nothing of what became of the streams (T-56).
+		return &Closed{uint16(f.B), f.Bytes}
+	}
+	c.refuseUnopened(&Closed{Code: codeDraining})
+	c.closeIfDrained()
+	return nil
+}
+
+func (c *Conn) onPong(number uint64) error {
+	if number > c.pingSent || number <= c.pingAnswered {
+		return frame.BadPong
+	}
+	c.pingAnswered = number
+	for _, s := range c.streams {
+		if s.reclaimPing == 0 || s.reclaimPing > number {
+			continue
+		}
+		s.reclaimPing = 0
+		if s.recv.spent+s.recv.forfeited < s.reclaimUpTo { // T-26
+			s.cancel(&Lost{errors.New("the gateway kept credit that was taken back")}, codeCreditKept)
+		}
+	}
+	return nil
+}
+
+// sendWindowOf returns nil if this side is done sending on the stream.
+func (c *Conn) sendWindowOf(id uint32, s *Stream) *sendWindow {
+	switch {
+	case id == 0:
+		return &c.allowance
+	case s == nil || s.endSent:
+		return nil
+	}
+	return &s.send
+}
+
+func (c *Conn) onWindowUpdate(f frame.Frame, s *Stream) error {
+	if f.B < c.sendGranted {
+		return frame.BadCounter
+	}
+	rise := f.B - c.sendGranted
+	c.sendGranted = f.B
+	w := c.sendWindowOf(f.Stream, s)
+	if w == nil {
+		c.owed += rise // T-27
+		return nil
+	}
+	if f.A != w.granted+rise {
+		return frame.BadCounter // T-22
+	}
+	w.granted, w.asked = f.A, w.asked && rise == 0
+	if s != nil {
+		s.schedule()
+	}
+	return nil
+}
+
+func (c *Conn) onReclaim(id uint32, s *Stream) {
+	if w := c.sendWindowOf(id, s); w != nil {
+		w.forfeited += w.available() // T-25
+	}
+	if s != nil {
+		s.schedule()
+	}
+	signal(c.wake)
+}
+
+func (c *Conn) onForfeit(f frame.Frame, s *Stream) error {
+	if f.B < c.recvForfeited || (f.Stream == 0 && f.A != 0) {
+		return frame.BadCounter
+	}
+	rise := f.B - c.recvForfeited
+	c.recvForfeited = f.B
+	if s != nil {
+		own := f.A - s.recv.forfeited
+		if f.A < s.recv.forfeited || own > s.recv.available() || own > rise {
+			return frame.BadCounter
+		}
+		rise -= own
+		s.recv.forfeited = f.A
+		s.release(int(own))
+		signal(s.changed)
+	}
+	if rise > c.unsettled {
+		return frame.BadCounter
+	}
+	c.unsettled -= rise // T-28
+	return nil
+}

@@ -1,0 +1,330 @@
+package mux
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"keelhaul/sdk/go/internal/budget"
+	"keelhaul/sdk/go/internal/frame"
+)
+
+// maxWindow is the most that one download reads ahead, in blocks: 8 MiB.
+const maxWindow = 512
+
+// ErrUnexpected means that the gateway answered OK where the operation needs something first.
+var ErrUnexpected = errors.New("the gateway answered too early")
+
+// Block is a piece of a body, with a checksum that the transport does not read.
+type Block struct {
+	Data     []byte
+	Checksum uint32
+}
+
+type received struct {
+	Block
+	page *budget.Page
+}
+
+// Opening describes a new stream.
+type Opening struct {
+	Request []byte
+	// Window is how many blocks of the gateway's body to offer credit for at first.
+	Window int
+	// Body and Trailer are a whole body, if Trailer is not nil. Body is borrowed until Close.
+	Body    []Block
+	Trailer []byte
+	// Patience bounds each wait for the gateway. Any sign of life on the stream starts it anew.
+	Patience time.Duration
+}
+
+// Stream is one request. Only one goroutine at a time may wait on it, and it must be closed.
+type Stream struct {
+	conn     *Conn
+	request  []byte
+	patience time.Duration
+	unwatch  func() bool
+	changed  chan struct{}
+	done     chan struct{}
+
+	// The rest is guarded by conn.mu.
+	id            uint32 // 0 until OPEN is written
+	ended         bool
+	err           error
+	dirty, queued bool // it is in the writer's lists
+
+	send    sendWindow
+	outbox  []Block
+	behind  uint64 // blocks that will follow the outbox
+	noteDue []byte
+	trailer []byte
+	endSent bool
+
+	recv               window
+	head, note, answer []byte
+	inbox              []received
+	lent               *budget.Page // behind the block that Recv returned last
+	held               int          // pages: credit, due or given, the inbox, and lent
+	window, sinceGrown int
+	grantDue           uint64
+	wanted             bool // the gateway has more than it was first offered credit for
+
+	reclaimable              bool // no block has come since the last call of Reclaim
+	reclaimDue               bool
+	reclaimPing, reclaimUpTo uint64
+}
+
+// Open starts a stream, which is cancelled when ctx ends. It does not wait for a slot: errors
+// come from the stream's methods.
+func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
+	s := &Stream{
+		conn: c, request: o.Request, patience: o.Patience, window: o.Window, outbox: o.Body, trailer: o.Trailer,
+		changed: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.unwatch = context.AfterFunc(ctx, func() { s.abort(ctx.Err()) })
+	switch {
+	case ctx.Err() != nil:
+		s.finish(ctx.Err())
+	case c.err != nil || c.retired:
+		s.finish(&Closed{Code: codeDraining})
+	default:
+		c.unopened = append(c.unopened, s)
+		signal(c.wake)
+	}
+	return s
+}
+
+// Send returns when the blocks have been copied for the socket. More is how many are ready to
+// follow them, which helps the gateway to size its window.
+func (s *Stream) Send(blocks []Block, more uint64) error {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if !s.ended {
+		s.outbox, s.behind = blocks, more
+		s.schedule()
+	}
+	s.await(func() bool { return len(s.outbox) == 0 })
+	return s.interruption()
+}
+
+// End says that the body is whole.
+func (s *Stream) End(trailer []byte) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.trailer = append([]byte{}, trailer...)
+	s.schedule()
+}
+
+// SendNote replaces any note that has not left yet.
+func (s *Stream) SendNote(note []byte) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.noteDue = note
+	s.schedule()
+}
+
+// Changed signals that Poll may have news.
+func (s *Stream) Changed() <-chan struct{} { return s.changed }
+
+// Poll returns the gateway's latest note, if any, and an error if the stream has ended.
+func (s *Stream) Poll() (note []byte, err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.note, s.interruption()
+}
+
+// Head waits for HEAD.
+func (s *Stream) Head() ([]byte, error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.await(func() bool { return s.head != nil })
+	if s.head != nil {
+		return s.head, nil
+	}
+	return nil, s.interruption()
+}
+
+// Answer waits for CLOSE.
+func (s *Stream) Answer() ([]byte, error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.await(func() bool { return false })
+	return s.answer, s.err
+}
+
+// Sent reports whether OPEN and END may have reached the gateway. It is final after Close.
+func (s *Stream) Sent() (open, end bool) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.id != 0, s.endSent
+}
+
+// Buffered reports whether Recv would return a block at once.
+func (s *Stream) Buffered() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return len(s.inbox) > 0
+}
+
+// Recv returns the next block, which is valid until the next call, or io.EOF after a whole body.
+func (s *Stream) Recv() (Block, error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.lent != nil {
+		s.lent.Recycle()
+		s.lent = nil
+		s.release(1)
+	}
+	if len(s.inbox) == 0 && s.sinceGrown >= s.window { // the reader keeps up (T-24)
+		s.window, s.sinceGrown = min(4*s.window, maxWindow), 0
+	}
+	s.topUp()
+	for len(s.inbox) == 0 && !s.ended {
+		if s.starving() {
+			s.waitForPage()
+		}
+		s.await(func() bool { s.topUp(); return len(s.inbox) > 0 || s.starving() })
+	}
+	if len(s.inbox) == 0 {
+		if s.err == nil {
+			return Block{}, io.EOF
+		}
+		return Block{}, s.err
+	}
+	next := s.inbox[0]
+	s.inbox[0], s.inbox = received{}, s.inbox[1:]
+	s.lent = next.page
+	s.sinceGrown++
+	return next.Block, nil
+}
+
+// Reclaim takes back the stream's credit if none has been used since the last call.
+func (s *Stream) Reclaim() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.reclaimable && s.recv.available() > 1 && s.reclaimPing == 0 {
+		s.reclaimDue, s.window = true, 1
+		s.schedule()
+	}
+	s.reclaimable = true
+}
+
+// Close cancels the stream unless it has ended, and frees its memory.
+func (s *Stream) Close() {
+	s.unwatch()
+	s.abort(net.ErrClosed)
+}
+
+func (s *Stream) abort(err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.cancel(err, codeCancelled)
+	if len(s.inbox) > 0 {
+		s.err = err // what remains of the body is about to be lost
+	}
+	for _, unread := range s.inbox {
+		unread.page.Recycle()
+	}
+	// The reader may still be looking at the lent page, so that one is left to the collector.
+	s.inbox, s.lent = nil, nil
+	s.release(s.held)
+}
+
+// topUp grants credit for as much of the window as the budget can back.
+func (s *Stream) topUp() {
+	if room := s.window - s.held; s.wanted && !s.ended && room > s.window/4 {
+		s.grant(s.conn.memory.Take(room, s.held))
+	}
+}
+
+func (s *Stream) starving() bool { return s.wanted && s.held == 0 }
+
+func (s *Stream) waitForPage() {
+	s.conn.mu.Unlock()
+	got := s.conn.memory.Wait(s.done)
+	s.conn.mu.Lock()
+	if got && s.ended {
+		s.conn.memory.Release(1)
+	} else if got {
+		s.grant(1)
+	}
+}
+
+func (s *Stream) grant(pages int) {
+	if pages > 0 {
+		s.held += pages
+		s.grantDue += uint64(pages)
+		s.schedule()
+	}
+}
+
+func (s *Stream) release(pages int) {
+	if pages > 0 {
+		s.held -= pages
+		s.conn.memory.Release(pages)
+	}
+}
+
+// await waits, without the lock, until ready or the end of the stream.
+func (s *Stream) await(ready func() bool) {
+	for !s.ended && !ready() {
+		spent := s.send.spent
+		timer := time.NewTimer(s.patience)
+		s.conn.mu.Unlock()
+		select {
+		case <-s.changed:
+			timer.Stop()
+			s.conn.mu.Lock()
+		case <-timer.C:
+			s.conn.mu.Lock()
+			if s.id == 0 {
+				s.cancel(ErrNoSlot, codeCancelled)
+			} else if s.send.spent == spent && !ready() {
+				s.cancel(ErrStalled, codeCancelled)
+			}
+		}
+	}
+}
+
+// interruption is the error for a caller who needs the stream to be open still.
+func (s *Stream) interruption() error {
+	if s.ended && s.err == nil {
+		return ErrUnexpected
+	}
+	return s.err
+}
+
+func (s *Stream) cancel(err error, code uint16) {
+	if c := s.conn; !s.ended && s.id != 0 {
+		c.closes = append(c.closes, frame.Frame{Type: frame.Close, Stream: s.id, A: uint64(code)})
+		signal(c.wake)
+	}
+	s.finish(err)
+}
+
+// finish ends the stream and settles its credit. Blocks that have arrived can still be read.
+func (s *Stream) finish(err error) {
+	if s.ended {
+		return
+	}
+	c := s.conn
+	s.ended, s.err, s.outbox = true, err, nil
+	if s.id == 0 {
+		c.unopened = slices.DeleteFunc(c.unopened, func(other *Stream) bool { return other == s })
+	} else {
+		delete(c.streams, s.id)
+	}
+	if !s.endSent {
+		s.settleSending()
+	}
+	c.unsettled += s.recv.available() // T-28
+	s.release(int(s.recv.available() + s.grantDue))
+	close(s.done)
+	signal(s.changed)
+	c.closeIfDrained()
+}

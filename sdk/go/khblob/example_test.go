@@ -1,0 +1,32 @@
+package khblob_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+
+	"gocloud.dev/blob"
+
+	"keelhaul/sdk/go/internal/testcluster"
+	_ "keelhaul/sdk/go/khblob"
+)
+
+func Example() {
+	ctx := context.Background()
+	if _, err := testcluster.Run("mb", "kh://media"); err != nil {
+		log.Panic(err)
+	}
+
+	bucket, err := blob.OpenBucket(ctx, "kh://media")
+	if err != nil {
+		log.Panic(err)
+	}
+	defer bucket.Close()
+	if err := bucket.WriteAll(ctx, "hello.txt", []byte("hello"), nil); err != nil {
+		log.Panic(err)
+	}
+
+	text, err := bucket.ReadAll(ctx, "hello.txt")
+	fmt.Println(string(text), err)
+	// Output: hello <nil>
+}

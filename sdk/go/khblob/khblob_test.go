@@ -1,0 +1,101 @@
+package khblob
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/driver"
+	"gocloud.dev/blob/drivertest"
+
+	keelhaul "keelhaul/sdk/go"
+	"keelhaul/sdk/go/internal/testcluster"
+)
+
+func TestMain(m *testing.M) { new(testcluster.Cluster).Main(m) }
+
+type harness struct {
+	client *keelhaul.Client
+	bucket string
+}
+
+func (h harness) MakeDriver(context.Context) (driver.Bucket, error) {
+	return &bucket{client: h.client, name: h.bucket}, nil
+}
+
+func (h harness) MakeDriverForNonexistentBucket(context.Context) (driver.Bucket, error) {
+	return &bucket{client: h.client, name: "nonexistent"}, nil
+}
+
+func (harness) HTTPClient() *http.Client         { return nil }
+func (harness) SupportsCopy() bool               { return true }
+func (harness) SupportsNonSlashDelimiters() bool { return true }
+func (harness) SkipDownloadAt() bool             { return false }
+func (harness) Close()                           {}
+
+func newHarness(t *testing.T) harness {
+	client, err := keelhaul.Open("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	h := harness{client, strings.ToLower(rand.Text())}
+	if _, err := client.CreateBucket(t.Context(), h.bucket, nil); err != nil {
+		t.Fatal(err)
+	}
+	return h
+}
+
+func TestConformance(t *testing.T) {
+	h := newHarness(t)
+	drivertest.RunConformanceTests(t, func(context.Context, *testing.T) (drivertest.Harness, error) { return h, nil },
+		[]drivertest.AsTest{documentedTypes{}})
+}
+
+func TestURLs(t *testing.T) {
+	url := "kh://" + newHarness(t).bucket
+	b, err := blob.OpenBucket(t.Context(), url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer b.Close()
+	if ok, err := b.IsAccessible(t.Context()); !ok {
+		t.Errorf("not accessible: %v", err)
+	}
+	for _, query := range []string{"?colour=red", "?config=missing.toml"} {
+		if _, err := blob.OpenBucket(t.Context(), url+query); err == nil {
+			t.Errorf("%s was accepted", query)
+		}
+	}
+}
+
+// documentedTypes checks the list in the package's documentation.
+type documentedTypes struct{}
+
+func is[T any](as func(any) bool) error {
+	if !as(new(T)) {
+		return errors.New("As refused the documented type")
+	}
+	return nil
+}
+
+func (documentedTypes) Name() string                     { return "the documented types" }
+func (documentedTypes) BucketCheck(b *blob.Bucket) error { return is[*keelhaul.Client](b.As) }
+func (documentedTypes) ErrorCheck(b *blob.Bucket, err error) error {
+	return is[*keelhaul.Error](func(target any) bool { return b.ErrorAs(err, target) })
+}
+func (documentedTypes) BeforeRead(as func(any) bool) error   { return is[*keelhaul.GetOptions](as) }
+func (documentedTypes) BeforeWrite(as func(any) bool) error  { return is[*keelhaul.PutOptions](as) }
+func (documentedTypes) BeforeCopy(as func(any) bool) error   { return is[*keelhaul.CopyOptions](as) }
+func (documentedTypes) BeforeDelete(as func(any) bool) error { return is[*keelhaul.DeleteOptions](as) }
+func (documentedTypes) BeforeList(as func(any) bool) error   { return is[*keelhaul.ListOptions](as) }
+func (documentedTypes) BeforeSign(func(any) bool) error      { return nil }
+func (documentedTypes) AttributesCheck(a *blob.Attributes) error {
+	return is[keelhaul.ObjectInfo](a.As)
+}
+func (documentedTypes) ReaderCheck(r *blob.Reader) error         { return is[keelhaul.ObjectInfo](r.As) }
+func (documentedTypes) ListObjectCheck(o *blob.ListObject) error { return is[keelhaul.Entry](o.As) }

@@ -1,0 +1,211 @@
+package keelhaul
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelhaul/sdk/go/internal/checksum"
+	"keelhaul/sdk/go/internal/frame"
+	"keelhaul/sdk/go/internal/mux"
+	"keelhaul/sdk/go/internal/pb"
+)
+
+const (
+	firstBackoff = 20 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+	// firstWindow lets a body of up to 256 KiB arrive in one round trip (O-38).
+	firstWindow = 16
+	// maxPage bounds a body that is gathered in memory. A list's page takes about 1 MiB at most.
+	maxPage = 16 << 20
+)
+
+// operation is one call of the API, over all its attempts. It holds the retry policy.
+type operation struct {
+	client             *Client
+	ctx                context.Context
+	verb, bucket, name string
+	request            *pb.Request
+	key                *pb.IdempotencyKey // the one in request; nil for a read
+
+	stream       *mux.Stream // the present attempt's
+	gateway      *gateway    // the last attempt's
+	failures     int         // since the last progress
+	failingSince time.Time
+	inDoubt      bool // O-14
+}
+
+func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
+	request.Id = rand.Uint64()
+	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request}
+}
+
+// writing marks the operation as a write, whose request holds key.
+func (o *operation) writing(key *pb.IdempotencyKey) *operation {
+	o.key = key
+	return o
+}
+
+// open starts an attempt.
+func (o *operation) open(opening mux.Opening) error {
+	opening.Patience = o.client.config.Timeout
+	since, avoid := time.Now(), (*gateway)(nil)
+	if o.failures > 0 {
+		since, avoid = o.failingSince, o.gateway
+	}
+	conn, err := o.client.pool.get(o.ctx, avoid, since.Add(opening.Patience))
+	if err != nil {
+		return err
+	}
+	if o.key != nil && len(o.key.Id) == 0 { // only now is the gateways' clock known (O-16)
+		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
+		cryptorand.Read(o.key.Id)
+	}
+	if opening.Request, err = proto.Marshal(o.request); err != nil {
+		return fmt.Errorf("%w: %v", ErrInvalid, err)
+	}
+	if len(opening.Request) > frame.MaxMessage {
+		return fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)
+	}
+	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
+	return nil
+}
+
+// hangUp ends the present attempt, and reports whether enough was sent for it to take effect.
+func (o *operation) hangUp() (effective bool) {
+	if o.stream == nil {
+		return false
+	}
+	o.stream.Close()
+	open, end := o.stream.Sent()
+	o.stream = nil
+	return o.key != nil && open && (end || o.request.GetPut() == nil)
+}
+
+// progressed renews the operation's time and its backoff.
+func (o *operation) progressed() { o.failures = 0 }
+
+// excuse leaves the time since start, which was spent on the caller's source, out of the timeout.
+func (o *operation) excuse(start time.Time) { o.failingSince = o.failingSince.Add(time.Since(start)) }
+
+// run makes attempts until one succeeds or there is no point in another.
+func (o *operation) run(attempt func() error) error {
+	for {
+		err := attempt()
+		if err == nil {
+			o.hangUp()
+			return nil
+		}
+		if err := o.recover(err); err != nil {
+			return err
+		}
+	}
+}
+
+// recover ends a failed attempt. It waits and returns nil if there is to be another, and
+// otherwise returns the operation's error.
+func (o *operation) recover(err error) error {
+	answer, answered := err.(*mux.Closed)
+	_, lost := err.(*mux.Lost)
+	var code Code
+	if answered {
+		code = Code(answer.Code)
+	}
+	if o.hangUp() && !code.refused() && !code.failed() {
+		o.inDoubt = true
+	}
+	if code == ErrConditionFailed || code == ErrKeyReused || (code == ErrNotFound && o.request.GetCopy() != nil) {
+		o.inDoubt = false // this is the key's recorded result (O-17)
+	}
+	err = interpret(err)
+	if passing := lost || (answered && !code.failed()) || errors.Is(err, ErrCorrupt); !passing {
+		return o.fail(err)
+	}
+
+	if o.failures == 0 {
+		o.failingSince = time.Now()
+	}
+	pause := backoff(o.failures, err)
+	o.failures++
+	if time.Since(o.failingSince)+pause > o.client.config.Timeout {
+		return o.fail(fmt.Errorf("%w: %w", ErrTimeout, err))
+	}
+	select {
+	case <-time.After(pause):
+		return nil
+	case <-o.ctx.Done():
+		return o.fail(o.ctx.Err())
+	case <-o.client.pool.life.Done():
+		return o.fail(ErrClosed)
+	}
+}
+
+func (o *operation) fail(err error) error {
+	return &Error{Op: o.verb, Bucket: o.bucket, Name: o.name, Unknown: o.inDoubt, Key: keyFrom(o.key), Err: err}
+}
+
+// backoff has full jitter, so that clients which failed together do not come back together.
+func backoff(failures int, cause error) time.Duration {
+	pause := rand.N(min(firstBackoff<<min(failures, 16), maxBackoff))
+	if v, ok := errors.AsType[*verdict](cause); ok {
+		pause += v.retryAfter
+	}
+	return pause
+}
+
+// call runs an operation that has no body in either direction.
+func (o *operation) call(answer proto.Message) error {
+	return o.run(func() error {
+		if err := o.open(mux.Opening{}); err != nil {
+			return err
+		}
+		return o.await(answer)
+	})
+}
+
+// await waits for the attempt's answer, and decodes it unless answer is nil.
+func (o *operation) await(answer proto.Message) error {
+	payload, err := o.stream.Answer()
+	if err != nil || answer == nil {
+		return err
+	}
+	return decode(payload, answer)
+}
+
+// fetch runs an operation whose reply is a body, and gives that to parse (O-10).
+func (o *operation) fetch(parse func([]byte) error) error {
+	return o.run(func() error {
+		if err := o.open(mux.Opening{Window: firstWindow}); err != nil {
+			return err
+		}
+		var body []byte
+		for {
+			switch block, err := o.stream.Recv(); {
+			case err == io.EOF:
+				return parse(body)
+			case err != nil:
+				return err
+			case block.Checksum != checksum.Block(block.Data, 0, uint64(len(body))):
+				return fmt.Errorf("%w: a block has the wrong checksum", ErrCorrupt)
+			case len(body) > maxPage:
+				return fmt.Errorf("%w: the page is too long", ErrCorrupt)
+			default:
+				body = append(body, block.Data...)
+			}
+		}
+	})
+}
+
+// orDefault lets callers pass nil for options.
+func orDefault[T any](options *T) *T {
+	if options == nil {
+		return new(T)
+	}
+	return options
+}

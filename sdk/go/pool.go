@@ -1,0 +1,245 @@
+package keelhaul
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelhaul/sdk/go/internal/budget"
+	"keelhaul/sdk/go/internal/mux"
+	"keelhaul/sdk/go/internal/pb"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// slowDial is when a dial stops counting as a connection to be, so that another gateway is tried.
+	slowDial = 300 * time.Millisecond
+	// A connection is replaced after one to two of these, which in time gives a restarted gateway
+	// its share again.
+	connectionLife = 5 * time.Minute
+	maxGateways    = 1024
+)
+
+type gateway struct {
+	address   string
+	dialSince time.Time // zero unless a dial is under way
+	failures  int
+	notBefore time.Time
+	err       error // why the last dial failed, if it did
+}
+
+type connection struct {
+	*mux.Conn
+	gateway *gateway
+}
+
+// pool keeps a few connections, spread over the gateways. It dials only when there is work.
+type pool struct {
+	config      Config
+	roots       *x509.CertPool
+	hello       []byte
+	memory      *budget.Budget
+	life        context.Context // ends when the client is closed
+	close       context.CancelFunc
+	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
+
+	mu          sync.Mutex
+	gateways    []*gateway
+	connections []connection
+	dialled     chan struct{} // closed and replaced whenever a dial ends
+}
+
+func newPool(config Config, roots *x509.CertPool, hello []byte, memory *budget.Budget) *pool {
+	p := &pool{config: config, roots: roots, hello: hello, memory: memory, dialled: make(chan struct{})}
+	p.life, p.close = context.WithCancel(context.Background())
+	p.learn(config.Gateways)
+	return p
+}
+
+// get returns the best connection for a new stream, on another gateway than avoid if it can.
+func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (connection, error) {
+	for waited := false; ; waited = true {
+		if p.life.Err() != nil {
+			return connection{}, ErrClosed
+		}
+		p.mu.Lock()
+		best, ideal := p.choose(avoid)
+		if !ideal {
+			p.grow(avoid)
+		}
+		dialled := p.dialled
+		cause, hopeless := p.dialFailure()
+		p.mu.Unlock()
+
+		switch {
+		case best.Conn != nil && (waited || !best.State().Suspect):
+			return best, nil
+		case best.Conn == nil && hopeless && waited:
+			return connection{}, cause
+		case waited && time.Now().After(deadline):
+			return connection{}, fmt.Errorf("%w: no gateway can be reached: %w", ErrTimeout, cause)
+		}
+		select {
+		case <-ctx.Done():
+			return connection{}, ctx.Err()
+		case <-dialled:
+		case <-time.After(slowDial / 3):
+		}
+	}
+}
+
+// choose returns the best connection, if any, and whether a new one could be no better.
+func (p *pool) choose(avoid *gateway) (best connection, ideal bool) {
+	const avoided, suspect = 1 << 20, 1 << 21
+	p.connections = slices.DeleteFunc(p.connections, func(c connection) bool { return !c.State().Usable })
+	lowest := -1
+	for _, c := range p.connections {
+		state := c.State()
+		cost := state.Streams
+		if c.gateway == avoid {
+			cost += avoided
+		}
+		if state.Suspect {
+			cost += suspect
+		}
+		if lowest < 0 || cost < lowest {
+			best, lowest = c, cost
+		}
+	}
+	return best, lowest == 0
+}
+
+// grow dials the gateway that has fewest of our connections, unless the pool is full. If all of a
+// full pool is on the gateway to avoid, it takes one connection more, and dial retires the oldest.
+func (p *pool) grow(avoid *gateway) {
+	now, live, elsewhere := time.Now(), 0, 0
+	count := map[*gateway]int{}
+	tally := func(g *gateway) {
+		if live++; g != avoid {
+			elsewhere++
+		}
+	}
+	for _, c := range p.connections {
+		if count[c.gateway]++; c.State().Suspect {
+			count[c.gateway] += p.config.Connections
+		} else {
+			tally(c.gateway)
+		}
+	}
+	var candidates []*gateway
+	for _, g := range p.gateways {
+		if g.dialSince.IsZero() && !now.Before(g.notBefore) {
+			candidates = append(candidates, g)
+		} else if !g.dialSince.IsZero() && now.Sub(g.dialSince) < slowDial {
+			tally(g)
+		}
+	}
+	if live >= p.config.Connections {
+		if elsewhere > 0 {
+			return
+		}
+		candidates = slices.DeleteFunc(candidates, func(g *gateway) bool { return g == avoid })
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	count[avoid] += p.config.Connections
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(count[a]-count[b], a.failures-b.failures) })
+	chosen.dialSince = now
+	go p.dial(chosen)
+}
+
+// dialFailure says why there may be no connection. It is hopeless if every gateway has
+// rejected the token, or shown a certificate that the CA did not sign.
+func (p *pool) dialFailure() (cause error, hopeless bool) {
+	cause, hopeless = errNoAnswer, true
+	for _, g := range p.gateways {
+		if g.err != nil {
+			cause = g.err
+		}
+		code, _ := errors.AsType[Code](g.err)
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](g.err)
+		hopeless = hopeless && (code.failed() || untrusted)
+	}
+	return cause, hopeless
+}
+
+var errNoAnswer = errors.New("no answer")
+
+func (p *pool) dial(g *gateway) {
+	conn, welcome, err := p.greet(g.address)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	close(p.dialled)
+	p.dialled = make(chan struct{})
+	g.dialSince, g.err = time.Time{}, err
+	if err != nil {
+		g.notBefore = time.Now().Add(backoff(g.failures+2, err))
+		g.failures++
+		return
+	}
+	g.failures = 0
+	p.clockOffset.Store(int64(welcome.TimeMs) - time.Now().UnixMilli())
+	if p.config.Discover {
+		p.learn(welcome.Gateways)
+	}
+	p.connections = slices.DeleteFunc(p.connections, func(c connection) bool { return !c.State().Usable })
+	if len(p.connections) >= p.config.Connections {
+		worst := max(0, slices.IndexFunc(p.connections, func(c connection) bool { return c.State().Suspect }))
+		p.connections[worst].Retire()
+	}
+	p.connections = append(p.connections, connection{conn, g})
+	go p.tend(conn)
+}
+
+func (p *pool) greet(address string) (*mux.Conn, *pb.Welcome, error) {
+	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
+	defer cancel()
+	conn, payload, err := mux.Dial(ctx, address, p.roots, p.hello, p.memory)
+	if (err != nil && ctx.Err() != nil) || errors.Is(err, io.EOF) {
+		err = errNoAnswer // not to be mistaken for the end of the caller's context, or of a body
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", address, interpret(err))
+	}
+	var welcome pb.Welcome
+	if err := decode(payload, &welcome); err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return conn, &welcome, nil
+}
+
+// tend retires a connection when it is old, and closes it with the client.
+func (p *pool) tend(conn *mux.Conn) {
+	defer time.AfterFunc(connectionLife+rand.N(connectionLife), conn.Retire).Stop()
+	select {
+	case <-conn.Done():
+	case <-p.life.Done():
+		conn.Close()
+	}
+}
+
+func (p *pool) learn(addresses []string) {
+	for _, address := range addresses {
+		known := slices.ContainsFunc(p.gateways, func(g *gateway) bool { return g.address == address })
+		if !known && len(p.gateways) < maxGateways {
+			p.gateways = append(p.gateways, &gateway{address: address})
+		}
+	}
+}
+
+// now is the time by the gateways' clock.
+func (p *pool) now() time.Time {
+	return time.UnixMilli(time.Now().UnixMilli() + p.clockOffset.Load())
+}

@@ -1,0 +1,206 @@
+package keelhaul
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelhaul/sdk/go/internal/checksum"
+	"keelhaul/sdk/go/internal/mux"
+	"keelhaul/sdk/go/internal/pb"
+)
+
+// PutOptions may be nil.
+type PutOptions struct {
+	Metadata
+	// If is tested at the commit, atomically with it.
+	If Condition
+	// Key also lets an upload from a seekable source go on from where an earlier process stopped.
+	Key Key
+	// Size, unless it is nil, makes a body of any other size fail with ErrSizeMismatch. A pipe
+	// cannot otherwise tell that its writer died early.
+	Size *int64
+}
+
+// Put stores all that is left of body. When it returns nil, the object is durable; until then
+// readers see the old one, or none.
+//
+// A body that can seek is read again if an attempt fails. Any other is treated as by Create.
+func (c *Client) Put(ctx context.Context, bucket, name string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
+	if file := newSeekable(body, c.memory); file != nil {
+		defer file.release()
+		return c.newUpload(ctx, bucket, name, options).run(file)
+	}
+	w := c.Create(ctx, bucket, name, options)
+	if _, err := io.Copy(w, body); err != nil {
+		return ObjectInfo{}, w.abort(fmt.Errorf("reading the source: %w", err))
+	}
+	err := w.Close()
+	return w.Info(), err
+}
+
+// PutBytes stores data.
+func (c *Client) PutBytes(ctx context.Context, bucket, name string, data []byte, options *PutOptions) (ObjectInfo, error) {
+	return c.Put(ctx, bucket, name, bytes.NewReader(data), options)
+}
+
+// A source gives an upload its blocks, and can go back for another attempt.
+type source interface {
+	// begin goes back to the start as far as it can, and returns the body if all of it is at hand
+	// and small.
+	begin(u *upload) (whole *piece, err error)
+	// skip moves past a prefix, or returns errOtherBytes if the body does not begin with it.
+	skip(u *upload, saved checksum.Prefix) error
+	// next returns some blocks, which stay valid until the source's next call.
+	next(u *upload) (piece, error)
+	// rereadable reports whether skip can always go back.
+	rereadable() bool
+}
+
+// A piece is consecutive blocks of a body.
+type piece struct {
+	blocks  [][]byte
+	offset  uint64
+	through checksum.Prefix // the body up to the end of these blocks
+	more    uint64          // how many blocks are known to follow
+	last    bool
+}
+
+var errOtherBytes = errors.New("what is saved under the key is of other bytes")
+
+// upload sends one body, in as many attempts as it takes.
+type upload struct {
+	*operation
+	put     *pb.Put
+	saved   uint64 // the furthest checkpoint that has been seen
+	sent    uint64 // the furthest that any attempt has got
+	tried   bool
+	written pb.Written
+}
+
+func (c *Client) newUpload(ctx context.Context, bucket, name string, options *PutOptions) *upload {
+	options = orDefault(options)
+	put := &pb.Put{Bucket: bucket, Name: name, Key: options.Key.wire(), Condition: options.If.wire, Metadata: options.wire()}
+	if options.Size != nil {
+		put.Size = new(uint64(*options.Size))
+	}
+	request := &pb.Request{Operation: &pb.Request_Put{Put: put}}
+	return &upload{operation: c.begin(ctx, "put", bucket, name, request).writing(put.Key), put: put}
+}
+
+func (u *upload) run(body source) (ObjectInfo, error) {
+	// Under the caller's own key, an earlier process may have left a checkpoint.
+	u.tried = len(u.key.Id) > 0 && body.rereadable()
+	err := u.operation.run(func() error {
+		err := u.attempt(body, u.tried, false)
+		if err == errOtherBytes { // O-30
+			u.hangUp()
+			err = u.attempt(body, false, true)
+		}
+		u.tried = true
+		return err
+	})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return infoOfWrite(&u.written), nil
+}
+
+func (u *upload) attempt(body source, resume, startOver bool) error {
+	whole, err := body.begin(u)
+	if err != nil {
+		return err
+	}
+	u.put.Salt, u.put.Resume, u.put.StartOver = rand.Uint64(), resume && whole == nil, startOver
+	if whole != nil {
+		err = u.open(mux.Opening{Body: whole.bind(u.put.Salt), Trailer: whole.trailer()})
+	} else {
+		err = u.send(body)
+	}
+	if err != nil {
+		return err
+	}
+	return u.await(&u.written)
+}
+
+// send opens a stream and sends the body, from where the gateway wants it, and END.
+func (u *upload) send(body source) error {
+	if err := u.open(mux.Opening{}); err != nil {
+		return err
+	}
+	start := &pb.PutStart{Salt: u.put.Salt}
+	if u.put.Resume {
+		payload, err := u.stream.Head()
+		if err != nil {
+			return err
+		}
+		if err := decode(payload, start); err != nil {
+			return err
+		}
+	}
+	if err := body.skip(u, checksum.Prefix{Size: start.Saved.GetSize(), Sum: start.Saved.GetChecksum()}); err != nil {
+		return err
+	}
+	u.advance(&u.saved, start.Saved.GetSize())
+	for {
+		next, err := body.next(u)
+		if err != nil {
+			return err
+		}
+		if err := u.stream.Send(next.bind(start.Salt), next.more); err != nil {
+			return err
+		}
+		u.advance(&u.sent, next.through.Size)
+		// The stream hears of a cancel a moment late, and END would commit.
+		if err := u.ctx.Err(); err != nil {
+			return err
+		}
+		if next.last {
+			u.stream.End(next.trailer())
+			return nil
+		}
+	}
+}
+
+// checkpoint returns how much this attempt has been told is durable, or the error that ended it.
+func (u *upload) checkpoint() (uint64, error) {
+	note, err := u.stream.Poll()
+	var progress pb.Progress
+	if err := decode(note, &progress); err != nil {
+		return 0, err
+	}
+	u.advance(&u.saved, progress.Size)
+	return progress.Size, err
+}
+
+// advance counts only new ground as progress. If sending bytes again did, an upload that always
+// failed at its commit would be tried for ever.
+func (u *upload) advance(furthest *uint64, size uint64) {
+	if size > *furthest {
+		*furthest = size
+		u.progressed()
+	}
+}
+
+func (p *piece) bind(salt uint64) []mux.Block {
+	blocks := make([]mux.Block, len(p.blocks))
+	for i, data := range p.blocks {
+		blocks[i] = mux.Block{Data: data, Checksum: checksum.Block(data, salt, p.offset+uint64(i)*blockSize)}
+	}
+	return blocks
+}
+
+func (p *piece) trailer() []byte {
+	return encode(&pb.PutEnd{Size: p.through.Size, Checksum: p.through.Sum})
+}
+
+// encode is for messages of numbers alone, which cannot fail to encode. It never returns nil.
+func encode(message proto.Message) []byte {
+	payload, _ := proto.MarshalOptions{}.MarshalAppend([]byte{}, message)
+	return payload
+}
