@@ -1,15 +1,15 @@
 //! What the collector needs: candidates, and proof that a chunk will never be named again.
 //!
 //! A chunk comes to be named in one of two ways: its own upload names it, or an attempt inherits
-//! it from a checkpoint. A fence stops the first. After that a chunk can only move forwards, from
-//! checkpoint to record to replaced version, or drop out. So reading those three in that order
-//! misses nothing, and needs neither a snapshot nor a quiet moment.
+//! it from a checkpoint or a part. A fence stops the first. After that a chunk can only move
+//! forwards, from checkpoint to part to record to replaced version, or drop out. So reading those
+//! four in that order misses nothing, and needs neither a snapshot nor a quiet moment.
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, Owner, UploadId};
 
 use crate::keys::{self, Position, Space};
-use crate::records::{self, Discard, Progress, Record};
+use crate::records::{self, Discard, Progress, Record, StoredPart};
 use crate::routes::Place;
 use crate::transact::Bounds;
 use crate::view::{Snapshot, View};
@@ -97,7 +97,7 @@ impl Catalog {
         self.transact(Place::At(position.as_bytes()), &mut self.patience(), expire).await
     }
 
-    /// The layouts of a name's checkpoints, record and replaced versions.
+    /// The layouts of a name's checkpoints, parts, record and replaced versions.
     ///
     /// It shows which chunks to leave alone. It does not show that the others may be deleted:
     /// an upload could be about to name them.
@@ -130,7 +130,8 @@ impl Catalog {
     pub async fn collect(&self, note: &Garbage, uploads: &[UploadId]) -> Result<Vec<Layout>> {
         let position = self.position_of(&note.owner).await?;
         self.raise_fences(&position, uploads, Some(&note.key)).await?;
-        // Versions never share chunks, and a hot name has thousands of them waiting.
+        // A version shares no chunks with another, or with a part that can still be used. And a
+        // hot name has thousands of versions waiting.
         self.layouts(&position, note.version.is_none()).await
     }
 
@@ -160,15 +161,20 @@ impl Catalog {
     }
 
     /// The order of these reads is what makes collection safe. See the module's comment.
-    async fn layouts(&self, position: &Position, with_versions: bool) -> Result<Vec<Layout>> {
+    async fn layouts(&self, position: &Position, thorough: bool) -> Result<Vec<Layout>> {
         let mut layouts = Vec::new();
         for value in self.values_under(Space::Checkpoint, position.as_bytes()).await? {
             layouts.push(records::decode::<Progress>(&value)?.layout);
         }
+        if thorough {
+            for value in self.values_under(Space::Part, position.as_bytes()).await? {
+                layouts.push(records::decode::<StoredPart>(&value)?.layout);
+            }
+        }
         let (place, key) = (Place::At(position.as_bytes()), position.object());
         let record = self.transact(place, &mut self.patience(), |view| view.get(&key)).await?;
         layouts.extend(record.map(|record: Record| record.layout));
-        if with_versions {
+        if thorough {
             for value in self.values_under(Space::Garbage, &position.versions()).await? {
                 layouts.push(records::decode::<Discard>(&value)?.layout);
             }
@@ -190,7 +196,7 @@ impl Catalog {
         Ok(values)
     }
 
-    async fn page<T>(
+    pub(crate) async fn page<T>(
         &self,
         space: Space,
         cursor: &Cursor,
@@ -203,7 +209,7 @@ impl Catalog {
         Ok(Page { items, next: scan.next.map(Cursor) })
     }
 
-    async fn position_of(&self, owner: &Owner) -> Result<Position> {
+    pub(crate) async fn position_of(&self, owner: &Owner) -> Result<Position> {
         self.position(owner.bucket_id, &owner.name, &mut self.patience()).await
     }
 }

@@ -22,6 +22,12 @@ pub enum Error {
     /// The version has been collected, or never existed.
     #[error("that version no longer exists")]
     VersionGone,
+    /// The multipart upload has ended, or never existed.
+    #[error("no such multipart upload")]
+    UploadNotFound,
+    /// A part was replaced after the completion had read it. Another attempt may succeed.
+    #[error("a part was sent again during the completion")]
+    PartReplaced,
     /// The write's condition was false. This is its recorded result.
     #[error("condition failed")]
     ConditionFailed,
@@ -85,7 +91,8 @@ impl From<Error> for keelhaul_model::Error {
             Error::KeyReused => return ErrorKind::KeyReused.into(),
             Error::KeyExpired => return ErrorKind::KeyExpired.into(),
             Error::Superseded => return ErrorKind::Superseded.into(),
-            Error::BucketReplaced => ErrorKind::Superseded,
+            Error::UploadNotFound => return ErrorKind::UploadNotFound.into(),
+            Error::BucketReplaced | Error::PartReplaced => ErrorKind::Superseded,
             Error::SourceNotFound => ErrorKind::NotFound,
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,

@@ -38,6 +38,11 @@ impl WriteKey {
         })
     }
 
+    /// Another key, so that two operations can share the one that their client gave.
+    pub(crate) fn derive(self, purpose: &[u8]) -> Self {
+        Self { digest: digest([&self.digest[..], purpose].into_iter()), ..self }
+    }
+
     /// Whether a receipt for this key could have been purged.
     pub(crate) fn is_behind(&self, horizon_ms: u64) -> bool {
         self.issued_ms != 0 && self.issued_ms < horizon_ms
@@ -106,6 +111,8 @@ pub(crate) struct Intent {
     pub(crate) upload: Option<UploadId>,
     /// Whether a replay must bring the same bytes. A copy's source may have changed since.
     pub(crate) same_body: bool,
+    /// The multipart upload and the number, if the body is a part.
+    pub(crate) part: Option<(UploadId, u32)>,
 }
 
 /// Short, because it is only compared with other requests that had the same key.

@@ -32,6 +32,10 @@ pub(crate) enum Space {
     Receipt = b'r',
     /// Suffix: the digest of the idempotency key.
     Checkpoint = b'c',
+    /// Suffix: the multipart upload's id.
+    Multipart = b'm',
+    /// Suffix: the multipart upload's id, and the part's number.
+    Part = b'p',
     /// Suffix: the upload id.
     Fence = b'f',
     /// Suffix: see [`Note`].
@@ -133,6 +137,14 @@ impl Position {
         Space::Fence.suffixed(&self.0, &upload_bytes(upload))
     }
 
+    pub(crate) fn multipart(&self, id: UploadId) -> Bytes {
+        Space::Multipart.suffixed(&self.0, &upload_bytes(id))
+    }
+
+    pub(crate) fn part(&self, id: UploadId, number: u32) -> Bytes {
+        Space::Part.suffixed(&self.0, &[&upload_bytes(id)[..], &number.to_be_bytes()].concat())
+    }
+
     pub(crate) fn garbage(&self, note: Note) -> Bytes {
         let suffix = match note {
             Note::Version(version) => [&b"v"[..], &version.to_be_bytes()].concat(),
@@ -219,8 +231,13 @@ pub(crate) fn just_after(bytes: &[u8]) -> Vec<u8> {
     [bytes, &[0]].concat()
 }
 
-fn upload_bytes(upload: UploadId) -> [u8; 16] {
+pub(crate) fn upload_bytes(upload: UploadId) -> [u8; 16] {
     (u128::from(upload.started_ms) << 64 | u128::from(upload.random)).to_be_bytes()
+}
+
+pub(crate) fn upload_from(bytes: &[u8]) -> Option<UploadId> {
+    let id = u128::from_be_bytes(bytes.try_into().ok()?);
+    Some(UploadId { started_ms: (id >> 64) as u64, random: id as u64 })
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@
 //! - Gateways use [`Catalog::get`], [`Catalog::list`], [`Catalog::begin`] and [`Catalog::delete`].
 //! - The keeper uses [`Catalog::garbage`], [`Catalog::fence`] and [`Catalog::purge`], and moves
 //!   ranges between shards with [`Catalog::plan_move`] and [`Catalog::advance_move`].
+//! - Multipart uploads start at [`Catalog::create_multipart`].
 //! - Everyone follows the cluster map with [`Catalog::watch_map`].
 //!
 //! Timeouts, leader changes, stale maps and lost races are retried inside. An [`Error`] means that
@@ -25,6 +26,7 @@ mod leadership;
 mod list;
 mod map;
 mod moves;
+mod multipart;
 mod purge;
 mod read;
 mod records;
@@ -44,6 +46,7 @@ pub use error::Error;
 pub use intent::{Source, WriteKey, WriteRequest};
 pub use leadership::Leadership;
 pub use moves::Step;
+pub use multipart::{Assembly, MultipartName, Part, Standing};
 pub use purge::Purged;
 pub use read::Object;
 pub use rules::holds;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::ObjectInfo;
+use keelhaul_model::object::{Metadata, ObjectInfo, PartInfo, Tag};
 use prost::{Enumeration, Message};
 
 use crate::{Error, Result};
@@ -202,6 +202,40 @@ pub(crate) struct Progress {
     pub(crate) salt: u64,
     #[prost(message, required, tag = "6")]
     pub(crate) layout: Layout,
+}
+
+/// A multipart upload. Once it has ended, the record stays only until its parts are cleared.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Multipart {
+    #[prost(message, required, tag = "1")]
+    pub(crate) id: UploadId,
+    /// When a part last made progress, roughly.
+    #[prost(uint64, tag = "2")]
+    pub(crate) active_ms: u64,
+    /// How many times a part has been replaced.
+    #[prost(uint64, tag = "3")]
+    pub(crate) replacements: u64,
+    #[prost(bool, tag = "4")]
+    pub(crate) for_put: bool,
+    #[prost(message, optional, tag = "5")]
+    pub(crate) metadata: Option<Metadata>,
+    #[prost(message, optional, tag = "6")]
+    pub(crate) tag: Option<Tag>,
+    /// Set when it ends: the parts that became an object, as a bitmap.
+    #[prost(bytes = "vec", optional, tag = "7")]
+    pub(crate) used: Option<Vec<u8>>,
+}
+
+/// One part of a multipart upload.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct StoredPart {
+    #[prost(message, required, tag = "1")]
+    pub(crate) info: PartInfo,
+    #[prost(message, required, tag = "2")]
+    pub(crate) layout: Layout,
+    /// The attempt that committed it.
+    #[prost(message, required, tag = "3")]
+    pub(crate) writer: UploadId,
 }
 
 /// Chunks that are probably no longer needed.

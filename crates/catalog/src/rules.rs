@@ -5,23 +5,27 @@
 
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::etag_digest;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, ObjectInfo};
 
 use crate::intent::Intent;
 use crate::keys::{Note, Position};
+use crate::multipart::{self, Ending};
 use crate::records::{Discard, Fence, Outcome, Progress, Receipt, Record, Tombstone};
 use crate::view::View;
-use crate::{Body, Checkpoint, Error, Result};
+use crate::{Body, Checkpoint, Error, Result, WriteKey};
 
-/// Whether `condition` is true of an object that has `version`, or with `None`, does not exist.
-pub fn holds(condition: Option<&Condition>, version: Option<u64>) -> bool {
+/// Whether `condition` is true of `object`, or with `None`, of there being none.
+pub fn holds(condition: Option<&Condition>, object: Option<&ObjectInfo>) -> bool {
+    let version = object.map(|object| object.version);
     match condition.and_then(|condition| condition.test) {
         None => true,
         Some(Test::Absent(_)) => version.is_none(),
         Some(Test::Present(_)) => version.is_some(),
         Some(Test::Version(wanted)) => version == Some(wanted),
         Some(Test::NotVersion(unwanted)) => version != Some(unwanted),
+        Some(Test::Etag(wanted)) => object.is_some_and(|it| etag_digest(&it.etag()) == wanted),
     }
 }
 
@@ -29,9 +33,20 @@ pub fn holds(condition: Option<&Condition>, version: Option<u64>) -> bool {
 #[derive(Debug)]
 pub(crate) enum Change {
     Store(Body),
+    /// Store what was made of a multipart upload's parts, and end the upload.
+    Complete(Body, Ending),
     Delete,
     /// Nothing but record this outcome.
     Refuse(Outcome),
+}
+
+impl Change {
+    fn body(&self) -> Option<&Body> {
+        match self {
+            Self::Store(body) | Self::Complete(body, _) => Some(body),
+            Self::Delete | Self::Refuse(_) => None,
+        }
+    }
 }
 
 /// Whether an attempt may go on, and if so, what came of it.
@@ -112,6 +127,12 @@ pub(crate) fn admit(view: &mut View<'_>, intent: &Intent) -> Result<Verdict<Stat
     Ok(Verdict::Proceed(State { record, progress, last_version, horizon_ms: guard.horizon_ms }))
 }
 
+/// Whether a write with this key has a result or a checkpoint.
+pub(crate) fn has_history(view: &mut View<'_>, at: &Position, key: WriteKey) -> Result<bool> {
+    let is_noted = view.has(&at.receipt(&key.digest)) | view.has(&at.checkpoint(&key.digest));
+    Ok(view.get::<Record>(&at.object())?.is_some_and(|it| it.key == key.digest) || is_noted)
+}
+
 /// Gives the key its result, unless it has one.
 pub(crate) fn commit(
     view: &mut View<'_>,
@@ -127,7 +148,7 @@ pub(crate) fn commit(
         Verdict::Decided(_) => true,
         Verdict::Closed | Verdict::Overtaken { .. } => false,
     };
-    if let (true, Change::Store(body), Some(upload)) = (lost, change, intent.upload) {
+    if let (true, Some(body), Some(upload)) = (lost, change.body(), intent.upload) {
         discard(view, &intent.position, Note::Attempt(upload), body.layout.clone(), now_ms);
     }
     Ok(verdict)
@@ -144,17 +165,21 @@ fn apply(
     let started_ms = intent.upload.map_or(0, |upload| upload.started_ms);
     let stamp_ms = now_ms.max(key.issued_ms).max(started_ms);
     let mut receipt = Receipt { stamp_ms, request: intent.request, ..Receipt::default() };
-    if let Change::Store(body) = change {
+    if let Some(body) = change.body() {
         check_layout(&body.layout, body.sum)?;
         (receipt.size, receipt.checksum) = (body.sum.size, body.sum.checksum);
     }
 
-    let version = state.record.as_ref().map(|record| record.info.version);
-    let fresh = version.is_none() && !view.has(&position.tombstone());
+    let current = state.record.as_ref().map(|record| &record.info);
+    let fresh = current.is_none() && !view.has(&position.tombstone());
     let mut stored = false;
     match change {
         Change::Refuse(outcome) => receipt.set_outcome(*outcome),
-        _ if !holds(intent.condition.as_ref(), version) => {
+        Change::Store(body) if intent.part.is_some() => {
+            multipart::store_part(view, intent, body, now_ms)?;
+            receipt.modified_ms = now_ms;
+        }
+        _ if !holds(intent.condition.as_ref(), current) => {
             receipt.set_outcome(Outcome::ConditionFailed);
         }
         Change::Delete => {
@@ -165,7 +190,10 @@ fn apply(
                 retire(view, position, old, state.horizon_ms, now_ms);
             }
         }
-        Change::Store(body) => {
+        Change::Store(body) | Change::Complete(body, _) => {
+            if let Change::Complete(_, ending) = change {
+                multipart::complete(view, position, ending)?;
+            }
             if let Some(old) = state.record {
                 retire(view, position, old, state.horizon_ms, now_ms);
             } else if !fresh {
@@ -190,8 +218,9 @@ fn apply(
 
 fn record(intent: &Intent, body: &Body, receipt: &Receipt) -> Record {
     let Receipt { version, size, checksum, modified_ms, .. } = *receipt;
+    let (metadata, tag) = (body.metadata.clone(), body.tag.clone());
     Record {
-        info: ObjectInfo { version, size, checksum, modified_ms, metadata: body.metadata.clone() },
+        info: ObjectInfo { version, size, checksum, modified_ms, metadata, tag },
         layout: body.layout.clone(),
         key: intent.key.digest.to_vec(),
         request: intent.request,
@@ -246,6 +275,9 @@ pub(crate) fn checkpoint(
     next: &Progress,
 ) -> Result<Verdict<bool>> {
     admit(view, intent)?.and_then(|state| {
+        if let Some((id, _)) = intent.part {
+            multipart::keep_alive(view, &intent.position, id, next.updated_ms)?;
+        }
         match state.progress {
             Some(old) if old.holder != next.holder => return Ok(Verdict::Proceed(false)),
             Some(old) if old.size > next.size || old == *next => {}

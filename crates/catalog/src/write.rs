@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, Owner, UploadId};
-use keelhaul_model::object::{Condition, Deleted, Metadata, Written};
+use keelhaul_model::object::{Condition, Deleted, Metadata, ObjectInfo, Tag, Written};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::Instant;
@@ -33,6 +33,8 @@ pub struct Body {
     pub layout: Layout,
     /// What to keep beside them.
     pub metadata: Option<Metadata>,
+    /// What their writer says about them.
+    pub tag: Option<Tag>,
 }
 
 /// A durable prefix of a body, from which any gateway can go on.
@@ -69,16 +71,31 @@ pub enum Refusal {
 impl Catalog {
     /// Begins an attempt at a put or a copy. It costs no round trip once the bucket is known.
     pub async fn begin(&self, request: WriteRequest<'_>) -> Result<Write> {
+        self.begin_write(request, None).await
+    }
+
+    /// With `part`, the body is to be that part of that multipart upload.
+    pub(crate) async fn begin_write(
+        &self,
+        request: WriteRequest<'_>,
+        part: Option<(UploadId, u32)>,
+    ) -> Result<Write> {
         let patience = &mut self.patience();
         let bucket = self.resolve(request.bucket, patience).await?;
         let intent = Intent {
             position: self.position(bucket.id, request.name, patience).await?,
             bucket_id: bucket.id,
             key: request.key,
-            request: request.digest(),
+            request: part.map_or_else(
+                || request.digest(),
+                |(id, number)| {
+                    request_digest(&[b"part", &id.encode_to_vec(), &number.to_be_bytes()])
+                },
+            ),
             condition: request.condition,
             upload: Some(request.upload),
             same_body: request.source.is_none(),
+            part,
         };
         Ok(Write(Arc::new(Attempt {
             catalog: self.clone(),
@@ -112,6 +129,7 @@ impl Catalog {
                 condition,
                 upload: None,
                 same_body: false,
+                part: None,
             });
             if let Verdict::Proceed(Applied { receipt, .. }) | Verdict::Decided(receipt) =
                 self.submit(&intent, &change, None, patience).await?
@@ -166,7 +184,7 @@ impl Write {
         let Attempt { catalog, bucket, intent, .. } = &*self.0;
         let expected = match intent.condition.as_ref() {
             condition if !holds(condition, None) => true,
-            condition if !holds(condition, Some(0)) => false,
+            condition if !holds(condition, Some(&ObjectInfo::default())) => false,
             _ => bucket.expects_overwrites(),
         };
         let Some(routes) = catalog.0.router.current().filter(|_| expected) else { return };
@@ -221,8 +239,11 @@ impl Write {
     /// If a later attempt took over from this one, it waits for that one's result for as long as
     /// that one makes progress. Chunks that lose are noted as garbage; the caller never deletes any.
     pub async fn commit(&self, body: Body) -> Result<Written> {
-        let sum = body.sum;
-        let receipt = self.finish(Change::Store(body)).await?;
+        self.store(body.sum, Change::Store(body)).await
+    }
+
+    pub(crate) async fn store(&self, sum: BodySum, change: Change) -> Result<Written> {
+        let receipt = self.finish(change).await?;
         if self.0.intent.same_body && (receipt.size, receipt.checksum) != (sum.size, sum.checksum) {
             return Err(Error::KeyReused);
         }
@@ -267,7 +288,7 @@ impl Write {
         // Set while we wait, in case this call is dropped.
         patience.in_doubt = self.0.in_doubt.swap(true, Ordering::Relaxed);
         let mut hope = self.0.read_ahead.lock().take().or_else(|| {
-            let fresh = holds(intent.condition.as_ref(), None);
+            let fresh = holds(intent.condition.as_ref(), None) && intent.part.is_none();
             fresh.then(Snapshot::new)
         });
         let mut successor = None;

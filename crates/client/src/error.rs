@@ -35,6 +35,11 @@ impl Error {
         Self { kind: ErrorKind::OutcomeUnknown, reason: self.to_string(), cause: self.cause }
     }
 
+    /// This error, from a step that leaves the object as it was whatever its outcome.
+    pub(crate) fn without_effect(self) -> Self {
+        if self.is_outcome_unknown() { Self { kind: ErrorKind::Unavailable, ..self } } else { self }
+    }
+
     /// Whether another attempt would end the same way.
     pub(crate) fn is_lasting(&self) -> bool {
         self.kind.code().outcome() == model::Outcome::Failed

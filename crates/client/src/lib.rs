@@ -37,6 +37,7 @@ mod download;
 mod error;
 mod exchange;
 mod key;
+mod multipart;
 mod observer;
 mod operation;
 mod options;
@@ -51,10 +52,14 @@ pub use config::Config;
 pub use download::{Chunk, Download};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
-pub use keelhaul_model::object::{BucketInfo, ListPage, Metadata, ObjectInfo, Written};
+pub use keelhaul_model::object::{
+    BucketInfo, ListPage, Metadata, MultipartInfo, MultipartPage, ObjectInfo, PartInfo, PartPage,
+    Tag, Written,
+};
 pub use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 pub use keelhaul_mux::Budget;
 pub use key::Key;
+pub use multipart::{CompleteOptions, Multipart, MultipartId, MultipartOptions};
 pub use observer::{Attempt, AttemptOutcome, Observer};
 pub use options::{
     Condition, CopyOptions, DeleteOptions, GetOptions, ListOptions, PutOptions, Range,

@@ -83,15 +83,24 @@ pub enum Condition {
     Version(u64),
     /// The object does not exist, or has another version.
     NotVersion(u64),
+    /// The object exists, and its [ETag](crate::ObjectInfo::etag) has this digest. See
+    /// [`Condition::etag`].
+    Etag(u64),
 }
 
 impl Condition {
+    /// The object exists, and has this ETag.
+    pub fn etag(etag: &str) -> Self {
+        Self::Etag(keelhaul_model::etag_digest(etag))
+    }
+
     pub(crate) fn to_wire(self) -> object::Condition {
         let test = match self {
             Self::Absent => condition::Test::Absent(true),
             Self::Present => condition::Test::Present(true),
             Self::Version(version) => condition::Test::Version(version),
             Self::NotVersion(version) => condition::Test::NotVersion(version),
+            Self::Etag(digest) => condition::Test::Etag(digest),
         };
         object::Condition { test: Some(test) }
     }

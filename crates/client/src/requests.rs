@@ -11,7 +11,7 @@ use crate::error::{Fault, Result};
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::{
-    BucketInfo, Client, Condition, CopyOptions, DeleteOptions, Entry, ErrorKind, ListOptions,
+    BucketInfo, Client, Condition, CopyOptions, DeleteOptions, Entry, ErrorKind, Key, ListOptions,
     ListPage, ObjectInfo, Written,
 };
 
@@ -122,16 +122,26 @@ impl Client {
 
     /// Makes a bucket.
     pub async fn create_bucket(&self, bucket: &str) -> Result<BucketInfo> {
+        self.create_bucket_with(bucket, None).await
+    }
+
+    /// Makes a bucket, with `key` in place of the one that the library would make.
+    pub async fn create_bucket_with(&self, bucket: &str, key: Option<Key>) -> Result<BucketInfo> {
         let request =
             |key| Request::CreateBucket(object::CreateBucket { bucket: bucket.to_owned(), key });
-        Operation::write(self, None).call(request, Reply::Answer, |_| None).await
+        Operation::write(self, key).call(request, Reply::Answer, |_| None).await
     }
 
     /// Removes a bucket, if it is empty.
     pub async fn delete_bucket(&self, bucket: &str) -> Result<()> {
+        self.delete_bucket_with(bucket, None).await
+    }
+
+    /// Removes a bucket, with `key` in place of the one that the library would make.
+    pub async fn delete_bucket_with(&self, bucket: &str, key: Option<Key>) -> Result<()> {
         let request =
             |key| Request::DeleteBucket(object::DeleteBucket { bucket: bucket.to_owned(), key });
-        Operation::write(self, None).call(request, Reply::Answer, |_| None).await
+        Operation::write(self, key).call(request, Reply::Answer, |_| None).await
     }
 
     /// Lists the buckets that the token can see, in order of name.
@@ -163,7 +173,7 @@ impl Client {
 
 /// Where a request's result comes.
 #[derive(Clone, Copy, PartialEq)]
-enum Reply {
+pub(crate) enum Reply {
     Answer,
     /// In the answer, after work that grows with the object's size.
     SlowAnswer,
@@ -172,7 +182,7 @@ enum Reply {
 
 impl Operation {
     /// Sends a request until there is a result. `version` picks out what an observer is told.
-    async fn call<T: Message + Default>(
+    pub(crate) async fn call<T: Message + Default>(
         &mut self,
         request: impl Fn(Option<IdempotencyKey>) -> Request,
         reply: Reply,

@@ -9,6 +9,7 @@ use std::time::SystemTime;
 
 use bytes::{Buf, Bytes, BytesMut};
 use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::object::Tag;
 use keelhaul_mux::Page;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::spawn_blocking;
@@ -39,6 +40,11 @@ pub trait Source: Send {
     /// Fills all of `pages` with the bytes from `offset` on, which `ready` has said are there.
     fn fill(&mut self, offset: u64, pages: Pages)
     -> impl Future<Output = io::Result<Pages>> + Send;
+
+    /// What to store about the body, such as an ETag. It is asked for once the body has ended.
+    fn tag(&self) -> Option<Tag> {
+        None
+    }
 }
 
 /// Memory for a [`Source`] to fill. It can be moved to another thread.
@@ -79,7 +85,8 @@ impl Pages {
     }
 
     /// Fills the pages from the front of `bytes`.
-    pub(crate) fn copy_from(mut self, mut bytes: impl Buf) -> Self {
+    #[must_use]
+    pub fn copy_from(mut self, mut bytes: impl Buf) -> Self {
         self.slices().for_each(|slice| bytes.copy_to_slice(slice));
         self
     }
@@ -113,6 +120,7 @@ impl Source for Bytes {
 }
 
 /// A regular file. If it changes during the upload, the upload fails.
+#[derive(Clone)]
 pub struct FileSource {
     file: Arc<File>,
     size: u64,

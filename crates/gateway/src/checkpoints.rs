@@ -31,11 +31,20 @@ pub(crate) struct Checkpoints<'a> {
     wanted: u64,
     /// The catalog has been asked whether this write is already decided.
     looked_up: bool,
+    /// Only a prefix whose size is a multiple of this is recorded.
+    alignment: u64,
 }
 
 impl<'a> Checkpoints<'a> {
     pub(crate) fn new(call: Call<'a>, write: &'a Write) -> Self {
-        Self { call, write, latest: None, recording: None, wanted: 0, looked_up: false }
+        // A client's body cannot go on after a short block.
+        let alignment = BLOCK_SIZE as u64;
+        Self { call, write, latest: None, recording: None, wanted: 0, looked_up: false, alignment }
+    }
+
+    /// The source of a copy has a short block wherever one of its parts ended.
+    pub(crate) fn for_copy(call: Call<'a>, write: &'a Write) -> Self {
+        Self { alignment: 1, ..Self::new(call, write) }
     }
 
     pub(crate) fn want(&mut self, size: u64) {
@@ -46,8 +55,7 @@ impl<'a> Checkpoints<'a> {
     pub(crate) fn follow(&mut self, writer: &mut Writer) {
         let (saved, position) = (writer.saved(), writer.position());
         let known = self.latest.as_ref().map_or(0, |(checkpoint, _)| checkpoint.sum.size);
-        // A body cannot go on after a short block.
-        if saved.sum.size > known && saved.sum.size.is_multiple_of(BLOCK_SIZE as u64) {
+        if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment) {
             let layout = saved.layout.clone();
             let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
             self.latest = Some((checkpoint, Instant::now()));

@@ -39,13 +39,14 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     }
     let written = match gateway.catalog.get(source_bucket, name).await? {
         None => write.refuse(Refusal::SourceNotFound).await?,
-        Some(source) if !holds(condition.as_ref(), Some(source.info.version)) => {
+        Some(source) if !holds(condition.as_ref(), Some(&source.info)) => {
             write.refuse(Refusal::ConditionFailed).await?
         }
         Some(Object { info, layout }) => {
             let sum = BodySum { size: info.size, checksum: info.checksum };
             let layout = rewrite(call, &write, id, layout, sum).await?;
-            write.commit(Body { sum, layout, metadata: copy.metadata.or(info.metadata) }).await?
+            let metadata = copy.metadata.or(info.metadata);
+            write.commit(Body { sum, layout, metadata, tag: info.tag }).await?
         }
     };
     Ok(encode(&written))
@@ -66,7 +67,7 @@ async fn rewrite(
     let upload =
         Upload { id, owner: write.owner(), salt, size: Some(sum.size), request_id: call.id };
     let mut writer = Writer::new(replicas, upload, Saved::default());
-    let mut checkpoints = Checkpoints::new(call, write);
+    let mut checkpoints = Checkpoints::for_copy(call, write);
 
     let mut last = Vec::new();
     while !reader.is_done() {

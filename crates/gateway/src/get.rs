@@ -39,7 +39,7 @@ pub(crate) async fn find(
         Some(version) => catalog.get_version(bucket, name, version).await?,
         None => catalog.get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
     };
-    if !holds(condition.as_ref(), Some(object.info.version)) {
+    if !holds(condition.as_ref(), Some(&object.info)) {
         let reason = format!("the object has version {}", object.info.version);
         return Err(Error::new(ErrorKind::ConditionFailed, reason));
     }

@@ -14,6 +14,7 @@ mod config;
 mod copy;
 mod get;
 mod metrics;
+mod multipart;
 mod names;
 mod put;
 mod service;

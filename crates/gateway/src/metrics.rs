@@ -18,14 +18,15 @@ pub(crate) enum Kind {
     Head,
     Delete,
     List,
+    Multipart,
     Bucket,
     Admin,
     /// Turned away before its operation was known.
     Rejected,
 }
 
-const KINDS: [&str; 9] =
-    ["put", "get", "copy", "head", "delete", "list", "bucket", "admin", "rejected"];
+const KINDS: [&str; 10] =
+    ["put", "get", "copy", "head", "delete", "list", "multipart", "bucket", "admin", "rejected"];
 const OUTCOMES: [&str; 4] = ["done", "refused", "failed", "unknown"];
 
 impl Kind {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart};
+use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
@@ -51,12 +51,12 @@ pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
     let mut checkpoints = Checkpoints::new(call, &write);
     let mut intake =
         Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
-    let sum = intake.forward(&mut writer, &mut checkpoints).await?;
+    let (sum, tag) = intake.forward(&mut writer, &mut checkpoints).await?;
 
     Box::pin(async {
         let finish = writer.finish(intake.blocks, sum);
         let (layout, (), ()) = tokio::join!(finish, checkpoints.settle(), write.prepare());
-        Ok(encode(&write.commit(Body { sum, layout: layout?, metadata: put.metadata }).await?))
+        Ok(encode(&write.commit(Body { sum, layout: layout?, metadata: put.metadata, tag }).await?))
     })
     .await
 }
@@ -77,7 +77,11 @@ async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Err
         source: None,
         upload,
     };
-    Ok(call.gateway.catalog.begin(request).await?)
+    let catalog = &call.gateway.catalog;
+    Ok(match &put.part {
+        None => catalog.begin(request).await?,
+        Some(part) => catalog.begin_part(request, part).await?,
+    })
 }
 
 /// Resumes a write that has been committed already. The client sends no blocks, but its end mark
@@ -87,8 +91,8 @@ async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> A
     if call.stream.recv().await.map_err(gone)?.is_some() {
         return Err(Error::new(ErrorKind::KeyReused, "the body is longer than the one committed"));
     }
-    let body =
-        Body { sum: end_mark(call, put.size)?, layout: Layout::default(), metadata: put.metadata };
+    let (sum, tag) = end_mark(call, put.size)?;
+    let body = Body { sum, layout: Layout::default(), metadata: put.metadata, tag };
     if body.sum != committed {
         return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
     }
@@ -101,14 +105,15 @@ fn send_start(call: Call<'_>, saved: BodySum, salt: u64) {
 }
 
 /// What the client says that the whole body comes to (O-21).
-fn end_mark(call: Call<'_>, declared: Option<u64>) -> Result<BodySum, Error> {
+fn end_mark(call: Call<'_>, declared: Option<u64>) -> Result<(BodySum, Option<Tag>), Error> {
     let trailer = call.stream.trailer().ok_or(ErrorKind::Cancelled)?;
-    let PutEnd { size, checksum } = PutEnd::decode(trailer).map_err(validate::undecodable)?;
+    let PutEnd { size, checksum, tag } = PutEnd::decode(trailer).map_err(validate::undecodable)?;
+    validate::tag(tag.as_ref())?;
     match declared {
         Some(declared) if declared != size => {
             Err(Error::new(ErrorKind::SizeMismatch, format!("{size} bytes, of {declared}")))
         }
-        _ => Ok(BodySum { size, checksum }),
+        _ => Ok((BodySum { size, checksum }, tag)),
     }
 }
 
@@ -132,7 +137,7 @@ impl Intake<'_> {
         &mut self,
         writer: &mut Writer,
         checkpoints: &mut Checkpoints<'_>,
-    ) -> Result<BodySum, Error> {
+    ) -> Result<(BodySum, Option<Tag>), Error> {
         let stream = self.call.stream;
         loop {
             checkpoints.follow(writer);

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 
 use crate::metrics::{Kind, Metrics};
 use crate::session::Session;
-use crate::{admin, copy, get, names, put, validate};
+use crate::{admin, copy, get, multipart, names, put, validate};
 
 /// How many other gateways a WELCOME names, and how many bytes of it they may take.
 const MAX_WELCOME_GATEWAYS: usize = 64;
@@ -142,6 +142,13 @@ fn dispatch(call: Call<'_>, operation: Operation) -> (Kind, BoxFuture<'_, Answer
             (Kind::Bucket, names::delete_bucket(call, delete).boxed())
         }
         Operation::ListBuckets(list) => (Kind::Bucket, names::list_buckets(call, list).boxed()),
+        Operation::CreateMultipart(it) => (Kind::Multipart, multipart::create(call, it).boxed()),
+        Operation::CompleteMultipart(it) => {
+            (Kind::Multipart, multipart::complete(call, it).boxed())
+        }
+        Operation::AbortMultipart(it) => (Kind::Multipart, multipart::abort(call, it).boxed()),
+        Operation::ListParts(it) => (Kind::Multipart, multipart::list_parts(call, it).boxed()),
+        Operation::ListMultiparts(it) => (Kind::Multipart, multipart::list(call, it).boxed()),
         Operation::AdminStatus(_) => (Kind::Admin, admin::status(call).boxed()),
     }
 }

@@ -1,7 +1,7 @@
 //! The limits on what a request may say (O-5 to O-8).
 
-use keelhaul_model::limits::{MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES};
-use keelhaul_model::object::Metadata;
+use keelhaul_model::limits::{MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES, MAX_TAG_BYTES};
+use keelhaul_model::object::{Metadata, Tag};
 use keelhaul_model::{Error, ErrorKind};
 use prost::Message;
 
@@ -31,6 +31,10 @@ pub(crate) fn object_size(size: u64) -> Result<(), Error> {
 
 pub(crate) fn metadata(metadata: Option<&Metadata>) -> Result<(), Error> {
     at_most("the metadata", metadata.map_or(0, Message::encoded_len), MAX_METADATA_BYTES)
+}
+
+pub(crate) fn tag(tag: Option<&Tag>) -> Result<(), Error> {
+    at_most("the tag", tag.map_or(0, Message::encoded_len), MAX_TAG_BYTES)
 }
 
 pub(crate) fn at_most(what: &str, bytes: usize, limit: usize) -> Result<(), Error> {

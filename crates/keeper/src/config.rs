@@ -30,6 +30,10 @@ pub struct Config {
     /// Default: 5 minutes.
     #[serde(default = "seconds::<300>")]
     pub abandon_after: Time,
+    /// How long a multipart upload is kept after its last part. One that stands in for a put, as
+    /// those of `keelhaul cp` do, goes by `abandon_after` instead. Default: 7 days.
+    #[serde(default = "seconds::<604_800>")]
+    pub multipart_expiry: Time,
     /// How long an idempotency key is remembered. It is also the longest that one attempt of an
     /// upload may take. Default: 24 hours.
     #[serde(default = "seconds::<86_400>")]

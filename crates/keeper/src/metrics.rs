@@ -43,7 +43,7 @@ impl Metrics {
                 ("repaired_bytes", "The size of those copies", &metrics.repaired_bytes),
                 ("collected_chunks", "Chunks deleted for garbage notes", &metrics.collected_chunks),
                 ("orphan_chunks", "Chunks deleted that had no note", &metrics.orphan_chunks),
-                ("expired_uploads", "Checkpoints given up on", &metrics.expired_uploads),
+                ("expired_uploads", "Unfinished uploads given up on", &metrics.expired_uploads),
                 ("purged_records", "Old receipts, tombstones and fences", &metrics.purged_records),
             ] {
                 registry.register(name, help, counter.clone());

@@ -2,6 +2,8 @@
 
 use crc_fast::{CrcAlgorithm, Digest};
 
+use crate::object::PartInfo;
+
 /// Where a block belongs: which body, and where in it.
 ///
 /// A block's checksum is the CRC-32C of its bytes, XORed with the CRC-32C of its position. So
@@ -61,20 +63,40 @@ impl BodySum {
         self.size += bytes.len() as u64;
     }
 
+    /// The sum of these parts, one after another.
+    pub fn of_parts(parts: &[PartInfo]) -> Self {
+        let sums = parts.iter().map(|part| Self { size: part.size, checksum: part.checksum });
+        sums.fold(Self::default(), Self::then)
+    }
+
     /// The sum of this body followed by `next`.
     #[must_use]
     pub fn then(self, next: Self) -> Self {
-        let algorithm = CrcAlgorithm::Crc64Nvme;
-        Self {
-            size: self.size + next.size,
-            checksum: crc_fast::checksum_combine(
-                algorithm,
-                self.checksum,
-                next.checksum,
-                next.size,
-            ),
+        // Each byte that follows multiplies this body's checksum by x^8.
+        let (mut shifted, mut power) = (self.checksum, ONE >> 8);
+        for bit in 0..u64::BITS - next.size.leading_zeros() {
+            if next.size >> bit & 1 == 1 {
+                shifted = multiply(shifted, power);
+            }
+            power = multiply(power, power);
         }
+        Self { size: self.size.saturating_add(next.size), checksum: shifted ^ next.checksum }
     }
+}
+
+/// The polynomial 1. A reflected CRC keeps its lowest power in the highest bit.
+const ONE: u64 = 1 << 63;
+
+/// Multiplies two polynomials, modulo that of CRC-64/NVME. The library combines checksums with
+/// matrices, which is too slow for a gateway that has 10,000 parts to join.
+fn multiply(a: u64, mut b: u64) -> u64 {
+    const POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
+    let mut product = 0;
+    for power in 0..64 {
+        product ^= b * (a >> (63 - power) & 1);
+        b = b >> 1 ^ (POLYNOMIAL * (b & 1));
+    }
+    product
 }
 
 /// A chunk's checksum: the CRC-64/NVME of its block checksums, in order and big-endian.
@@ -124,6 +146,16 @@ mod tests {
             continued.update(back);
             assert_eq!(continued, sum(&body));
             assert_eq!(sum(front).then(sum(back)), sum(&body));
+        }
+    }
+
+    #[test]
+    fn p1_g_sums_of_any_size_combine_as_the_library_has_it() {
+        for size in [1, (4 << 30) + 1, (1 << 40) - 9] {
+            let (front, back) = (sum(b"123456789"), BodySum { size, checksum: 77 });
+            let expected =
+                crc_fast::checksum_combine(CrcAlgorithm::Crc64Nvme, front.checksum, 77, size);
+            assert_eq!(front.then(back).checksum, expected);
         }
     }
 

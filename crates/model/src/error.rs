@@ -114,6 +114,7 @@ error_kinds! {
     BucketNotFound = 0x0221, "bucket not found";
     VersionGone = 0x0222, "that version no longer exists";
     BadRange = 0x0223, "the range is outside the object";
+    UploadNotFound = 0x0224, "no such multipart upload";
     ConditionFailed = 0x0230, "condition failed";
     KeyReused = 0x0231, "the idempotency key was used for a different request";
     BucketExists = 0x0232, "the bucket exists";
@@ -121,6 +122,7 @@ error_kinds! {
     KeyExpired = 0x0234, "the idempotency key is too old";
     SizeMismatch = 0x0240, "the body's size is not as declared";
     ChecksumMismatch = 0x0241, "checksum mismatch";
+    PartMismatch = 0x0242, "the parts are not as described";
     StorageFull = 0x0250, "storage is full";
 
     // Unknown: it may have taken effect.

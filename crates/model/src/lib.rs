@@ -2,11 +2,15 @@
 
 pub mod checksum;
 mod error;
+mod etag;
 pub mod limits;
+mod part_set;
 pub mod units;
 
 pub use error::{Error, ErrorKind};
+pub use etag::etag_digest;
 pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
+pub use part_set::PartSet;
 
 /// What a client and a gateway say to each other.
 #[allow(missing_docs, clippy::large_enum_variant)]

@@ -21,3 +21,12 @@ pub const MAX_TRANSFER_BLOCKS: u32 = 64;
 
 /// The most entries in a page of a list.
 pub const MAX_LIST_ENTRIES: u32 = 1000;
+
+/// The most that a [`Tag`](crate::object::Tag) may take when encoded. It must fit in an end mark.
+pub const MAX_TAG_BYTES: usize = 224;
+
+/// The highest part number of a multipart upload. The lowest is 1.
+pub const MAX_PARTS: u32 = 10_000;
+
+/// The most parts in a page.
+pub const MAX_LIST_PARTS: u32 = 128;

@@ -15,7 +15,7 @@ use crate::Replicas;
 use crate::chunk::Destination;
 
 /// An extent takes under 100 bytes, so a manifest always fits in one block.
-const MAX_EXTENTS: usize = 64;
+pub(crate) const MAX_EXTENTS: usize = 64;
 
 /// Manifests are charged to no tenant: a stream's own pages may all be waiting on one.
 const MANIFEST_ACCOUNT: &str = "";
@@ -55,7 +55,10 @@ fn folded(extents: &[Extent], chunk: Chunk) -> Extent {
     Extent { chunk: Some(chunk), depth, span: extents.iter().map(span).sum() }
 }
 
-async fn write_manifest(extents: &[Extent], destination: &Destination) -> Result<Extent, Error> {
+pub(crate) async fn write_manifest(
+    extents: &[Extent],
+    destination: &Destination,
+) -> Result<Extent, Error> {
     let bytes = Layout { extents: extents.to_vec(), ..Layout::default() }.encode_to_vec();
     let account = destination.replicas.0.dialer.budget.account(MANIFEST_ACCOUNT).child();
     let mut page = account.lease(1).await.page().ok_or_else(|| malformed("no page to hold it"))?;

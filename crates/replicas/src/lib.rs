@@ -9,6 +9,7 @@ mod chunk;
 mod copies;
 mod health;
 mod hedge;
+mod joiner;
 mod layout;
 mod link;
 mod metrics;
@@ -34,6 +35,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 
 pub use health::Health;
+pub use joiner::Joiner;
 pub use link::Lane;
 pub use reader::Reader;
 pub use writer::{Saved, Upload, Writer};

@@ -27,5 +27,6 @@ mod failures;
 mod harness;
 mod lists;
 mod moves;
+mod multipart;
 mod receipts;
 mod uploads;

@@ -33,7 +33,12 @@ async fn an_object_reads_back_as_it_was_committed(world: World) {
     let attributes = [("codec".into(), "av1".into())].into();
     let metadata = Some(Metadata { content_type: "video/mp4".into(), attributes });
     let upload = a.upload(name, key("k"), "two").await.with("chunks");
-    let body = Body { sum: upload.sum, layout: upload.layout.clone(), metadata: metadata.clone() };
+    let body = Body {
+        sum: upload.sum,
+        layout: upload.layout.clone(),
+        metadata: metadata.clone(),
+        tag: None,
+    };
 
     let short = Body { layout: Default::default(), ..body.clone() };
     assert!(matches!(upload.write.commit(short).await, Err(Error::Invalid(_))));

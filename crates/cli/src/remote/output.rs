@@ -31,7 +31,7 @@ pub(crate) fn json(name: &str, object: &ObjectInfo) -> Value {
 
 /// The object that a write made.
 pub(crate) fn written(Written { version, size, checksum, modified_ms }: Written) -> ObjectInfo {
-    ObjectInfo { version, size, checksum, modified_ms, metadata: None }
+    ObjectInfo { version, size, checksum, modified_ms, ..ObjectInfo::default() }
 }
 
 /// In hexadecimal, since many JSON readers would round a 64-bit number.

@@ -95,7 +95,7 @@ impl RawPut {
         let mut sum = BodySum::default();
         sum.update(Self::BODY);
         let block_checksum = Position { salt: 7, offset: 0 }.checksum(Self::BODY);
-        let end = PutEnd { size: sum.size, checksum: sum.checksum };
+        let end = PutEnd { size: sum.size, checksum: sum.checksum, tag: None };
         Self { declared: Some(sum.size), block_checksum, end }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::checksum::BodySum;
-use keelhaul_model::object::{Put, PutEnd, request};
+use keelhaul_model::object::{PartId, Put, PutEnd, request};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
 use prost::Message;
@@ -47,6 +47,17 @@ impl Client {
         source: impl Source,
         options: PutOptions,
     ) -> Result<Written> {
+        self.put_body((bucket, name), None, source, options).await
+    }
+
+    /// Stores `source` as an object, or as a `part` of one.
+    pub(crate) async fn put_body(
+        &self,
+        (bucket, name): (&str, &str),
+        part: Option<PartId>,
+        source: impl Source,
+        options: PutOptions,
+    ) -> Result<Written> {
         let size = source.size();
         let mut operation = Operation::write(self, options.key);
         let mut body = Body::new(source, self, options.resume);
@@ -64,6 +75,7 @@ impl Client {
                     salt,
                     resume,
                     start_over,
+                    part: part.clone(),
                 })
             };
             let opening = if resume { Ok(Opening::default()) } else { body.open(salt, size).await };
@@ -249,6 +261,6 @@ impl<S: Source> Body<S> {
     /// The end mark, once the source has ended.
     fn trailer(&self) -> Result<Bytes, Differs> {
         let BodySum { size, checksum } = self.tally.finish()?;
-        Ok(PutEnd { size, checksum }.encode_to_vec().into())
+        Ok(PutEnd { size, checksum, tag: self.reader.tag() }.encode_to_vec().into())
     }
 }

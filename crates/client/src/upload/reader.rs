@@ -3,7 +3,7 @@
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Lease, Page};
 
-use crate::{Error, Pages, Result, Source};
+use crate::{Error, Pages, Result, Source, Tag};
 
 pub(super) struct Reader<S> {
     source: S,
@@ -17,6 +17,10 @@ pub(super) struct Reader<S> {
 impl<S: Source> Reader<S> {
     pub(super) fn new(source: S) -> Self {
         Self { source, offset: 0, partial: None, has_ended: false }
+    }
+
+    pub(super) fn tag(&self) -> Option<Tag> {
+        self.source.tag()
     }
 
     /// Only for a source that is replayable.

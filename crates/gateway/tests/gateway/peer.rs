@@ -153,7 +153,7 @@ fn request(operation: Operation) -> Bytes {
 }
 
 fn end_mark(BodySum { size, checksum }: BodySum) -> Bytes {
-    PutEnd { size, checksum }.encode_to_vec().into()
+    PutEnd { size, checksum, tag: None }.encode_to_vec().into()
 }
 
 /// A put of unknown size, with a key of its own.

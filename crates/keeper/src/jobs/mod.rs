@@ -4,6 +4,7 @@ mod audit;
 mod collect;
 mod lingering;
 mod marks;
+mod multipart;
 mod place;
 mod repair;
 mod restore;
@@ -38,6 +39,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, repair::Repair::new(observations)),
         run(keeper, collect::Collect),
         run(keeper, collect::Expire::default()),
+        run(keeper, multipart::Multiparts::default()),
         run(keeper, collect::Purge),
         run(keeper, sweep::Sweep::default()),
     );

@@ -192,7 +192,7 @@ impl Upload {
     }
 
     pub(crate) async fn finish(self) -> Result<Written, Error> {
-        self.write.commit(Body { sum: self.sum, layout: self.layout, metadata: None }).await
+        self.write.commit(Body { sum: self.sum, layout: self.layout, ..Body::default() }).await
     }
 }
 

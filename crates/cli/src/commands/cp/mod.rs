@@ -1,4 +1,6 @@
 //! `keelhaul cp`: copies files and objects, in any direction.
+//!
+//! A large file goes up over all the connections at once.
 
 pub(super) mod local;
 mod plan;

@@ -91,15 +91,19 @@ impl Copier {
         };
         // What is in /proc says that it is empty, and standard input may have been read from.
         let metadata = file.metadata()?;
-        if metadata.is_file() && metadata.len() > 0 && file.stream_position()? == 0 {
-            self.put(FileSource::new(file)?, url).await
+        let written = if metadata.is_file() && metadata.len() > 0 && file.stream_position()? == 0 {
+            let (source, options) = self.prepare(FileSource::new(file)?);
+            self.client.put_parallel(&url.bucket, &url.name, source, options).await
         } else {
             local::widen_pipe(&file);
-            self.put(ReaderSource::new(tokio::fs::File::from_std(file), None), url).await
-        }
+            let pipe = ReaderSource::new(tokio::fs::File::from_std(file), None);
+            let (source, options) = self.prepare(pipe);
+            self.client.put(&url.bucket, &url.name, source, options).await
+        };
+        Ok(output::written(written?))
     }
 
-    async fn put(&self, source: impl Source, url: &Url) -> anyhow::Result<ObjectInfo> {
+    fn prepare<S: Source>(&self, source: S) -> (Metered<'_, S>, PutOptions) {
         let size = self.size.or(source.size());
         self.bar.inc_length(size.unwrap_or(0));
         let options = PutOptions {
@@ -108,17 +112,17 @@ impl Copier {
             metadata: self.metadata.clone().unwrap_or_default(),
             resume: self.key.is_some() && source.is_replayable() && size >= Some(WORTH_RESUMING),
         };
-        let source = Metered { source, size, bar: &self.bar, shown: 0 };
-        Ok(output::written(self.client.put(&url.bucket, &url.name, source, options).await?))
+        (Metered { source, size, bar: &self.bar, shown: 0 }, options)
     }
 }
 
 /// A source that moves a progress bar, and that may be told its size.
+#[derive(Clone)]
 struct Metered<'a, S> {
     source: S,
     size: Option<u64>,
     bar: &'a ProgressBar,
-    /// How far the bar has been moved. Bytes that are sent again do not move it.
+    /// How far this source has been read. Bytes that are sent again do not move the bar.
     shown: u64,
 }
 
@@ -132,12 +136,13 @@ impl<S: Source> Source for Metered<'_, S> {
     }
 
     async fn ready(&mut self, offset: u64) -> io::Result<u64> {
-        self.bar.inc(offset.saturating_sub(self.shown));
-        self.shown = self.shown.max(offset);
         self.source.ready(offset).await
     }
 
     async fn fill(&mut self, offset: u64, pages: Pages) -> io::Result<Pages> {
+        let end = offset + pages.len() as u64;
+        self.bar.inc(end.saturating_sub(self.shown.max(offset)));
+        self.shown = self.shown.max(end);
         self.source.fill(offset, pages).await
     }
 }

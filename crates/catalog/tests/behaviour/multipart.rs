@@ -1,0 +1,198 @@
+//! Multipart uploads against replaced parts, paused gateways and the collector.
+
+use keelhaul_catalog::{Cursor, Error, MultipartName, Standing, WriteKey};
+use keelhaul_model::PartSet;
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::Layout;
+use keelhaul_model::object::{CreateMultipart, ListMultiparts, PartId, Written};
+
+use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
+
+on_both_engines!(
+    p2_d_a_completion_never_names_a_part_that_was_replaced,
+    p1_d_nothing_commits_into_an_upload_that_has_expired,
+    p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference,
+    p3_a_a_late_copy_of_a_part_does_not_replace_its_successor,
+    p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out,
+    p3_c_one_key_begins_one_upload,
+    uploads_are_listed_in_order_over_several_pages,
+);
+
+type Id = [u8; 16];
+
+async fn create_as(gateway: &Gateway, name: &str, key: WriteKey, for_put: bool) -> Option<Id> {
+    let (bucket, fresh) = (BUCKET.name.into(), request(name, key).upload);
+    let create = CreateMultipart { bucket, name: name.into(), for_put, ..Default::default() };
+    gateway.create_multipart(BUCKET.tenant, &create, key, fresh).await.unwrap()
+}
+
+async fn create(gateway: &Gateway) -> Id {
+    create_as(gateway, "a", new_key(), false).await.unwrap()
+}
+
+fn named(id: &Id) -> MultipartName<'_> {
+    MultipartName { bucket: BUCKET, name: "a", id }
+}
+
+/// A part whose chunks are written, and that has only to commit.
+async fn part(gateway: &Gateway, id: &Id, number: u32, key: WriteKey, bytes: &str) -> Upload {
+    let (request, part) = (request("a", key), PartId { multipart: id.into(), number });
+    let write = gateway.begin_part(request, &part).await.unwrap();
+    let (sum, layout) = Default::default();
+    Upload { write, id: request.upload, sum, layout }.with(bytes)
+}
+
+async fn put_part(gateway: &Gateway, id: &Id, number: u32, bytes: &str) -> Layout {
+    let part = part(gateway, id, number, new_key(), bytes).await;
+    part.clone().finish().await.unwrap();
+    part.layout
+}
+
+/// Reads the parts now, and commits when it is awaited.
+async fn completion(
+    gateway: &Gateway,
+    id: &Id,
+    numbers: &[u32],
+) -> impl Future<Output = Result<Written, Error>> + use<> {
+    let write = gateway.begin(request("a", new_key())).await.unwrap();
+    let used: PartSet = numbers.iter().copied().collect();
+    let mut assembly = gateway.assemble(named(id)).await.unwrap();
+    let (mut sum, mut layout) = (BodySum::default(), Layout::default());
+    for part in assembly.next().await.unwrap() {
+        if used.contains(part.info.number) {
+            sum = sum.then(BodySum { size: part.info.size, checksum: part.info.checksum });
+            layout.extents.extend(part.layout.extents);
+        }
+    }
+    async move { write.complete(assembly, used, (sum, layout), None).await }
+}
+
+async fn standings(keeper: &Gateway) -> Vec<Standing> {
+    let (mut all, mut next) = (Vec::new(), Some(Cursor::default()));
+    while let Some(cursor) = next {
+        let page = keeper.multiparts(&cursor).await.unwrap();
+        all.extend(page.items);
+        next = page.next;
+    }
+    all
+}
+
+async fn p2_d_a_completion_never_names_a_part_that_was_replaced(world: World) {
+    let (gateway, other) = (world.gateway(), world.gateway());
+    let id = create(&gateway).await;
+    let old = put_part(&gateway, &id, 1, "old").await;
+    let paused = completion(&gateway, &id, &[1]).await;
+    let new = put_part(&other, &id, 1, "new").await;
+    assert_eq!(paused.await, Err(Error::PartReplaced));
+    assert_eq!(other.notes().await[0].layout, old);
+
+    // A part that is merely added disturbs nothing.
+    let paused = completion(&gateway, &id, &[1]).await;
+    let rival = completion(&other, &id, &[1]).await;
+    put_part(&other, &id, 2, "more").await;
+    assert_eq!(paused.await.unwrap().version, 1);
+    assert_eq!(rival.await, Err(Error::UploadNotFound));
+    assert_eq!(other.get(BUCKET, "a").await.unwrap().unwrap().layout, new);
+}
+
+async fn p1_d_nothing_commits_into_an_upload_that_has_expired(world: World) {
+    let (gateway, keeper) = (world.gateway(), world.gateway());
+    let id = create(&gateway).await;
+    let saved = put_part(&gateway, &id, 1, "saved").await;
+    let late_part = part(&gateway, &id, 2, new_key(), "late").await;
+    let late_completion = completion(&gateway, &id, &[1]).await;
+
+    let seen = standings(&keeper).await.remove(0);
+    let outdated = Standing { active_ms: seen.active_ms - 1, ..seen.clone() };
+    assert_eq!(keeper.clear_multipart(&outdated).await, Ok(false));
+    assert_eq!(keeper.clear_multipart(&seen).await, Ok(true));
+
+    assert_eq!(late_part.write.checkpoint(late_part.progress()).await, Err(Error::UploadNotFound));
+    assert_eq!(late_part.finish().await, Err(Error::UploadNotFound));
+    assert_eq!(late_completion.await, Err(Error::UploadNotFound));
+    assert_eq!(keeper.version("a").await, None);
+    assert_eq!(keeper.notes().await[0].layout, saved);
+    assert_eq!(keeper.references(&seen.owner).await, Ok(vec![]));
+}
+
+async fn p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference(world: World) {
+    let (gateway, keeper) = (world.gateway(), world.gateway());
+    let id = create(&gateway).await;
+    let (saved, slow) =
+        (part(&gateway, &id, 1, key("1"), "a").await, part(&gateway, &id, 2, key("2"), "b").await);
+    saved.clone().finish().await.unwrap();
+    let references = keeper.fence(&saved.write.owner(), &[saved.id, slow.id]).await.unwrap();
+    assert_eq!(references, [saved.layout]);
+    assert_eq!(slow.finish().await, Err(Error::Superseded));
+    assert_eq!(completion(&gateway, &id, &[1]).await.await.unwrap().size, 1);
+}
+
+async fn p3_a_a_late_copy_of_a_part_does_not_replace_its_successor(world: World) {
+    let gateway = world.gateway();
+    let id = create(&gateway).await;
+    let first = part(&gateway, &id, 1, key("k"), "A").await.finish().await;
+    put_part(&gateway, &id, 1, "BB").await;
+    assert_eq!(part(&gateway, &id, 1, key("k"), "A").await.finish().await, first);
+    assert_eq!(part(&gateway, &id, 2, key("k"), "A").await.finish().await, Err(Error::KeyReused));
+    let parts = gateway.list_parts(named(&id), 0, 10).await.unwrap().parts;
+    assert_eq!(parts.iter().map(|part| (part.number, part.size)).collect::<Vec<_>>(), [(1, 2)]);
+}
+
+async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out(world: World) {
+    let gateway = world.gateway();
+    let id = create(&gateway).await;
+    put_part(&gateway, &id, 1, "in").await;
+    let left_out = put_part(&gateway, &id, 2, "out").await;
+    put_part(&gateway, &id, 10_000, "in").await;
+    completion(&gateway, &id, &[1, 10_000]).await.await.unwrap();
+
+    let ended = standings(&gateway).await.remove(0);
+    assert!(ended.has_ended && gateway.clear_multipart(&ended).await.unwrap());
+    let notes = gateway.notes().await;
+    assert_eq!(notes.into_iter().map(|note| note.layout).collect::<Vec<_>>(), [left_out]);
+    assert_eq!(gateway.references(&ended.owner).await.unwrap().len(), 1);
+    assert!(standings(&gateway).await.is_empty());
+}
+
+async fn p3_c_one_key_begins_one_upload(world: World) {
+    let (gateway, other) = (world.gateway(), world.gateway());
+    for for_put in [false, true] {
+        let begin = |on| create_as(on, "a", key("k"), for_put);
+        let (first, second) = tokio::join!(begin(&gateway), begin(&other));
+        assert_eq!(first, second);
+        let id = first.unwrap();
+        for _ in 0..2 {
+            assert_eq!(gateway.abort_multipart(named(&id), key("abort")).await, Ok(()));
+        }
+        let again = gateway.abort_multipart(named(&id), new_key()).await;
+        assert_eq!(again, Err(Error::UploadNotFound));
+        assert_eq!(begin(&other).await == first, !for_put);
+    }
+    gateway.put("a", key("k"), "bytes").await.unwrap();
+    assert_eq!(create_as(&other, "a", key("k"), true).await, None);
+}
+
+async fn uploads_are_listed_in_order_over_several_pages(world: World) {
+    let gateway = world.gateway();
+    let mut expected = Vec::new();
+    for n in 0..60 {
+        let name = if n % 3 == 0 { format!("in/{n}") } else { "in/hot".to_owned() };
+        let id = create_as(&gateway, &name, new_key(), false).await.unwrap();
+        expected.push((name, id.to_vec()));
+    }
+    create_as(&gateway, "out", new_key(), false).await;
+    let (name, id) = expected.pop().unwrap();
+    let aborted = MultipartName { bucket: BUCKET, name: &name, id: &id };
+    gateway.abort_multipart(aborted, new_key()).await.unwrap();
+    expected.sort();
+
+    let (bucket, prefix) = (BUCKET.name.into(), "in/".into());
+    let (mut list, mut found) = (ListMultiparts { bucket, prefix, ..Default::default() }, vec![]);
+    loop {
+        let page = gateway.list_multiparts(BUCKET.tenant, &list).await.unwrap();
+        found.extend(page.uploads.into_iter().map(|upload| (upload.name, upload.id)));
+        let Some(next) = page.next else { break };
+        (list.after_name, list.after_id) = (next.name, next.id);
+    }
+    assert_eq!(found, expected);
+}

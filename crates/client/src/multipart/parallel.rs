@@ -1,0 +1,176 @@
+//! One large body, spread over the pool's connections as the parts of a multipart upload.
+
+use std::io;
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_OBJECT_BYTES, MAX_PARTS, MAX_TRANSFER_BLOCKS};
+
+use crate::{
+    Client, CompleteOptions, Error, ErrorKind, Multipart, MultipartOptions, Pages, PartInfo,
+    PutOptions, Result, Source, Written,
+};
+
+/// Parts are whole chunks, so the object is laid out just as a put's would be.
+const PART_UNIT: u64 = MAX_CHUNK_BYTES as u64;
+
+/// A smaller body does not keep enough connections busy to pay for two more commits.
+const LEAST_BYTES: u64 = 4 * PART_UNIT;
+
+/// One part flows while another waits for its syncs and its commit.
+const PARTS_PER_CONNECTION: usize = 2;
+
+impl Client {
+    /// Like [`put`](Self::put), but a large source goes over all the pool's connections at once.
+    ///
+    /// Nothing else differs. The object, the result and the meaning of the key are the same, so
+    /// either call can replay the other; and with `resume`, only what is missing is sent.
+    pub async fn put_parallel<S: Source + Clone + Sync>(
+        &self,
+        bucket: &str,
+        name: &str,
+        source: S,
+        mut options: PutOptions,
+    ) -> Result<Written> {
+        let is_large = |size: &u64| (LEAST_BYTES..=MAX_OBJECT_BYTES).contains(size);
+        if let Some(size) = source.size().filter(is_large)
+            && source.is_replayable()
+            && self.connections() > 1
+        {
+            // Boxed, so that the many small puts do not carry room for it.
+            match Box::pin(self.put_in_parts(bucket, name, &source, size, &options)).await {
+                Ok(Some(written)) => return Ok(written),
+                Ok(None) => options.resume = true,
+                // The upload expired, or another process has the same key. A put settles both.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::UploadNotFound | ErrorKind::PartMismatch
+                    ) =>
+                {
+                    options.resume = options.key.is_some();
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.put(bucket, name, source, options).await
+    }
+
+    /// Gives `None` if a put with the key has a result or a checkpoint already.
+    async fn put_in_parts<S: Source + Clone + Sync>(
+        &self,
+        bucket: &str,
+        name: &str,
+        source: &S,
+        size: u64,
+        options: &PutOptions,
+    ) -> Result<Option<Written>> {
+        let begin = MultipartOptions { key: options.key.clone(), ..MultipartOptions::default() };
+        let upload = self.begin_multipart(bucket, name, begin, true).await;
+        let Some(upload) = upload.map_err(Error::without_effect)? else { return Ok(None) };
+        let parts = upload.send_parts(source, size, options.resume).await;
+        let complete = CompleteOptions {
+            key: options.key.clone(),
+            condition: options.condition,
+            metadata: Some(options.metadata.clone()),
+            tag: source.tag(),
+        };
+        let result = upload.complete(&parts.map_err(Error::without_effect)?, complete).await;
+        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConditionFailed) {
+            // If this fails, the upload expires in a few minutes.
+            _ = upload.abort(None).await;
+        }
+        result.map(Some)
+    }
+}
+
+impl Multipart {
+    /// Sends every part of `source`, or with `resume`, those that are not saved already.
+    async fn send_parts<S: Source + Clone + Sync>(
+        &self,
+        source: &S,
+        size: u64,
+        resume: bool,
+    ) -> Result<Vec<PartInfo>> {
+        // A source that is longer than it says should fail now, and not after all its bytes.
+        expect_end(source.clone(), size).await?;
+        let saved = if resume { self.parts().await? } else { Vec::new() };
+        let part_size = size.div_ceil(MAX_PARTS.into()).next_multiple_of(PART_UNIT);
+        let sends = stream::iter(1..=size.div_ceil(part_size) as u32).map(|number| {
+            let start = u64::from(number - 1) * part_size;
+            let slice = Slice { source: source.clone(), range: start..size.min(start + part_size) };
+            let earlier = saved.binary_search_by_key(&number, |part| part.number);
+            self.send_part(number, slice, earlier.ok().map(|index| saved[index].clone()))
+        });
+        let in_flight = PARTS_PER_CONNECTION * self.client.connections();
+        let mut parts: Vec<_> = sends.buffer_unordered(in_flight).try_collect().await?;
+        // This is where a file says that it has changed.
+        expect_end(source.clone(), size).await?;
+        parts.sort_unstable_by_key(|part| part.number);
+        Ok(parts)
+    }
+
+    async fn send_part<S: Source + Clone>(
+        &self,
+        number: u32,
+        mut slice: Slice<S>,
+        earlier: Option<PartInfo>,
+    ) -> Result<PartInfo> {
+        if let Some(part) = earlier {
+            let sum = self.sum(&mut slice).await.map_err(Error::source_failed)?;
+            if (part.size, part.checksum) == (sum.size, sum.checksum) {
+                return Ok(part);
+            }
+        }
+        self.put_part(number, slice, None).await
+    }
+
+    async fn sum(&self, source: &mut impl Source) -> io::Result<BodySum> {
+        let (account, mut sum) = (self.client.shared.uploads.child(), BodySum::default());
+        loop {
+            let ready = source.ready(sum.size).await?;
+            if ready == 0 {
+                return Ok(sum);
+            }
+            let mut lease = account.lease(MAX_TRANSFER_BLOCKS).await;
+            let pages = Pages::new(std::iter::from_fn(|| lease.page()).collect(), ready);
+            source.fill(sum.size, pages).await?.slices().for_each(|bytes| sum.update(bytes));
+        }
+    }
+}
+
+async fn expect_end(mut source: impl Source, size: u64) -> Result<()> {
+    match source.ready(size).await.map_err(Error::source_failed)? {
+        0 => Ok(()),
+        _ => Err(Error::new(ErrorKind::SizeMismatch, format!("it is longer than {size} bytes"))),
+    }
+}
+
+/// A range of a replayable source.
+struct Slice<S> {
+    source: S,
+    range: Range<u64>,
+}
+
+impl<S: Source> Source for Slice<S> {
+    fn size(&self) -> Option<u64> {
+        Some(self.range.end - self.range.start)
+    }
+
+    fn is_replayable(&self) -> bool {
+        true
+    }
+
+    async fn ready(&mut self, offset: u64) -> io::Result<u64> {
+        let offset = self.range.start + offset;
+        match self.range.end.saturating_sub(offset) {
+            0 => Ok(0),
+            left => Ok(self.source.ready(offset).await?.min(left)),
+        }
+    }
+
+    async fn fill(&mut self, offset: u64, pages: Pages) -> io::Result<Pages> {
+        self.source.fill(self.range.start + offset, pages).await
+    }
+}

@@ -1,0 +1,144 @@
+//! Multipart uploads (O-60 to O-69). The parts themselves come through `put`.
+
+use bytes::Bytes;
+use keelhaul_catalog::{MultipartName, Write, WriteRequest};
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::UploadId;
+use keelhaul_model::limits::{MAX_LIST_PARTS, MAX_NAME_BYTES, MAX_PARTS};
+use keelhaul_model::object::{
+    AbortMultipart, CompleteMultipart, CreateMultipart, ListMultiparts, ListParts,
+    MultipartCreated, Written,
+};
+use keelhaul_model::{Error, ErrorKind, Outcome, PartSet};
+use keelhaul_node::token::Verb;
+use keelhaul_replicas::{Joiner, Upload};
+use prost::Message;
+
+use crate::put::new_upload_id;
+use crate::service::{Answer, Call, encode, gone};
+use crate::{body, validate};
+
+/// The memory that a part may take while it is read: the longest layout, raw and decoded.
+const PART_BYTES: u64 = 12 << 10;
+/// The same for a page of uploads.
+const UPLOAD_PAGE_BYTES: u64 = 2 << 20;
+
+pub(crate) async fn create(call: Call<'_>, create: CreateMultipart) -> Answer {
+    validate::metadata(create.metadata.as_ref())?;
+    validate::tag(create.tag.as_ref())?;
+    let tenant = call.session.object(Verb::Write, &create.bucket, &create.name)?.tenant;
+    let key = call.session.key(create.key.as_ref())?;
+    let id = call.gateway.catalog.create_multipart(tenant, &create, key, new_upload_id()).await?;
+    Ok(encode(&MultipartCreated { id: id.map(Vec::from).unwrap_or_default() }))
+}
+
+pub(crate) async fn abort(call: Call<'_>, abort: AbortMultipart) -> Answer {
+    let upload = authorise(call, &abort.bucket, &abort.name, &abort.id)?;
+    call.gateway.catalog.abort_multipart(upload, call.session.key(abort.key.as_ref())?).await?;
+    Ok(Bytes::new())
+}
+
+pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
+    let upload = authorise(call, &list.bucket, &list.name, &list.id)?;
+    body::make_and_send(call, u64::from(list.limit.min(MAX_LIST_PARTS) + 1) * PART_BYTES, async {
+        Ok(call.gateway.catalog.list_parts(upload, list.after, list.limit).await?.encode_to_vec())
+    })
+    .await
+}
+
+pub(crate) async fn list(call: Call<'_>, list: ListMultiparts) -> Answer {
+    validate::at_most("the prefix", list.prefix.len(), MAX_NAME_BYTES)?;
+    validate::at_most(
+        "the marker",
+        list.after_name.len() + list.after_id.len(),
+        2 * MAX_NAME_BYTES,
+    )?;
+    let tenant = call.session.bucket(Verb::List, &list.bucket, &list.prefix)?.tenant;
+    body::make_and_send(call, UPLOAD_PAGE_BYTES, async {
+        Ok(call.gateway.catalog.list_multiparts(tenant, &list).await?.encode_to_vec())
+    })
+    .await
+}
+
+pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Answer {
+    validate::metadata(complete.metadata.as_ref())?;
+    validate::tag(complete.tag.as_ref())?;
+    validate::at_most("the set of parts", complete.parts.len(), MAX_PARTS as usize / 8 + 1)?;
+    let upload = authorise(call, &complete.bucket, &complete.name, &complete.id)?;
+    let id = new_upload_id();
+    // To its key, a completion is a put of the same bytes (O-66).
+    let request = WriteRequest {
+        bucket: upload.bucket,
+        name: upload.name,
+        key: call.session.key(complete.key.as_ref())?,
+        condition: complete.condition,
+        metadata: complete.metadata.as_ref(),
+        source: None,
+        upload: id,
+    };
+    let write = call.gateway.catalog.begin(request).await?;
+    let whole = complete.whole.map(|whole| BodySum { size: whole.size, checksum: whole.checksum });
+    let error = match whole {
+        None => ErrorKind::UploadNotFound.into(),
+        Some(whole) => match join(call, &complete, upload, (&write, id), whole).await {
+            Ok(written) => return Ok(encode(&written)),
+            Err(error) if error.outcome() != Outcome::Failed => return Err(error),
+            Err(error) => error,
+        },
+    };
+    // The upload may have ended, even under our hands, by another attempt with this key.
+    let written = write.lookup().await?.ok_or(error)?;
+    if whole.is_some_and(|it| (it.size, it.checksum) != (written.size, written.checksum)) {
+        return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
+    }
+    Ok(encode(&written))
+}
+
+/// Joins the parts' layouts and checksums, and commits them if they come to `whole`.
+async fn join(
+    call: Call<'_>,
+    complete: &CompleteMultipart,
+    upload: MultipartName<'_>,
+    (write, id): (&Write, UploadId),
+    whole: BodySum,
+) -> Result<Written, Error> {
+    validate::object_size(whole.size)?;
+    let wanted = PartSet(complete.parts.clone());
+    let _memory = tokio::select! {
+        charge = call.gateway.node.budget().charge(u64::from(MAX_LIST_PARTS) * PART_BYTES) => charge,
+        error = call.stream.closed() => return Err(gone(error)),
+    };
+    let mut assembly = call.gateway.catalog.assemble(upload).await?;
+    let manifests = Upload { id, owner: write.owner(), salt: 0, size: None, request_id: call.id };
+    let mut joiner = Joiner::new(&call.gateway.replicas, manifests);
+    let (mut sum, mut missing) = (BodySum::default(), wanted.count());
+    while missing > 0 {
+        let parts = assembly.next().await?;
+        if parts.is_empty() {
+            return Err(Error::new(ErrorKind::PartMismatch, format!("{missing} are missing")));
+        }
+        for part in parts.into_iter().filter(|part| wanted.contains(part.info.number)) {
+            sum = sum.then(BodySum { size: part.info.size, checksum: part.info.checksum });
+            missing -= 1;
+            joiner.push(part.layout).await?;
+        }
+    }
+    if sum != whole {
+        return Err(Error::new(ErrorKind::PartMismatch, "they come to other bytes"));
+    }
+    if let Some(metadata) = &complete.metadata {
+        assembly.replace_metadata(metadata.clone());
+    }
+    let layout = joiner.finish().await?;
+    Ok(write.complete(assembly, wanted, (sum, layout), complete.tag.clone()).await?)
+}
+
+/// Whoever may write the object may do anything to its multipart uploads.
+fn authorise<'a>(
+    call: Call<'a>,
+    bucket: &'a str,
+    name: &'a str,
+    id: &'a [u8],
+) -> Result<MultipartName<'a>, Error> {
+    Ok(MultipartName { bucket: call.session.object(Verb::Write, bucket, name)?, name, id })
+}
