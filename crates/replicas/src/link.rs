@@ -23,6 +23,9 @@ const DEAD_AFTER: Duration = Duration::from_secs(8);
 /// How often an open link is checked, and a lost one is dialled when no request needs it.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
+/// How often a link that carries nothing is checked. A gateway may have a thousand of those.
+const DOZE: Duration = Duration::from_secs(5);
+
 /// The least time between two dials, however many requests are waiting.
 const DIAL_SPACING: Duration = Duration::from_millis(20);
 
@@ -64,6 +67,8 @@ pub(crate) struct Link {
     needed: Notify,
     /// A request has come since the last check.
     used: AtomicBool,
+    /// The checks have slowed down, and the next request must say that it has come.
+    dozing: AtomicBool,
     /// The last dial failed, or the connection has gone silent.
     down: AtomicBool,
 }
@@ -91,6 +96,7 @@ impl Link {
             state: watch::Sender::new(State::Idle),
             needed: Notify::new(),
             used: AtomicBool::new(false),
+            dozing: AtomicBool::new(false),
             down: AtomicBool::new(false),
         })
     }
@@ -102,6 +108,9 @@ impl Link {
     /// The open connection, or the result of the next dial.
     pub(crate) async fn connection(self: &Arc<Self>) -> Result<Connection, Error> {
         self.used.store(true, Relaxed);
+        if self.dozing.load(Relaxed) {
+            self.needed.notify_one();
+        }
         if let State::Open(connection) = &*self.state.borrow()
             && connection.is_usable()
         {
@@ -143,7 +152,7 @@ impl Link {
             sleep(DIAL_SPACING).await;
             match connection {
                 Some(connection) => self.watch(&connection, &mut last_used).await,
-                None => self.pause().await,
+                None => self.pause(CHECK_EVERY).await,
             }
         }
         self.down.store(false, Relaxed);
@@ -171,15 +180,20 @@ impl Link {
     async fn watch(&self, connection: &Connection, last_used: &mut Instant) {
         while connection.is_usable() && !self.is_idle(last_used) {
             self.set_down((connection.silence() > SUSPECT_AFTER).then_some("no answer to a ping"));
+            let is_quiet = connection.open_streams() == 0 && connection.silence().is_zero();
+            let dozes = is_quiet && last_used.elapsed() >= CHECK_EVERY;
+            self.dozing.store(dozes, Relaxed);
+            let pause = if dozes && !self.used.load(Relaxed) { DOZE } else { CHECK_EVERY };
             tokio::select! {
-                _ = connection.closed() => return,
-                () = self.pause() => {}
+                _ = connection.closed() => break,
+                () = self.pause(pause.min(self.close_after)) => {}
             }
         }
+        self.dozing.store(false, Relaxed);
     }
 
-    async fn pause(&self) {
-        let _ = tokio::time::timeout(CHECK_EVERY, self.needed.notified()).await;
+    async fn pause(&self, longest: Duration) {
+        let _ = tokio::time::timeout(longest, self.needed.notified()).await;
     }
 
     fn is_idle(&self, last_used: &mut Instant) -> bool {
