@@ -169,6 +169,23 @@ impl Client {
         };
         Operation::read(self).call_with(request, Reply::Body, parse).await
     }
+
+    /// Tells the cluster which nodes it is to have. `roster` is the JSON that `keelhaul generate`
+    /// writes. It takes an admin token, and may safely be repeated.
+    pub async fn admin_apply(&self, cluster_id: &str, roster: &[u8]) -> Result<()> {
+        let request = |_| Request::AdminApply(object::AdminApply { cluster_id: cluster_id.into() });
+        let mut operation = Operation::read(self);
+        loop {
+            let exchange = operation.open(&request, Opening::default()).await?;
+            match operation.wait("an answer", send_document(&exchange, roster)).await {
+                Ok(()) => {
+                    operation.succeed(exchange);
+                    return Ok(());
+                }
+                Err(fault) => operation.recover(exchange, fault).await?,
+            }
+        }
+    }
 }
 
 /// Where a request's result comes.
@@ -230,6 +247,22 @@ impl Operation {
             answer => answer,
         }
     }
+}
+
+/// Sends a body that is not an object, and waits for the answer.
+async fn send_document(exchange: &Exchange, document: &[u8]) -> Result<(), Fault> {
+    let (stream, mut position) = (&exchange.stream, Position { salt: 0, offset: 0 });
+    for piece in document.chunks(keelhaul_model::BLOCK_SIZE) {
+        if let Some(mut page) = stream.account().lease(1).await.page() {
+            page.extend(piece);
+            stream.send(page.into_block(position.checksum(piece)))?;
+        }
+        stream.flushed().await?;
+        position = position.advance(piece.len() as u64);
+    }
+    stream.end(Bytes::new());
+    stream.answer().await?;
+    Ok(())
 }
 
 /// Reads and verifies a body that is not an object.

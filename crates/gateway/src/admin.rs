@@ -1,65 +1,82 @@
-//! The cluster's health. A gateway knows too little to judge it, so it relays a keeper's report.
+//! Operators' requests. A gateway knows too little to judge them, so it relays them to a keeper.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::checksum::Position;
 use keelhaul_model::cluster::Keeper;
+use keelhaul_model::limits::MAX_ROSTER_BYTES;
+use keelhaul_model::object::AdminApply;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Credit, Open};
+use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Node, Role};
 use tokio::time::timeout;
 
 use crate::body;
-use crate::service::{Answer, Call};
+use crate::service::{Answer, Call, gone};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORT_BYTES: usize = 2 << 20;
 
 const NO_KEEPER: &str =
     r#"{"healthy":false,"under_replicated_chunks":0,"problems":["no keeper answers"]}"#;
 
 pub(crate) async fn status(call: Call<'_>) -> Answer {
-    if !call.session.claims.admin {
-        return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token"));
-    }
-    let map = call.gateway.maps.borrow().clone();
+    check_token(call)?;
     body::make_and_send(call, MAX_REPORT_BYTES as u64, async {
-        for keeper in &map.keepers {
-            match timeout(REPORT_TIMEOUT, report(&call.gateway.node, keeper)).await {
-                Ok(Ok(report)) => return Ok(report),
-                Ok(Err(error)) => tracing::debug!(keeper = keeper.name, error, "no report"),
-                Err(_) => tracing::debug!(keeper = keeper.name, "no report in time"),
-            }
-        }
-        Ok(NO_KEEPER.into())
+        Ok(ask_any_keeper(call, &[]).await.unwrap_or_else(|_| NO_KEEPER.into()))
     })
     .await
 }
 
-/// A keeper answers an empty request with its report.
-async fn report(
-    node: &Node,
-    keeper: &Keeper,
-) -> Result<Vec<u8>, Box<dyn std::error::Error + Send + Sync>> {
+pub(crate) async fn apply(call: Call<'_>, request: AdminApply) -> Answer {
+    check_token(call)?;
+    let node = &call.gateway.node;
+    if request.cluster_id != node.cluster_id() {
+        return Err(Error::new(ErrorKind::Invalid, "that roster is for another cluster"));
+    }
+    let _charge = tokio::select! {
+        charge = node.budget().charge(MAX_ROSTER_BYTES as u64) => charge,
+        error = call.stream.closed() => return Err(gone(error)),
+    };
+    let roster = document::receive(call.stream, MAX_ROSTER_BYTES).await?;
+    if roster.is_empty() {
+        return Err(Error::new(ErrorKind::Invalid, "there is no roster"));
+    }
+    ask_any_keeper(call, &roster).await.map(|_| Bytes::new())
+}
+
+fn check_token(call: Call<'_>) -> Result<(), Error> {
+    let forbidden = || Error::new(ErrorKind::Forbidden, "this needs an admin token");
+    call.session.claims.admin.then_some(()).ok_or_else(forbidden)
+}
+
+async fn ask_any_keeper(call: Call<'_>, roster: &[u8]) -> Result<Vec<u8>, Error> {
+    let map = call.gateway.maps.borrow().clone();
+    for keeper in &map.keepers {
+        match timeout(KEEPER_TIMEOUT, ask(&call.gateway.node, keeper, roster)).await {
+            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
+            Ok(Err(error)) => tracing::debug!(keeper = keeper.name, %error, "no answer"),
+            Err(_) => tracing::debug!(keeper = keeper.name, "no answer in time"),
+        }
+    }
+    // A roster may have been applied all the same, and applying it twice does no harm.
+    Err(Error::new(ErrorKind::OutcomeUnknown, "no keeper answers"))
+}
+
+/// A keeper applies the roster that it is sent. If there is none, it answers with its report.
+async fn ask(node: &Node, keeper: &Keeper, roster: &[u8]) -> Result<Vec<u8>, Error> {
     let dialer = node.dialer(keelhaul_mux::Config::default());
     let server_name = Role::Keeper.node_dns_name(&keeper.name);
-    let dial = dialer.dial(&keeper.address, &server_name, Bytes::new());
-    let (connection, _welcome) = timeout(DIAL_TIMEOUT, dial).await??;
-    let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(Bytes::new()) };
-    let stream = connection.open(open).await?;
-    let mut report = Vec::new();
-    while let Some(block) = stream.recv().await? {
-        let position = Position { salt: 0, offset: report.len() as u64 };
-        if position.checksum(&block) != block.checksum() {
-            return Err("the report is damaged".into());
-        }
-        if report.len() + block.len() > MAX_REPORT_BYTES {
-            return Err("the report is too long".into());
-        }
-        report.extend_from_slice(&block);
-    }
-    stream.answer().await?;
+    let dial = timeout(DIAL_TIMEOUT, dialer.dial(&keeper.address, &server_name, Bytes::new()));
+    let (connection, _) = dial.await.map_err(|_| ErrorKind::TimedOut)?.map_err(stream_error)?;
+    let open = Open { credit: Credit::Window, ..Open::new(Bytes::new()) };
+    let stream = connection.open(open).await.map_err(stream_error)?;
+    document::send(&stream, roster).await.map_err(stream_error)?;
+    stream.end(Bytes::new());
+    let report = document::receive(&stream, MAX_REPORT_BYTES).await?;
+    stream.answer().await.map_err(stream_error)?;
     Ok(report)
 }

@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::checksum::Position;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
-use keelhaul_mux::Stream;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_node::document;
 
 use crate::service::{Answer, Call, gone};
 
@@ -36,22 +35,7 @@ pub(crate) async fn make_and_send(
     };
     tokio::select! {
         biased;
-        sent = send(call.stream, &body) => sent.map(|()| Bytes::new()).map_err(gone),
+        sent = document::send(call.stream, &body) => sent.map(|()| Bytes::new()).map_err(gone),
         () = overdue => Err(Error::new(ErrorKind::Busy, "the answer was not read in time")),
     }
-}
-
-async fn send(stream: &Stream, body: &[u8]) -> Result<(), keelhaul_mux::Error> {
-    let mut position = Position { salt: 0, offset: 0 };
-    for piece in body.chunks(BLOCK_SIZE) {
-        while stream.room(0).await? == 0 {
-            stream.flushed().await?;
-        }
-        if let Some(mut page) = stream.account().lease(1).await.page() {
-            page.extend(piece);
-            stream.send(page.into_block(position.checksum(piece)))?;
-        }
-        position = position.advance(piece.len() as u64);
-    }
-    Ok(())
 }

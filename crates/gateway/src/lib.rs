@@ -93,7 +93,8 @@ async fn serve(
     });
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
-    let gateway = Arc::new(Gateway { node, verifier, catalog, maps, replicas, metrics });
+    let dealt = u64::from(rand::random::<u32>()).into();
+    let gateway = Arc::new(Gateway { node, verifier, catalog, maps, replicas, metrics, dealt });
 
     gateway.node.set_ready(true);
     tracing::info!(address = %config.node.listen, "the gateway is serving");

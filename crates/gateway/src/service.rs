@@ -17,7 +17,6 @@ use keelhaul_node::Node;
 use keelhaul_node::token::Verifier;
 use keelhaul_replicas::Replicas;
 use prost::Message;
-use rand::seq::IndexedRandom;
 use tokio::sync::watch;
 
 use crate::metrics::{Kind, Metrics};
@@ -41,6 +40,8 @@ pub(crate) struct Gateway {
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) replicas: Replicas,
     pub(crate) metrics: Metrics,
+    /// How far round the list of gateways this one has dealt.
+    pub(crate) dealt: AtomicU64,
 }
 
 /// One request that is being served.
@@ -64,7 +65,8 @@ impl Service for Gateway {
             tracing::debug!(address = %hello.address, %error, "refused a connection");
             error.encode()
         })?;
-        Ok(Admitted { tenant: session.claims.tenant.clone(), session, welcome: self.welcome() })
+        let welcome = self.welcome(session.homes);
+        Ok(Admitted { tenant: session.claims.tenant.clone(), session, welcome })
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
@@ -105,10 +107,15 @@ impl Gateway {
         }
     }
 
-    fn welcome(&self) -> Bytes {
+    /// Clients that know nothing of each other spread evenly if each takes its `homes` from the head
+    /// of the list, since the list starts where the last such client's homes ended (O-2).
+    fn welcome(&self, homes: u32) -> Bytes {
         let map = self.maps.borrow().clone();
         let mut bytes = 0;
-        let gateways = (map.gateways.choose_multiple(&mut rand::rng(), MAX_WELCOME_GATEWAYS))
+        let dealt = self.dealt.fetch_add(homes.into(), Ordering::Relaxed);
+        let first = dealt.checked_rem(map.gateways.len() as u64).unwrap_or(0);
+        let (before, after) = map.gateways.split_at(first as usize);
+        let gateways = (after.iter().chain(before).take(MAX_WELCOME_GATEWAYS))
             .map(|gateway| gateway.address.clone())
             .take_while(|address| {
                 bytes += address.len();
@@ -150,6 +157,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> (Kind, BoxFuture<'_, Answer
         Operation::ListParts(it) => (Kind::Multipart, multipart::list_parts(call, it).boxed()),
         Operation::ListMultiparts(it) => (Kind::Multipart, multipart::list(call, it).boxed()),
         Operation::AdminStatus(_) => (Kind::Admin, admin::status(call).boxed()),
+        Operation::AdminApply(apply) => (Kind::Admin, admin::apply(call, apply).boxed()),
     }
 }
 

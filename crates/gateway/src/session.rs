@@ -13,15 +13,17 @@ const MAX_LABEL_BYTES: usize = 256;
 pub(crate) struct Session {
     pub(crate) claims: Claims,
     label: String,
+    /// How many gateways the client asked to be dealt.
+    pub(crate) homes: u32,
 }
 
 impl Session {
     /// Checks the payload of HELLO (O-1).
     pub(crate) fn authenticate(hello: &[u8], verifier: &Verifier) -> Result<Self, Error> {
-        let Hello { token, label } = Hello::decode(hello).map_err(validate::undecodable)?;
+        let Hello { token, label, homes } = Hello::decode(hello).map_err(validate::undecodable)?;
         let claims = verifier.verify(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
-        Ok(Self { claims, label })
+        Ok(Self { claims, label, homes })
     }
 
     /// A connection can outlive its token (O-3).

@@ -1,10 +1,10 @@
 //! A keeper's config file.
 
-use std::collections::BTreeMap;
-
 use keelhaul_model::units::{Rate, Time};
 use keelhaul_node::CatalogConfig;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
+
+use crate::Roster;
 
 /// A keeper's config file.
 #[derive(Clone, Debug, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Config {
     /// Where the root shard is.
     #[serde(default)]
     pub catalog: CatalogConfig,
-    /// The nodes that the cluster map should list.
+    /// The nodes that the cluster map should list, unless it has had a later revision.
     pub roster: Roster,
     /// How long a replaced or deleted version stays readable by downloads that have it pinned.
     /// Default: 2 minutes.
@@ -41,39 +41,6 @@ pub struct Config {
     /// The most that repairs and moves write to any one storage node. Default: 100 MB/s.
     #[serde(default = "repair_rate")]
     pub repair_rate: Rate,
-}
-
-/// The nodes of a cluster, by name.
-///
-/// The first keeper to start makes the cluster map from its roster. Later, the leader adds to the
-/// map whatever nodes its roster has gained, and corrects addresses.
-#[derive(Clone, Debug, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-pub struct Roster {
-    /// Of each chunk: 3 in a cluster, 1 in the single-process server. It cannot be changed.
-    pub copies: usize,
-    /// The addresses of each catalog shard's members, the root first.
-    #[serde(default)]
-    pub shards: Vec<Vec<String>>,
-    /// Their addresses.
-    pub gateways: BTreeMap<String, String>,
-    /// Their addresses.
-    pub keepers: BTreeMap<String, String>,
-    /// One that is left out stays in the map, with its data: drain it first.
-    pub storage: BTreeMap<String, Storage>,
-}
-
-/// A storage node in a [`Roster`].
-#[derive(Clone, Debug, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-pub struct Storage {
-    /// `host:port`.
-    pub address: String,
-    /// No two copies of a chunk go to nodes that share this.
-    pub domain: String,
-    /// Move its groups to other nodes, and give it no more.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub drain: bool,
 }
 
 fn seconds<const COUNT: u64>() -> Time {

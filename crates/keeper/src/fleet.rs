@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Inventory, InventoryPage, Layout,
@@ -14,6 +13,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
+use keelhaul_node::document::{self, stream_error};
 use keelhaul_replicas::{Lane, Replicas};
 use prost::Message;
 use tokio::sync::watch;
@@ -105,22 +105,8 @@ impl Fleet {
         let request = Bytes::from(request.encode_to_vec());
         let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
         let stream = self.replicas.open(node, lane, open).await?;
-        let mut body = Vec::new();
-        while let Some(block) = stream.recv().await.map_err(stream_error)? {
-            let position = Position { salt: 0, offset: body.len() as u64 };
-            if position.checksum(&block) != block.checksum() || body.len() > MAX_RESULT_BYTES {
-                return Err(Error::new(ErrorKind::Internal, "a result is damaged or too long"));
-            }
-            body.extend_from_slice(&block);
-        }
+        let body = document::receive(&stream, MAX_RESULT_BYTES).await?;
         stream.answer().await.map_err(stream_error)?;
         Ok(body)
-    }
-}
-
-pub(crate) fn stream_error(error: keelhaul_mux::Error) -> Error {
-    match error {
-        keelhaul_mux::Error::Closed { code, payload } => Error::decode(code, &payload),
-        lost => Error::new(ErrorKind::Unavailable, lost.to_string()),
     }
 }

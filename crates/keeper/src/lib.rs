@@ -13,6 +13,7 @@
 //! | copies a chunk | chunks never change, and a surplus copy is swept up later |
 //! | deletes a chunk | the catalog has proved that nothing can ever name it again |
 //! | drops a group from a node | the node refuses if it has heard of a later epoch |
+//! | moves a key range | each step compares what the last one left in the shards |
 
 mod compare;
 mod config;
@@ -22,17 +23,20 @@ mod metrics;
 mod placement;
 mod reclaim;
 mod report;
+mod roster;
 mod server;
 mod survey;
 mod walk;
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-pub use config::{Config, Roster, Storage};
+pub use config::Config;
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::{Node, Role, Shutdown};
+pub use roster::{Roster, Storage};
 use tokio::sync::{Mutex, watch};
 
 use fleet::Fleet;
@@ -90,8 +94,9 @@ async fn serve(
     let maps = maps?;
     let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
     let (deleting, map_turn) = Default::default();
+    let moved = Default::default();
     let keeper =
-        Arc::new(Keeper { config, node, catalog, maps, fleet, metrics, deleting, map_turn });
+        Arc::new(Keeper { config, node, catalog, maps, fleet, metrics, deleting, map_turn, moved });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
         keeper.stand_for_office(&shutdown).await;
@@ -128,6 +133,8 @@ struct Keeper {
     deleting: reclaim::Deleting,
     /// Without turns, moves that end together would only spoil each other's swaps.
     map_turn: Mutex<()>,
+    /// The epoch of each group's latest move that this keeper has seen to its end.
+    moved: parking_lot::Mutex<HashMap<u32, u64>>,
 }
 
 impl Keeper {
@@ -180,8 +187,10 @@ impl Keeper {
 }
 
 fn log_changes(old: &ClusterMap, new: &ClusterMap) {
-    for (was, is) in old.storage_nodes.iter().zip(&new.storage_nodes) {
-        match (was.down, is.down) {
+    let were_down: HashSet<_> =
+        old.storage_nodes.iter().filter(|node| node.down).map(|node| node.id).collect();
+    for is in &new.storage_nodes {
+        match (were_down.contains(&is.id), is.down) {
             (false, true) => tracing::warn!(node = is.name, "a storage node is down"),
             (true, false) => tracing::info!(node = is.name, "a storage node is back"),
             _ => {}

@@ -1,9 +1,8 @@
 //! Which nodes keep which groups. These are pure functions on the cluster map.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
 
-use keelhaul_model::cluster::{self, ClusterMap, Gateway, Group, Shard, StorageNode};
+use keelhaul_model::cluster::{ClusterMap, Group};
 
 use crate::{Error, Roster};
 
@@ -35,51 +34,22 @@ pub(crate) fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap,
     let mut map = ClusterMap {
         cluster_id: cluster_id.to_owned(),
         write_quorum: copies as u32 / 2 + 1,
-        shards: (0..)
-            .take(roster.shards.len())
-            .map(|id| Shard { id, ..Shard::default() })
-            .collect(),
         ..ClusterMap::default()
     };
-    enrol(&mut map, roster);
+    roster.enrol(&mut map);
     let too_few = || Error::Roster(format!("{copies} copies need {copies} failure domains"));
+    let staying = map.storage_nodes.iter().filter(|node| !node.draining).map(|node| node.id);
+    let staying: HashSet<_> = staying.collect();
     let mut loads = Loads::of(&map);
-    let count = (map.storage_nodes.len() * GROUPS_PER_NODE).div_ceil(copies).max(1);
-    for _ in 0..count {
-        let mut members = Vec::new();
-        for _ in 0..copies {
-            let next = loads.best_partner(&members, |_| true).ok_or_else(too_few)?;
-            loads.join(next, &members);
-            members.push(next);
-        }
-        map.groups.push(Group { epoch: 1, members, leavers: Vec::new() });
+    for _ in 0..groups_for(staying.len(), copies) {
+        map.groups
+            .push(loads.new_group(copies, |node| staying.contains(&node)).ok_or_else(too_few)?);
     }
     Ok(map)
 }
 
-/// Brings the map's nodes and addresses into line with the roster. No storage node is ever removed.
-pub(crate) fn enrol(map: &mut ClusterMap, roster: &Roster) {
-    let gateways = roster.gateways.clone().into_iter();
-    map.gateways = gateways.map(|(name, address)| Gateway { name, address }).collect();
-    let keepers = roster.keepers.clone().into_iter();
-    map.keepers = keepers.map(|(name, address)| cluster::Keeper { name, address }).collect();
-    for (shard, endpoints) in map.shards.iter_mut().zip(&roster.shards) {
-        shard.endpoints.clone_from(endpoints);
-    }
-    let mut newcomers = roster.storage.clone();
-    for node in &mut map.storage_nodes {
-        if let Some(listed) = newcomers.remove(&node.name) {
-            (node.address, node.domain) = (listed.address, listed.domain);
-        }
-    }
-    let first_id = map.storage_nodes.iter().map(|node| node.id + 1).max().unwrap_or(1);
-    map.storage_nodes.extend((first_id..).zip(newcomers).map(|(id, (name, listed))| StorageNode {
-        id,
-        name,
-        address: listed.address,
-        domain: listed.domain,
-        ..StorageNode::default()
-    }));
+fn groups_for(nodes: usize, copies: usize) -> usize {
+    (nodes * GROUPS_PER_NODE).div_ceil(copies).max(1)
 }
 
 /// Begins the moves that are due: all of those off dead nodes, and then, if the cluster is calm, a
@@ -106,18 +76,55 @@ pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(u32) -> Standi
     if map.storage_nodes.iter().any(|node| standing(node.id) == Standing::Silent) {
         return;
     }
-    let moving = map.groups.iter().filter(|group| !group.leavers.is_empty()).count();
-    for _ in moving..map.storage_nodes.len().max(8) {
-        let settled = |group: &&mut Group| {
-            group.leavers.is_empty() && group.members.iter().all(|&member| answers(member))
-        };
-        let lightest = loads.groups.iter().filter(|(node, _)| fit(**node)).map(|(_, n)| *n).min();
-        let options = map.groups.iter_mut().filter(settled).filter_map(|group| {
-            let (gain, from, to) = loads.best_move(group, lightest?, &standing)?;
-            Some((gain, group, from, to))
+    even_out(&mut map.groups, &mut loads, &standing);
+
+    // A cluster that has grown needs more groups. They are made last, and empty, so that new nodes
+    // first take their share of the old data.
+    let copies = map.groups.first().map_or(1, |group| group.members.len());
+    let wanted = groups_for(map.storage_nodes.iter().filter(|node| fit(node.id)).count(), copies);
+    if 3 * map.groups.len() < 2 * wanted && map.groups.iter().all(|it| it.leavers.is_empty()) {
+        let missing = wanted - map.groups.len();
+        map.groups.extend(std::iter::from_fn(|| loads.new_group(copies, fit)).take(missing));
+    }
+}
+
+/// Takes groups from the heaviest nodes, keeping about one move under way for each node. A move
+/// costs a look at one node's groups, not at all of them.
+fn even_out(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
+    let weight = |loads: &Loads, node| match standing(node) {
+        Standing::Draining => usize::MAX,
+        _ => loads.groups.get(&node).copied().unwrap_or(0),
+    };
+    let fit = |node| standing(node) == Standing::Fit;
+    let answers = |node| !matches!(standing(node), Standing::Silent | Standing::Dead);
+    let mut groups_of = HashMap::<_, Vec<_>>::new();
+    for (number, group) in groups.iter().enumerate() {
+        group.members.iter().for_each(|&node| groups_of.entry(node).or_default().push(number));
+    }
+    let mut heaviest: BinaryHeap<_> = groups_of.keys().map(|&n| (weight(loads, n), n)).collect();
+    let moving = groups.iter().filter(|group| !group.leavers.is_empty()).count();
+    let mut room = loads.groups.len().max(8).saturating_sub(moving);
+    while room > 0
+        && let Some((_, from)) = heaviest.pop()
+    {
+        let lightest = loads.by_load.iter().find(|(_, node)| fit(*node)).map(|(load, _)| *load);
+        // Across a gap of one, a move would only swap the two nodes' loads.
+        let helps = |load: usize| weight(loads, from) > load + 1;
+        if !lightest.is_some_and(helps) {
+            return;
+        }
+        let swaps = groups_of[&from].iter().filter_map(|&number| {
+            let group = Some(&groups[number]).filter(|group| {
+                group.leavers.is_empty() && group.members.iter().all(|&member| answers(member))
+            })?;
+            let to = loads.best_partner(&others(group, from), |node| node != from && fit(node))?;
+            Some((weight(loads, to), number, to))
         });
-        let Some((_, group, from, to)) = options.max_by_key(|(gain, ..)| *gain) else { return };
-        loads.replace(group, from, to);
+        if let Some((_, number, to)) = swaps.min().filter(|(load, ..)| helps(*load)) {
+            loads.replace(&mut groups[number], from, to);
+            heaviest.push((weight(loads, from), from));
+            room -= 1;
+        }
     }
 }
 
@@ -128,7 +135,8 @@ fn others(group: &Group, member: u32) -> Vec<u32> {
 /// How many groups each node is a member of, and how many each pair of nodes shares.
 struct Loads {
     domains: HashMap<u32, String>,
-    groups: BTreeMap<u32, usize>,
+    groups: HashMap<u32, usize>,
+    by_load: BTreeSet<(usize, u32)>,
     shared: HashMap<(u32, u32), usize>,
 }
 
@@ -138,6 +146,7 @@ impl Loads {
         let mut loads = Self {
             domains: nodes().map(|node| (node.id, node.domain.clone())).collect(),
             groups: nodes().map(|node| (node.id, 0)).collect(),
+            by_load: nodes().map(|node| (0, node.id)).collect(),
             shared: HashMap::new(),
         };
         for Group { members, .. } in &map.groups {
@@ -156,46 +165,43 @@ impl Loads {
         let shared = |node| -> usize {
             members.iter().filter_map(|&member| self.shared.get(&pair(node, member))).sum()
         };
-        let mut candidates: Vec<_> =
-            self.groups.iter().map(|(&node, &load)| (load, node)).collect();
-        candidates.sort_unstable();
-        candidates.chunk_by(|a, b| a.0 == b.0).find_map(|equals| {
-            let allowed = equals.iter().map(|&(_, node)| node).filter(|&n| eligible(n) && apart(n));
-            allowed.min_by_key(|&node| shared(node))
-        })
+        let mut best = None;
+        for &(load, node) in self.by_load.iter().filter(|&&(_, n)| eligible(n) && apart(n)) {
+            if best.is_some_and(|(least, shared, _)| least < load || shared == 0) {
+                break;
+            }
+            best = best.into_iter().chain([(load, shared(node), node)]).min();
+        }
+        best.map(|(.., node)| node)
     }
 
-    /// The swap in `group` that does most good, if any does: its gain, the leaver and the newcomer.
-    fn best_move(
-        &self,
-        group: &Group,
-        lightest: usize,
-        standing: impl Fn(u32) -> Standing,
-    ) -> Option<(usize, u32, u32)> {
-        let weight = |node| match standing(node) {
-            Standing::Draining => usize::MAX,
-            _ => self.groups.get(&node).copied().unwrap_or(0),
-        };
-        // Across a gap of one, a move would only swap the two nodes' loads.
-        let heavy = group.members.iter().copied().filter(|&from| weight(from) > lightest + 1);
-        let swaps = heavy.filter_map(|from| {
-            let eligible = |node| node != from && standing(node) == Standing::Fit;
-            let to = self.best_partner(&others(group, from), eligible)?;
-            Some((weight(from).checked_sub(weight(to)).filter(|gap| *gap > 1)?, from, to))
-        });
-        swaps.min_by_key(|&(gain, ..)| Reverse(gain))
+    fn new_group(&mut self, copies: usize, eligible: impl Fn(u32) -> bool) -> Option<Group> {
+        let mut members = Vec::new();
+        for _ in 0..copies {
+            let next = self.best_partner(&members, &eligible)?;
+            self.join(next, &members);
+            members.push(next);
+        }
+        Some(Group { epoch: 1, members, leavers: Vec::new() })
     }
 
     fn join(&mut self, node: u32, members: &[u32]) {
-        *self.groups.entry(node).or_default() += 1;
+        self.change_load(node, 1);
         for &member in members {
             *self.shared.entry(pair(node, member)).or_default() += 1;
         }
     }
 
+    fn change_load(&mut self, node: u32, by: isize) {
+        let load = self.groups.entry(node).or_default();
+        self.by_load.remove(&(*load, node));
+        *load = load.saturating_add_signed(by);
+        self.by_load.insert((*load, node));
+    }
+
     fn replace(&mut self, group: &mut Group, leaver: u32, newcomer: u32) {
         group.members = others(group, leaver);
-        self.groups.entry(leaver).and_modify(|load| *load -= 1);
+        self.change_load(leaver, -1);
         for &member in &group.members {
             self.shared.entry(pair(leaver, member)).and_modify(|shared| *shared -= 1);
         }
@@ -213,20 +219,8 @@ fn pair(a: u32, b: u32) -> (u32, u32) {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
-
     use super::*;
-    use crate::Storage;
-
-    /// Node `n` is in domain `n % domains`.
-    fn roster(nodes: usize, domains: usize) -> Roster {
-        let node = |n: usize| {
-            let domain = (n % domains).to_string();
-            (format!("s{n:03}"), Storage { address: String::new(), domain, drain: false })
-        };
-        let (gateways, keepers, shards) = Default::default();
-        Roster { copies: 3, shards, gateways, keepers, storage: (0..nodes).map(node).collect() }
-    }
+    use crate::roster::tests::roster;
 
     /// Checks that copies are apart, and gives each node's load.
     fn loads(map: &ClusterMap) -> Vec<usize> {
@@ -235,7 +229,7 @@ mod tests {
             let domains: HashSet<_> = group.members.iter().map(|m| &loads.domains[m]).collect();
             assert_eq!((group.members.len(), domains.len()), (3, 3), "{group:?}");
         }
-        loads.groups.into_values().collect()
+        map.storage_nodes.iter().map(|node| loads.groups[&node.id]).collect()
     }
 
     /// Begins and finishes moves until none is due, and counts them.
@@ -294,10 +288,20 @@ mod tests {
     #[test]
     fn a_new_node_gets_its_share_and_a_drained_one_loses_it_with_no_wasted_move() {
         let mut map = first_map("c", &roster(5, 6)).unwrap();
-        enrol(&mut map, &roster(6, 6));
+        roster(6, 6).enrol(&mut map);
         assert_eq!(settle(&mut map, |_| Standing::Fit), 20);
         assert_eq!(loads(&map), [20; 6]);
         assert_eq!(settle(&mut map, only(1, Standing::Draining)), 20);
         assert_eq!(loads(&map), [0, 24, 24, 24, 24, 24]);
+    }
+
+    #[test]
+    fn a_cluster_that_grows_to_a_thousand_nodes_gets_more_groups_and_stays_even() {
+        let mut map = first_map("c", &roster(4, 50)).unwrap();
+        for (nodes, each) in [(500, 24), (1000, 24)] {
+            roster(nodes, 50).enrol(&mut map);
+            settle(&mut map, |_| Standing::Fit);
+            assert!(loads(&map).iter().all(|load| load.abs_diff(each) <= 1), "{:?}", loads(&map));
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! before the last one stopped. Nothing here is cached: every node, and the map, is read after
 //! the request arrived. That also lets a standby answer as well as the leader.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,14 +14,15 @@ use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::{Health, Status};
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_node::Role;
+use keelhaul_node::document::stream_error;
 use serde::Serialize;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::Keeper;
 use crate::compare::Comparison;
-use crate::fleet::stream_error;
+use crate::placement::{self, Standing};
 use crate::survey::{Sighting, Survey, agree, ids};
 use crate::walk::Copies;
+use crate::{Keeper, roster};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const COUNT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -54,6 +56,9 @@ pub(crate) struct Report {
     groups: usize,
     moving_groups: usize,
     map_epoch: u64,
+    roster_revision: u64,
+    /// What remains to be done before the cluster is as that roster says, and evenly loaded.
+    changes: Vec<String>,
     reported_by: String,
     nodes: Vec<NodeReport>,
 }
@@ -125,9 +130,25 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         groups: map.groups.len(),
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,
+        roster_revision: map.roster_revision,
+        changes: roster::changes_under_way(&map, groups_are_due(&survey)),
         reported_by: keeper.node.name().to_owned(),
         nodes,
     }
+}
+
+/// Whether the leader is about to move or add groups.
+fn groups_are_due(survey: &Survey) -> bool {
+    let standing = |node: &StorageNode| match survey.status(node.id) {
+        _ if node.draining => Standing::Draining,
+        Some(status) if status.health() == Health::Good => Standing::Fit,
+        _ => Standing::Unfit,
+    };
+    let nodes = &survey.map.storage_nodes;
+    let standings: HashMap<_, _> = nodes.iter().map(|node| (node.id, standing(node))).collect();
+    let mut next = ClusterMap::clone(&survey.map);
+    placement::begin_moves(&mut next, |id| *standings.get(&id).unwrap_or(&Standing::Unfit));
+    next.groups != survey.map.groups
 }
 
 impl NodeReport {

@@ -1,17 +1,18 @@
-//! Serves the health report to gateways. Every stream, whatever its request, asks for that.
+//! Serves operators, through gateways. A stream with no body asks for the health report, and one
+//! with a body brings a roster.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_model::checksum::Position;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::limits::MAX_ROSTER_BYTES;
+use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, Service, Stream};
+use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Peer, Role, Shutdown};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
-use crate::fleet::stream_error;
-use crate::{Keeper, report};
+use crate::{Keeper, Roster, report};
 
 /// A report asks something of every node. Requests cannot share one, since each is owed a view
 /// that is no older than itself.
@@ -44,7 +45,7 @@ impl Service for Reporter {
 
     async fn serve(self: Arc<Self>, _: Arc<()>, _: Bytes, stream: Stream) {
         let sent = tokio::select! {
-            sent = self.send_report(&stream) => sent,
+            sent = self.answer(&stream) => sent,
             _ = stream.closed() => return,
         };
         let (code, answer) =
@@ -54,21 +55,29 @@ impl Service for Reporter {
 }
 
 impl Reporter {
+    async fn answer(&self, stream: &Stream) -> Result<(), Error> {
+        match &document::receive(stream, MAX_ROSTER_BYTES).await?[..] {
+            [] => self.send_report(stream).await,
+            roster => self.apply(roster).await.map_err(|error| match error {
+                crate::Error::Roster(_) => Error::new(ErrorKind::Invalid, error.to_string()),
+                _ => Error::new(ErrorKind::Unavailable, error.to_string()),
+            }),
+        }
+    }
+
+    async fn apply(&self, json: &[u8]) -> Result<(), crate::Error> {
+        let roster: Roster = serde_json::from_slice(json)
+            .map_err(|error| crate::Error::Roster(error.to_string()))?;
+        self.keeper.catalog.refresh_map().await?;
+        self.keeper.edit_map(|map| roster.check(map).map(|()| roster.enrol(map))).await
+    }
+
     async fn send_report(&self, stream: &Stream) -> Result<(), Error> {
         let internal = |reason: &str| Error::new(ErrorKind::Internal, reason);
         let turn = self.turns.acquire().await;
         let report = report::make(&self.keeper).await;
         drop(turn);
         let json = serde_json::to_vec(&report).map_err(|error| internal(&error.to_string()))?;
-        let mut position = Position { salt: 0, offset: 0 };
-        for bytes in json.chunks(BLOCK_SIZE) {
-            let mut lease = stream.account().lease(1).await;
-            let mut page = lease.page().ok_or_else(|| internal("an empty lease"))?;
-            page.extend(bytes);
-            stream.send(page.into_block(position.checksum(bytes))).map_err(stream_error)?;
-            stream.flushed().await.map_err(stream_error)?;
-            position = position.advance(bytes.len() as u64);
-        }
-        Ok(())
+        document::send(stream, &json).await.map_err(stream_error)
     }
 }

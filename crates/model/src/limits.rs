@@ -30,3 +30,6 @@ pub const MAX_PARTS: u32 = 10_000;
 
 /// The most parts in a page.
 pub const MAX_LIST_PARTS: u32 = 128;
+
+/// The largest roster, as JSON: enough for ten thousand nodes.
+pub const MAX_ROSTER_BYTES: usize = 1 << 20;

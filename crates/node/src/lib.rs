@@ -1,6 +1,7 @@
 //! What every Keelhaul server shares: config, certificates, tokens, metrics and shutdown.
 
 pub mod config;
+pub mod document;
 mod endpoint;
 mod error;
 pub mod files;

@@ -1,9 +1,15 @@
 //! `keelhaul admin`: commands for operators. They take an admin token.
 
-use anyhow::Context;
+use std::path::PathBuf;
+use std::process::Command as Process;
+
+use anyhow::{Context, ensure};
+use keelhaul_client::Client;
+use keelhaul_node::config;
 use serde_json::{Map, Value};
 
-use crate::remote::{Cluster, output};
+use crate::deploy::{Node, Topology};
+use crate::remote::{Cluster, change, output};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -21,11 +27,59 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Make the cluster take up the nodes that `keelhaul generate` last wrote into DIR, and wait
+    /// until all data has moved. Start new nodes first. It is safe to interrupt, and to repeat
+    Apply {
+        dir: PathBuf,
+        /// Return once the cluster has recorded the change
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Restart every node of a topology in turn, each only while the cluster is healthy
+    Restart {
+        topology: PathBuf,
+        /// A shell command that restarts the node $NAME, of $ROLE, on $HOST
+        #[arg(long, value_name = "COMMAND")]
+        with: String,
+        /// Begin with this node, as after an interruption
+        #[arg(long, value_name = "NAME")]
+        from: Option<String>,
+    },
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    let Command::Status { json } = args.command;
-    let status = args.cluster.connect()?.admin_status().await?;
+    let client = args.cluster.connect()?;
+    match args.command {
+        Command::Status { json } => status(&client, json).await,
+        Command::Apply { dir, no_wait } => {
+            let revision = change::apply(&client, &dir).await?;
+            if no_wait { Ok(()) } else { change::await_settled(&client, revision).await }
+        }
+        Command::Restart { topology, with, from } => {
+            let topology: Topology = config::load(&topology, &[])?;
+            topology.check()?;
+            let restart = |nodes: &[&Node]| run_for_each(&with, &topology, nodes);
+            change::restart_in_turn(&client, &topology, from.as_deref(), restart).await
+        }
+    }
+}
+
+/// Runs a shell command for all of `nodes` at once.
+fn run_for_each(command: &str, topology: &Topology, nodes: &[&Node]) -> anyhow::Result<()> {
+    let start = |node: &&Node| {
+        let host = &topology.machine(node).host;
+        let variables = [("NAME", &*node.name), ("ROLE", node.role.as_str()), ("HOST", host)];
+        Process::new("sh").args(["-c", command]).envs(variables).spawn()
+    };
+    let children: Vec<_> = nodes.iter().map(start).collect();
+    for (node, child) in nodes.iter().zip(children) {
+        ensure!(child?.wait()?.success(), "the command failed for {}", node.name);
+    }
+    Ok(())
+}
+
+async fn status(client: &Client, json: bool) -> anyhow::Result<()> {
+    let status = client.admin_status().await?;
     let status: Map<_, _> = serde_json::from_str(&status).context("the status is not JSON")?;
     if json {
         return Ok(output::line(Value::Object(status))?);

@@ -1,12 +1,12 @@
 //! `keelhaul cluster`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use keelhaul_model::units::Size;
 use keelhaul_node::process::shutdown_on_signal;
 
 use crate::deploy::Setting;
-use crate::local::{Cluster, Shape, Status, Unit};
+use crate::local::{Cluster, Part, Shape, Status, Unit};
 use crate::runtime;
 
 #[derive(clap::Subcommand)]
@@ -22,6 +22,31 @@ pub(crate) enum Command {
     },
     /// Start one node again
     Start { dir: PathBuf, name: String },
+    /// Add nodes or a catalog shard while the cluster serves, and wait until they have their share
+    Add {
+        dir: PathBuf,
+        part: Part,
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        count: usize,
+        /// Return once they serve
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Move all data and work off a node, or off the last shard (`shard-N`), and leave it running
+    Drain { dir: PathBuf, name: String },
+    /// Drain a node or the last shard (`shard-N`), stop it, and delete it
+    Remove { dir: PathBuf, name: String },
+    /// Replace a catalog member with an empty one at another address
+    Replace { dir: PathBuf, name: String },
+    /// Make the cluster match DIR/topology.toml; this finishes a change that was cut short
+    Apply { dir: PathBuf },
+    /// Restart every node in turn, each only while the cluster is healthy
+    Restart {
+        dir: PathBuf,
+        /// Begin with this node, as after an interruption
+        #[arg(long, value_name = "NAME")]
+        from: Option<String>,
+    },
     /// Stop every node. The data stays
     Down {
         dir: PathBuf,
@@ -71,7 +96,32 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Start { dir, name } => Cluster::open(&dir)?.start(&name),
         Command::Down { dir, force } => Cluster::open(&dir)?.down(force),
+        Command::Add { dir, part, count, no_wait } => change(&dir, async |cluster| {
+            cluster.add(part, count)?.iter().for_each(|name| println!("{name}"));
+            cluster.apply(!no_wait).await
+        }),
+        Command::Drain { dir, name } => change(&dir, async |cluster| {
+            cluster.drain(&name)?;
+            cluster.apply(true).await
+        }),
+        Command::Remove { dir, name } => change(&dir, async |cluster| cluster.remove(&name).await),
+        Command::Replace { dir, name } => change(&dir, async |cluster| {
+            cluster.replace(&name)?;
+            cluster.apply(false).await
+        }),
+        Command::Apply { dir } => change(&dir, async |cluster| cluster.apply(true).await),
+        Command::Restart { dir, from } => {
+            change(&dir, async |cluster| cluster.restart(from.as_deref()).await)
+        }
     }
+}
+
+/// The work may block its thread, while the runtime's own keeps the client's connections.
+fn change(
+    dir: &Path,
+    work: impl AsyncFnOnce(&mut Cluster) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    runtime::block_on(Some(1), work(&mut Cluster::open(dir)?))
 }
 
 fn up(mut args: Up) -> anyhow::Result<()> {

@@ -25,6 +25,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     println!("Copy each node's folder to its machine, and start the nodes in any order.");
     println!("Keep ca.key and token.key off those machines. Clients need client.toml and ca.pem.");
     println!("When a shard is first made, and never again, run each member once with --create.");
+    println!(
+        "If the cluster runs already, finish with `keelhaul admin apply {}`.",
+        args.dir.display()
+    );
     for (name, machine) in &topology.machines {
         println!("\n{name} ({}):", machine.host);
         for node in topology.nodes.iter().filter(|node| node.machine == *name) {

@@ -5,6 +5,7 @@
 //! DIR/ca.pem  ca.key          the authority for nodes' certificates
 //! DIR/token.pub  token.key    the authority for clients' tokens
 //! DIR/client.toml
+//! DIR/roster.json             which nodes there are, for `keelhaul admin apply`
 //! DIR/nodes/NAME/             all that one node needs; copy it to that node's machine
 //! ```
 
@@ -15,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use keelhaul_keeper::Roster;
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Role, files};
@@ -23,6 +25,8 @@ pub(crate) use topology::{Machine, Node, PORTS_PER_NODE, SHARD_MEMBERS, Setting,
 
 /// The token in `client.toml` is for whoever holds the folder, and so its signing key as well.
 const OWNER_TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+const ROSTER: &str = "roster.json";
 
 /// The folder of the node called `name`.
 pub(crate) fn node_dir(dir: &Path, name: &str) -> PathBuf {
@@ -39,6 +43,13 @@ pub(crate) fn authority(dir: &Path) -> anyhow::Result<Authority> {
     Ok(Authority::load(files::read(&dir.join("cluster-id"))?.trim(), dir)?)
 }
 
+/// The roster that [`generate`] last wrote in `dir`.
+pub(crate) fn roster(dir: &Path) -> anyhow::Result<Option<Roster>> {
+    let path = dir.join(ROSTER);
+    let parse = || serde_json::from_str(&files::read(&path)?).context(ROSTER);
+    path.exists().then(parse).transpose()
+}
+
 /// Writes every config into `dir`, with whatever keys and certificates it still lacks. It writes
 /// nothing if the topology, or any config that follows from it, is wrong.
 pub(crate) fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
@@ -49,7 +60,9 @@ pub(crate) fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
         true => format!("{:016x}", rand::random::<u64>()),
         false => files::read(&id_path)?.trim().to_owned(),
     };
-    let configs = topology.nodes.iter().map(|node| render::config(topology, &cluster_id, node));
+    let roster = render::roster(topology, roster(dir)?.as_ref());
+    let configs =
+        topology.nodes.iter().map(|node| render::config(topology, &cluster_id, &roster, node));
     let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;
 
     if is_new {
@@ -61,6 +74,8 @@ pub(crate) fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
         // Last, so that a folder with an id has its keys too.
         files::write(&id_path, &format!("{cluster_id}\n"))?;
     }
+    // Before any config has its revision, so that no two rosters share one.
+    update(&dir.join(ROSTER), &(serde_json::to_string_pretty(&roster)? + "\n"))?;
     for (node, config) in topology.nodes.iter().zip(configs) {
         let home = node_dir(dir, &node.name);
         if !home.join("node.pem").exists() {
@@ -85,7 +100,8 @@ fn write_client_config(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
         config.insert("ca".into(), "ca.pem".into());
         config.insert("token".into(), Signer::load(&dir.join("token.key"))?.sign(&claims)?.into());
     }
-    let gateways: Vec<_> = topology.of(Role::Gateway).map(|node| topology.address(node)).collect();
+    let gateways: Vec<_> =
+        topology.staying(Role::Gateway).map(|node| topology.address(node)).collect();
     let gateways = toml::Value::from(gateways);
     if config.insert("gateways".into(), gateways.clone()) != Some(gateways) {
         files::write_private(&path, &toml::to_string(&config).context("client.toml")?)?;

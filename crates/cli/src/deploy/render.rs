@@ -13,10 +13,15 @@ use super::{Node, Topology};
 const HEADER: &str = "# Generated from the cluster's topology file. Make changes there.\n\n";
 
 /// The text of `node`'s config file, which its server is known to accept.
-pub(super) fn config(topology: &Topology, cluster_id: &str, node: &Node) -> anyhow::Result<String> {
+pub(super) fn config(
+    topology: &Topology,
+    cluster_id: &str,
+    roster: &Roster,
+    node: &Node,
+) -> anyhow::Result<String> {
     let mut table = match node.role {
         Role::Catalog => catalog_member(topology, cluster_id, node),
-        _ => server(topology, cluster_id, node)?,
+        _ => server(topology, cluster_id, roster, node)?,
     };
     for settings in [topology.settings.get(&node.role), node.settings.as_ref()] {
         merge(&mut table, settings.cloned().unwrap_or_default());
@@ -33,7 +38,12 @@ pub(super) fn config(topology: &Topology, cluster_id: &str, node: &Node) -> anyh
     Ok(text)
 }
 
-fn server(topology: &Topology, cluster_id: &str, node: &Node) -> anyhow::Result<Table> {
+fn server(
+    topology: &Topology,
+    cluster_id: &str,
+    roster: &Roster,
+    node: &Node,
+) -> anyhow::Result<Table> {
     let machine = topology.machine(node);
     let common = Config {
         name: node.name.clone(),
@@ -46,10 +56,10 @@ fn server(topology: &Topology, cluster_id: &str, node: &Node) -> anyhow::Result<
         memory: memory_share(topology, node),
         threads: thread_share(topology, node),
     };
-    let endpoints = shard_endpoints(topology).into_iter().next().unwrap_or_default();
+    let endpoints = roster.shards.first().cloned().unwrap_or_default();
     let (field, value) = match node.role {
         Role::Gateway => ("token_keys", vec!["token.pub"].into()),
-        Role::Keeper => ("roster", Value::try_from(roster(topology))?),
+        Role::Keeper => ("roster", Value::try_from(roster)?),
         _ => ("data_dir", Value::try_from(node.data_dir())?),
     };
     Ok(Table::from_iter([
@@ -82,25 +92,29 @@ fn catalog_member(topology: &Topology, cluster_id: &str, node: &Node) -> Table {
     }
 }
 
-fn roster(topology: &Topology) -> Roster {
+/// The roster that follows `last`. Its revision rises only if it differs.
+pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
     let addresses =
-        |role| topology.of(role).map(|n| (n.name.clone(), topology.address(n))).collect();
+        |role| topology.staying(role).map(|n| (n.name.clone(), topology.address(n))).collect();
     let storage = topology.of(Role::Storage).map(|node| {
         let domain = topology.domain(node).to_owned();
-        (node.name.clone(), Storage { address: topology.address(node), domain, drain: false })
+        (node.name.clone(), Storage { address: topology.address(node), domain, drain: node.drain })
     });
-    Roster {
+    let mut roster = Roster {
+        revision: last.map_or(0, |last| last.revision),
         copies: topology.copies(),
         shards: shard_endpoints(topology),
         gateways: addresses(Role::Gateway),
         keepers: addresses(Role::Keeper),
         storage: storage.collect(),
-    }
+    };
+    roster.revision += u64::from(Some(&roster) != last);
+    roster
 }
 
 fn shard_endpoints(topology: &Topology) -> Vec<Vec<String>> {
     let endpoints = |members: Vec<_>| members.into_iter().map(|m| topology.address(m)).collect();
-    topology.shards().into_values().map(endpoints).collect()
+    topology.shards().into_values().filter(|members| !members[0].drain).map(endpoints).collect()
 }
 
 /// Gateways and storage nodes split half of their machine's memory, each up to what it can put to

@@ -59,6 +59,10 @@ pub(crate) struct Node {
     pub(crate) domain: Option<String>,
     /// Which shard a catalog member belongs to. Shard 0 is the root.
     pub(crate) shard: Option<u32>,
+    /// It is to be left with no work and no data, so that it can be removed. Of catalog members,
+    /// only all those of the last shards can be.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) drain: bool,
     /// By default, `data` in the node's folder.
     pub(crate) data_dir: Option<PathBuf>,
     /// Fields for this node's config, over those of its role.
@@ -124,6 +128,11 @@ impl Topology {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    /// The nodes of `role` that are not being drained.
+    pub(crate) fn staying(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.of(role).filter(|node| !node.drain)
+    }
+
     /// The members of each shard, the root first.
     pub(crate) fn shards(&self) -> BTreeMap<u32, Vec<&Node>> {
         let mut shards = BTreeMap::<_, Vec<_>>::new();
@@ -154,9 +163,9 @@ impl Topology {
     pub(crate) fn check(&self) -> anyhow::Result<()> {
         self.check_nodes()?;
         for role in [Role::Gateway, Role::Keeper] {
-            ensure!(self.of(role).next().is_some(), "a cluster needs a {role}");
+            ensure!(self.staying(role).next().is_some(), "a cluster needs a {role}");
         }
-        let (domains, copies) = (self.count_domains(self.of(Role::Storage)), self.copies());
+        let (domains, copies) = (self.count_domains(self.staying(Role::Storage)), self.copies());
         ensure!(
             domains >= copies,
             "{copies} copies need storage nodes in {copies} failure domains, not {domains}; \
@@ -164,7 +173,12 @@ impl Topology {
         );
         let shards = self.shards();
         ensure!(shards.is_empty() == self.single_process, "a cluster needs a catalog shard");
+        let last_staying = self.staying(Role::Catalog).filter_map(|member| member.shard).max();
         for (expected, (shard, members)) in (0..).zip(shards) {
+            ensure!(
+                shard > last_staying.unwrap_or(0) || members.iter().all(|member| !member.drain),
+                "shard {shard} cannot be drained: only the last ones can, whole, and not the root"
+            );
             ensure!(shard == expected, "there is a shard {shard}, but no shard {expected}");
             ensure!(
                 members.len() == SHARD_MEMBERS
@@ -222,6 +236,14 @@ mod tests {
         assert!(one_rack.contains("3 failure domains, not 1"), "{one_rack}");
         let shared = problem(|t| node(t, "catalog-0-1").domain = Some("one".into()));
         assert!(shared.contains("shard 0"), "{shared}");
+    }
+
+    #[test]
+    fn what_the_cluster_cannot_do_without_is_not_drained() {
+        let storage = problem(|t| node(t, "storage-1").drain = true);
+        assert!(storage.contains("3 failure domains, not 2"), "{storage}");
+        let root = problem(|t| t.nodes.iter_mut().for_each(|n| n.drain = n.role == Role::Catalog));
+        assert!(root.contains("shard 0 cannot be drained"), "{root}");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! Its folder is one that [`deploy::generate`] fills, with `topology.toml` beside the keys, and
 //! with `log`, `pid` and `data` in each node's folder.
 
+mod change;
 mod plan;
 mod ports;
 mod process;
@@ -17,6 +18,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_node::{Role, Shutdown, config, files};
 use rustix::process::Signal;
 
+pub(crate) use change::Part;
 pub(crate) use plan::Shape;
 use process::{PidFile, State};
 pub(crate) use unit::{Status, Unit};
@@ -41,6 +43,7 @@ const CREATING: &str = "creating";
 pub(crate) struct Cluster {
     dir: PathBuf,
     topology: Topology,
+    topology_text: String,
     units: Vec<Unit>,
 }
 
@@ -49,9 +52,10 @@ impl Cluster {
     pub(crate) fn open(dir: &Path) -> anyhow::Result<Self> {
         ensure!(dir.join(TOPOLOGY).exists(), "there is no cluster in {}", dir.display());
         let dir = dir.canonicalize()?;
-        let topology: Topology = config::load(&dir.join(TOPOLOGY), &[])?;
+        let topology_text = files::read(&dir.join(TOPOLOGY))?;
+        let topology: Topology = config::parse(&topology_text, &dir.join(TOPOLOGY), &[])?;
         topology.check()?;
-        Ok(Self { units: Unit::all(&dir, &topology), dir, topology })
+        Ok(Self { units: Unit::all(&dir, &topology), dir, topology, topology_text })
     }
 
     /// The cluster in `dir`, made in this `shape` if there is none, with `settings` added to its
@@ -108,22 +112,22 @@ impl Cluster {
             started.extend(self.spawn(unit)?.then_some(&unit.pid));
             Ok(())
         });
-        let result = spawned.and_then(|()| self.await_ready(shutdown));
+        let result = spawned.and_then(|()| self.await_ready(self.units.iter().collect(), shutdown));
         if result.is_err() {
             stop(&started, Signal::KILL)?;
         }
         result
     }
 
-    fn await_ready(&self, shutdown: &Shutdown) -> anyhow::Result<()> {
+    fn await_ready(&self, mut waiting: Vec<&Unit>, shutdown: &Shutdown) -> anyhow::Result<()> {
         let deadline = Instant::now() + UP_TIMEOUT;
-        let mut waiting: Vec<_> = self.units.iter().collect();
+        let watched = waiting.clone();
         while let Some(last) = waiting.last() {
             if last.is_ready() {
                 waiting.pop();
                 continue;
             }
-            if let Some(dead) = self.units.iter().find(|unit| unit.pid.state() == State::Gone) {
+            if let Some(dead) = watched.iter().find(|unit| unit.pid.state() == State::Gone) {
                 return Err(dead.failure("stopped"));
             }
             if Instant::now() > deadline {
@@ -171,15 +175,24 @@ impl Cluster {
         if unit.pid.state() != State::Gone {
             return Ok(false);
         }
+        ensure!(!self.is_outdated(), "the topology has just changed");
         unit.spawn()?;
         Ok(true)
     }
 
+    /// Whether another command has changed the topology since this one read it.
+    fn is_outdated(&self) -> bool {
+        files::read(&self.dir.join(TOPOLOGY)).is_ok_and(|text| text != self.topology_text)
+    }
+
     /// Restarts the nodes that die, until `shutdown`. Then stops them all.
-    pub(crate) fn supervise(&self, shutdown: &Shutdown) -> anyhow::Result<()> {
+    pub(crate) fn supervise(mut self, shutdown: &Shutdown) -> anyhow::Result<()> {
         self.supervisor().claim()?;
         while !shutdown.is_cancelled() {
             process::reap_children();
+            if self.is_outdated() {
+                self = Self::open(&self.dir).unwrap_or(self);
+            }
             for unit in self.units.iter().filter(|unit| unit.pid.state() == State::Gone) {
                 match self.spawn(unit) {
                     Ok(false) => {}

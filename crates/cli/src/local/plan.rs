@@ -34,13 +34,9 @@ impl Shape {
         };
         let numbered =
             |role, count| (0..count).map(move |n| node(format!("{role}-{n}"), role, None));
-        let members = (0..).take(shards).flat_map(|shard| {
-            (0..SHARD_MEMBERS)
-                .map(move |n| node(format!("catalog-{shard}-{n}"), Role::Catalog, Some(shard)))
-        });
         let mut nodes: Vec<_> = numbered(Role::Gateway, gateways)
             .chain(numbered(Role::Storage, storage))
-            .chain(members)
+            .chain((0..).take(shards).flat_map(members))
             .chain(numbered(Role::Keeper, keepers))
             .collect();
         let ports = ports::claim(dir, nodes.len())?;
@@ -90,10 +86,25 @@ impl Shape {
     }
 }
 
+pub(super) fn members(shard: u32) -> impl Iterator<Item = Node> {
+    (0..SHARD_MEMBERS)
+        .map(move |n| node(format!("catalog-{shard}-{n}"), Role::Catalog, Some(shard)))
+}
+
 /// Here processes fail one by one, so each is a failure domain.
-fn node(name: String, role: Role, shard: Option<u32>) -> Node {
+pub(super) fn node(name: String, role: Role, shard: Option<u32>) -> Node {
     let (machine, domain) = (MACHINE.into(), Some(name.clone()));
-    Node { name, role, machine, port: 0, domain, shard, data_dir: None, settings: None }
+    Node {
+        name,
+        role,
+        machine,
+        port: 0,
+        domain,
+        shard,
+        drain: false,
+        data_dir: None,
+        settings: None,
+    }
 }
 
 fn this_machine(host: String) -> Machine {

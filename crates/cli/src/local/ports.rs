@@ -9,7 +9,7 @@ use std::fs::{self, DirBuilder};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::{DirBuilderExt, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use rand::seq::SliceRandom;
@@ -20,23 +20,32 @@ use crate::deploy::PORTS_PER_NODE;
 const LOWEST: u16 = 10_000;
 const USUAL_EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 
-/// Claims ports for so many `nodes`, and gives the first port of each.
+/// Claims ports for a new cluster of so many `nodes`, and gives the first port of each.
 pub(super) fn claim(cluster: &Path, nodes: usize) -> anyhow::Result<Vec<u16>> {
+    claim_in(&claims_folder(), cluster, nodes, true)
+}
+
+/// Like [`claim`], for a cluster that keeps the ports that it has.
+pub(super) fn claim_more(cluster: &Path, nodes: usize) -> anyhow::Result<Vec<u16>> {
+    claim_in(&claims_folder(), cluster, nodes, false)
+}
+
+fn claims_folder() -> PathBuf {
     let user = rustix::process::getuid().as_raw();
     // Not under $TMPDIR, which may differ between the very processes that have to agree.
     let shared = Some(Path::new("/tmp")).filter(|tmp| tmp.is_dir());
     let parent = shared.map_or_else(std::env::temp_dir, Path::to_owned);
-    claim_in(&parent.join(format!("keelhaul-ports-{user}")), cluster, nodes)
+    parent.join(format!("keelhaul-ports-{user}"))
 }
 
-fn claim_in(claims: &Path, cluster: &Path, nodes: usize) -> anyhow::Result<Vec<u16>> {
+fn claim_in(claims: &Path, cluster: &Path, nodes: usize, afresh: bool) -> anyhow::Result<Vec<u16>> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(claims);
     made.with_context(|| format!("cannot make {}", claims.display()))?;
     let _lock = super::lock(claims)?;
     for claim in fs::read_dir(claims)? {
         let claim = claim?.path();
         // A folder that is being planned afresh has no use for its old ports.
-        if claim.canonicalize().ok().is_none_or(|owner| owner == cluster) {
+        if claim.canonicalize().ok().is_none_or(|owner| afresh && owner == cluster) {
             fs::remove_file(claim)?;
         }
     }
@@ -72,12 +81,12 @@ mod tests {
     fn a_cluster_keeps_its_unbound_ports_until_its_folder_is_deleted() {
         let [claims, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         // Enough that chance alone would make them collide.
-        let taken = claim_in(claims.path(), first.path(), 300).unwrap();
-        let more = claim_in(claims.path(), second.path(), 300).unwrap();
+        let taken = claim_in(claims.path(), first.path(), 300, true).unwrap();
+        let more = claim_in(claims.path(), second.path(), 300, true).unwrap();
         assert!(more.iter().all(|port| !taken.contains(port)));
 
         drop(first);
-        claim_in(claims.path(), second.path(), 1).unwrap();
+        claim_in(claims.path(), second.path(), 1, true).unwrap();
         assert_eq!(fs::read_dir(claims.path()).unwrap().count(), 1);
     }
 }

@@ -16,6 +16,8 @@ use super::process::PidFile;
 use crate::deploy::{self, Node, Topology};
 
 const CATALOG_PROGRAM: &str = "keelhaul-catalog";
+/// In the folder of a node that was added, until it has been formatted. It has never run.
+const UNFORMATTED: &str = "unformatted";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_TAIL_BYTES: u64 = 2000;
 
@@ -90,7 +92,30 @@ impl Unit {
         }
     }
 
-    /// Makes the data folder of a node in a cluster that has never run.
+    /// Makes a clean folder for a node that is about to join the topology.
+    pub(super) fn prepare_home(dir: &Path, node: &Node) -> anyhow::Result<()> {
+        let home = deploy::node_dir(dir, &node.name);
+        if home.exists() {
+            fs::remove_dir_all(&home)?;
+        }
+        fs::create_dir_all(&home)?;
+        Ok(keelhaul_node::files::write(&home.join(UNFORMATTED), "")?)
+    }
+
+    /// Empties the data folder of a stopped node, which may be a mount point, and forgets its runs.
+    pub(super) fn make_new(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.data_dir).into_iter().flatten() {
+            let path = entry?.path();
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        }
+        if self.has_run() { fs::remove_file(self.home.join("pid")) } else { Ok(()) }
+    }
+
+    pub(super) fn has_run(&self) -> bool {
+        self.home.join("pid").exists()
+    }
+
+    /// Makes the data folder of a node in a shard or a cluster that has never run.
     pub(super) fn format(&self) -> anyhow::Result<()> {
         if self.role != Role::Catalog {
             return Ok(fs::create_dir_all(&self.data_dir)?);
@@ -104,6 +129,11 @@ impl Unit {
 
     /// Starts the process in a group of its own, so that it outlives this one and hears no Ctrl-C.
     pub(super) fn spawn(&self) -> anyhow::Result<()> {
+        if self.home.join(UNFORMATTED).exists() {
+            self.format()?;
+            fs::remove_file(self.home.join(UNFORMATTED))?;
+            File::open(&self.home)?.sync_all()?;
+        }
         let child = self.command()?.process_group(0).spawn();
         let mut child = child.with_context(|| format!("cannot start {}", self.name))?;
         // A process that no file names could never be stopped.

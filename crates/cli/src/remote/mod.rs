@@ -1,6 +1,7 @@
 //! What the client commands share: finding the cluster, naming things, and reporting.
 
 pub(crate) mod batch;
+pub(crate) mod change;
 pub(crate) mod output;
 mod url;
 

@@ -107,7 +107,7 @@ impl RawPut {
         page.extend(Self::BODY);
         let tls = tls::client_config(&trust, None).unwrap();
         let dialer = Dialer { tls, budget, config: mux::Config::default() };
-        let hello = Hello { token: config.token, label: String::new() }.encode_to_vec().into();
+        let hello = Hello { token: config.token, ..Hello::default() }.encode_to_vec().into();
         let (connection, _) =
             dialer.dial(&config.gateways[0], "gateway.keelhaul", hello).await.unwrap();
 

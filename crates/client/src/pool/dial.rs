@@ -1,8 +1,6 @@
 //! Finding gateways and shaking hands with them.
 
 use std::net::SocketAddr;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,18 +27,13 @@ const PING_AFTER: Duration = Duration::from_millis(250);
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The next position round the list of gateways. It starts at random, and clients in one process
-/// take turns from there, as the connections of one larger pool would.
-static NEXT_POSITION: LazyLock<AtomicUsize> =
-    LazyLock::new(|| AtomicUsize::new(rand::random::<u16>().into()));
-
 pub(super) struct Directory {
     pub(super) gateways: Mutex<Gateways>,
     /// The configured gateways that are DNS names.
     names: Vec<String>,
-    discover: bool,
+    pub(super) discover: bool,
     dialer: Dialer,
-    hello: Bytes,
+    hello: Hello,
 }
 
 /// Why a dial failed.
@@ -56,11 +49,11 @@ impl Directory {
             .and_then(|trust| tls::client_config(&trust, None))
             .map_err(|error| invalid_file(&config.ca, error))?;
         let mux_config = mux::Config { ping_after: PING_AFTER, ..mux::Config::default() };
-        let hello = Hello { token: config.token.clone(), label: config.label.clone() };
+        let hello = Hello { token: config.token.clone(), label: config.label.clone(), homes: 0 };
 
         let (addresses, names): (Vec<_>, _) =
             config.gateways.iter().cloned().partition(|text| text.parse::<SocketAddr>().is_ok());
-        let first = NEXT_POSITION.fetch_add(config.connections, Relaxed);
+        let first = rand::random::<u16>().into();
         let mut gateways = Gateways::new(config.connections, first);
         gateways.configure(addresses);
         Ok(Self {
@@ -68,7 +61,7 @@ impl Directory {
             names,
             discover: config.discover,
             dialer: Dialer { tls, budget, config: mux_config },
-            hello: hello.encode_to_vec().into(),
+            hello,
         })
     }
 
@@ -88,8 +81,10 @@ impl Directory {
 
     /// Connects to one gateway, and records how it went.
     pub(super) async fn dial(&self, place: usize, address: Address) -> Result<Link, Refusal> {
+        let homes = if self.discover { self.gateways.lock().homes_wanted(place) } else { 0 };
+        let hello = Bytes::from(Hello { homes, ..self.hello.clone() }.encode_to_vec());
         // Boxed, so that a connection's task does not keep room for a handshake all its life.
-        let dialled = Box::pin(self.dialer.dial(&address, GATEWAY_NAME, self.hello.clone())).await;
+        let dialled = Box::pin(self.dialer.dial(&address, GATEWAY_NAME, hello)).await;
         let welcomed = dialled
             .map_err(dial_fault)
             .and_then(|(connection, welcome)| Ok((connection, Welcome::decode(welcome)?)));
@@ -98,7 +93,10 @@ impl Directory {
             Ok((connection, welcome)) => {
                 gateways.answered(&address);
                 if self.discover {
-                    gateways.learn(&address, welcome.gateways);
+                    gateways.learn(&address, welcome.gateways.clone());
+                }
+                if homes > 0 {
+                    gateways.take_homes(&welcome.gateways);
                 }
                 let (gateway, welcomed_ms) = (welcome.gateway.into(), welcome.time_ms);
                 let welcomed_at = Instant::now();

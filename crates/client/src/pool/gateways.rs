@@ -1,7 +1,7 @@
 //! Which gateways there are, and which one each place in the pool should dial. No I/O.
 //!
-//! Each place has a *home*. Homes are dealt round the list of gateways, so connections spread
-//! evenly. A place whose home is down stays elsewhere and keeps trying to return, which is how a
+//! Each place has a *home*. Homes are dealt round the list of gateways, by the first gateway that
+//! the client meets, so the connections of all clients together spread evenly. A place whose home is down stays elsewhere and keeps trying to return, which is how a
 //! gateway gets its share back (P6.c) without anything ever moving for another reason.
 
 use std::sync::Arc;
@@ -23,8 +23,9 @@ pub(super) struct Gateways {
     /// In order of address, so that all clients deal from the same list.
     known: Vec<Gateway>,
     places: Vec<Place>,
-    /// Where this client starts to deal.
+    /// Where this client starts to deal for itself, until a gateway has.
     first: usize,
+    was_dealt: bool,
     has_learned: bool,
 }
 
@@ -48,7 +49,7 @@ struct Place {
 impl Gateways {
     pub(super) fn new(places: usize, first: usize) -> Self {
         let places = vec![Place::default(); places];
-        Self { known: Vec::new(), places, first, has_learned: false }
+        Self { known: Vec::new(), places, first, was_dealt: false, has_learned: false }
     }
 
     /// Adds addresses from the config, or from the DNS names in it.
@@ -69,6 +70,19 @@ impl Gateways {
         }
         let is_first = !std::mem::replace(&mut self.has_learned, true);
         self.share_out(&added, is_first);
+    }
+
+    /// How many homes `place` should ask a gateway for. One place asks for all, once.
+    pub(super) fn homes_wanted(&self, place: usize) -> u32 {
+        if place == 0 && !self.was_dealt { self.places.len() as u32 } else { 0 }
+    }
+
+    /// Takes the homes that a gateway dealt, from a list that has been [learnt](Self::learn).
+    pub(super) fn take_homes(&mut self, addresses: &[String]) {
+        self.was_dealt = true;
+        for (place, address) in self.places.iter_mut().zip(addresses.iter().cycle()) {
+            place.home = Some(address.as_str().into());
+        }
     }
 
     /// Returns the addresses that have become members.
@@ -206,6 +220,16 @@ mod tests {
     fn connections_spread_over_gateways_that_were_only_learned_of() {
         let dialled = dial_all(&mut farm(40));
         assert_eq!(tally(&dialled).into_values().collect::<Vec<_>>(), [60; 40]);
+    }
+
+    #[test]
+    fn homes_that_a_gateway_dealt_outlast_later_welcomes() {
+        let mut gateways = farm(40).remove(0);
+        assert_eq!([0, 1].map(|place| gateways.homes_wanted(place)), [4, 0]);
+        gateways.take_homes(&cluster(40)[17..]);
+        gateways.learn(&cluster(1)[0], cluster(40));
+        assert_eq!(gateways.homes_wanted(0), 0);
+        assert!(dial_all(&mut [gateways]).iter().map(|it| &**it).eq(&cluster(21)[17..]));
     }
 
     #[test]

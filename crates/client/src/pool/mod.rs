@@ -13,7 +13,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_model::ErrorKind;
 use keelhaul_mux::{Budget, Connection, Open, Stream};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -30,6 +30,8 @@ pub(crate) struct Pool {
     observer: Option<Arc<dyn Observer>>,
     /// Wakes waiters when a place gets a connection, or fails to.
     changed: Notify,
+    /// Set when a gateway has dealt the places their homes.
+    dealt: SetOnce<()>,
     /// Why the last round of dials failed, unless a dial has succeeded since.
     dial_error: Mutex<Option<Error>>,
     /// Held by the first of the attempts that wait for any free slot. It is fair, so the rest
@@ -88,6 +90,7 @@ impl Pool {
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
+            dealt: SetOnce::new(),
             dial_error: Mutex::new(None),
             turn: tokio::sync::Mutex::new(()),
             waiting: AtomicUsize::new(0),

@@ -32,6 +32,9 @@ const RETURN_EVERY: Duration = Duration::from_secs(2);
 /// gateways that have joined.
 const RENEW_AFTER: Duration = Duration::from_secs(600);
 
+/// How long a new client waits to learn its homes, and to reach the first, before it makes do.
+const DEAL_PATIENCE: Duration = Duration::from_millis(500);
+
 /// A connection that ends sooner than this counts as a failed dial.
 const SHORT_LIVED: Duration = Duration::from_millis(500);
 
@@ -49,7 +52,7 @@ struct Keeper<'a> {
 impl Keeper<'_> {
     async fn supply(self) {
         self.pool.directory.look_up_names().await;
-        let mut next = self.connect(None).await;
+        let mut next = self.connect_first().await;
         let mut short_lives = 0;
         loop {
             let link = self.publish(next);
@@ -78,6 +81,26 @@ impl Keeper<'_> {
                     self.connect(None).await
                 }
             };
+        }
+    }
+
+    /// The first place learns where all belong, and the others wait a little to hear it. A
+    /// connection made elsewhere would go home later, but its stalled streams would stay behind.
+    async fn connect_first(self) -> Link {
+        let Pool { directory, dealt, .. } = self.pool;
+        if directory.discover && self.index > 0 {
+            let _ = timeout(DEAL_PATIENCE, dealt.wait()).await;
+        }
+        let link = self.connect(None).await;
+        if !directory.discover || self.index > 0 {
+            return link;
+        }
+        let _ = dealt.set(());
+        let home = directory.gateways.lock().home(self.index);
+        let Some(home) = home.filter(|home| *home != link.address) else { return link };
+        match timeout(DEAL_PATIENCE, directory.dial(self.index, home)).await {
+            Ok(Ok(at_home)) => at_home,
+            _ => link,
         }
     }
 

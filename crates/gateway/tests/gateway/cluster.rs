@@ -136,7 +136,7 @@ impl Cluster {
     pub(crate) async fn dial(&self, token: &str) -> Result<Peer, keelhaul_mux::Error> {
         let mut dialer = self.inspector.dialer(keelhaul_mux::Config::default());
         dialer.budget = Budget::new(1 << 30);
-        let hello = Hello { token: token.to_owned(), label: String::new() }.encode_to_vec();
+        let hello = Hello { token: token.to_owned(), ..Hello::default() }.encode_to_vec();
         let address = self.gateway.to_string();
         let (connection, _) = dialer.dial(&address, "gateway.keelhaul", hello.into()).await?;
         Ok(Peer { connection, budget: dialer.budget })

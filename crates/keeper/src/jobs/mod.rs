@@ -7,6 +7,7 @@ mod marks;
 mod multipart;
 mod place;
 mod repair;
+mod reshard;
 mod restore;
 mod sweep;
 mod watch;
@@ -37,6 +38,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, place::Place::new(observations.clone())),
         run(keeper, audit::Audit { observations: observations.clone() }),
         run(keeper, repair::Repair::new(observations)),
+        run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),
         run(keeper, collect::Expire::default()),
         run(keeper, multipart::Multiparts::default()),
@@ -65,6 +67,17 @@ async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {
             }
         };
         tokio::time::sleep(rest).await;
+    }
+}
+
+/// Lets a fault test end a debug build's keeper at this very line, once: by putting a file of this
+/// name in the folder that `KEELHAUL_CRASH_POINTS` names.
+fn crash_point(name: impl std::fmt::Display) {
+    if cfg!(debug_assertions)
+        && let Some(folder) = std::env::var_os("KEELHAUL_CRASH_POINTS")
+        && std::fs::remove_file(std::path::Path::new(&folder).join(name.to_string())).is_ok()
+    {
+        std::process::exit(1);
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::Job;
 use super::watch::{Observation, Observations};
 use crate::placement::{self, Standing};
-use crate::{Config, Error, Keeper};
+use crate::{Config, Error, Keeper, roster};
 
 /// More than one round can add, so that a single late answer changes nothing.
 const DOWN_AFTER: Duration = Duration::from_millis(2500);
@@ -29,7 +29,8 @@ impl Place {
     }
 
     fn update(&mut self, map: &mut ClusterMap, seen: &Observation, config: &Config) {
-        placement::enrol(map, &config.roster);
+        config.roster.enrol(map);
+        roster::see_off(map);
         let mut standings = HashMap::new();
         for node in &mut map.storage_nodes {
             // A new leader has heard little silence yet. That is no reason to say a node is up.
@@ -52,7 +53,7 @@ impl Place {
         if is_broken || status.health() == Health::Failing {
             self.failing.insert(node.id, (status.incarnation, since));
         }
-        if is_broken || config.roster.storage.get(&node.name).is_some_and(|listed| listed.drain) {
+        if is_broken || node.draining {
             Standing::Draining
         } else if status.map_epoch > 0 && status.health() == Health::Good {
             Standing::Fit

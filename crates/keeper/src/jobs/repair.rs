@@ -1,6 +1,6 @@
 //! Chooses which groups to restore, worst first.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,9 +43,8 @@ impl Repair {
         self.waiting = seen.survey.sightings().into_iter().filter(needs_work).collect();
         keeper.metrics.groups_to_repair.set(self.waiting.len() as i64);
         self.resting.retain(|_, until| *until > Instant::now());
-        self.waiting.retain(|Sighting { number, .. }| {
-            !self.resting.contains_key(number) && !self.running.values().any(|it| it == number)
-        });
+        let busy: HashSet<_> = self.resting.keys().chain(self.running.values()).collect();
+        self.waiting.retain(|sighting| !busy.contains(&sighting.number));
         self.waiting.sort_by_key(|sighting| std::cmp::Reverse(full_holders(sighting)));
     }
 }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::Instant;
 
+use super::crash_point;
 use crate::compare::Comparison;
 use crate::survey::{Sighting, ids};
 use crate::walk::Copies;
@@ -44,6 +45,9 @@ impl Restore {
         let (fleet, number) = (&self.keeper.fleet, self.sighting.number);
         let (members, holders) = (ids(&self.sighting.members), ids(self.sighting.holders()));
         let fenced = if self.sighting.is_moving() { Some(self.fence().await) } else { None };
+        if fenced.is_some() {
+            crash_point("GroupFenced");
+        }
 
         let is_short = |copies: &Copies| {
             members.iter().any(|&node| !copies.is_intact_on(node))
@@ -59,7 +63,9 @@ impl Restore {
         if !(whole && fenced.can_finish_move()) {
             return Ok(false);
         }
+        crash_point("GroupCopied");
         self.retire_leavers().await?;
+        crash_point("GroupRetired");
         // If this is cut short, the rest are strays, and get the same treatment again.
         let outsiders = ids(fenced.leavers.iter().chain(&fenced.strays)).into_iter();
         try_join_all(outsiders.map(|node| fleet.drop_group(node, number, fenced.group.epoch)))
@@ -146,12 +152,18 @@ impl Restore {
     /// Takes the leavers off the map, unless the group has moved again since it was sighted.
     async fn retire_leavers(&self) -> Result<(), Error> {
         let Sighting { number, group: sighted, .. } = &self.sighting;
-        let retire = self.keeper.edit_map(|map| match map.groups.get_mut(*number as usize) {
-            Some(group) if group.epoch == sighted.epoch => {
-                group.leavers.clear();
-                Ok(())
+        self.keeper.moved.lock().insert(*number, sighted.epoch);
+        // Whoever has the turn retires all that wait, so many moves end in few changes of the map.
+        let retire = self.keeper.edit_map(|map| {
+            for (&number, &epoch) in &*self.keeper.moved.lock() {
+                if let Some(group) =
+                    map.groups.get_mut(number as usize).filter(|it| it.epoch == epoch)
+                {
+                    group.leavers.clear();
+                }
             }
-            _ => Err(Error::Moved),
+            let now = map.groups.get(*number as usize);
+            now.filter(|group| group.epoch == sighted.epoch).map(drop).ok_or(Error::Moved)
         });
         retire.await
     }

@@ -1,0 +1,98 @@
+//! Changing a running cluster, through a gateway: what `admin` and `cluster` commands share.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use keelhaul_client::Client;
+use keelhaul_node::{Role, files};
+use serde::Deserialize;
+
+use crate::deploy::{self, Node, Topology};
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// The part of a keeper's report that says whether it is safe to go on.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Report {
+    problems: Vec<String>,
+    roster_revision: u64,
+    changes: Vec<String>,
+}
+
+/// Gives the cluster the roster that was generated into `dir`. Returns its revision.
+pub(crate) async fn apply(client: &Client, dir: &Path) -> anyhow::Result<u64> {
+    let roster = deploy::roster(dir)?.context("there is no roster: run `keelhaul generate`")?;
+    let cluster_id = files::read(&dir.join("cluster-id"))?;
+    client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&roster)?).await?;
+    Ok(roster.revision)
+}
+
+/// Waits until all the moves that a roster calls for have ended.
+pub(crate) async fn await_settled(client: &Client, revision: u64) -> anyhow::Result<()> {
+    await_nothing(client, |report| match report.roster_revision >= revision {
+        true => report.changes,
+        false => vec!["no keeper that answers has the roster".to_owned()],
+    })
+    .await
+}
+
+/// Waits until any one failure domain may be stopped.
+pub(crate) async fn await_healthy(client: &Client) -> anyhow::Result<()> {
+    await_nothing(client, |report| report.problems).await
+}
+
+/// Waits until `obstacles` finds none in a report, and meanwhile shows them.
+async fn await_nothing(
+    client: &Client,
+    obstacles: impl Fn(Report) -> Vec<String>,
+) -> anyhow::Result<()> {
+    let mut shown = Vec::new();
+    loop {
+        let report = client.admin_status().await?;
+        let obstacles = obstacles(serde_json::from_str(&report).context("a bad report")?);
+        if obstacles.is_empty() {
+            return Ok(());
+        }
+        if obstacles != shown {
+            eprintln!("waiting: {}", obstacles.join("; "));
+            shown = obstacles;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// Calls `restart` on all nodes from the one called `from`, some at a time, and waits for health
+/// before each batch and after the last.
+pub(crate) async fn restart_in_turn(
+    client: &Client,
+    topology: &Topology,
+    from: Option<&str>,
+    restart: impl Fn(&[&Node]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let batches = batches(topology);
+    let is_first = |batch: &Vec<&Node>| from.is_none_or(|it| batch.iter().any(|n| n.name == it));
+    let first = batches.iter().position(is_first).context("there is no such node")?;
+    for batch in &batches[first..] {
+        await_healthy(client).await?;
+        let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();
+        eprintln!("restarting {}", names.join(" "));
+        restart(batch)?;
+    }
+    await_healthy(client).await
+}
+
+/// A domain has at most one copy of a chunk and one member of a shard, so its nodes of those roles
+/// go together. Nothing keeps gateways or keepers apart, so they go one by one.
+fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
+    let mut batches = Vec::new();
+    for role in [Role::Catalog, Role::Storage] {
+        let mut nodes: Vec<_> = topology.of(role).collect();
+        nodes.sort_by_key(|node| topology.domain(node));
+        let domains = nodes.chunk_by(|a, b| topology.domain(a) == topology.domain(b));
+        batches.extend(domains.map(<[_]>::to_vec));
+    }
+    batches.extend(topology.of(Role::Keeper).chain(topology.of(Role::Gateway)).map(|it| vec![it]));
+    batches
+}

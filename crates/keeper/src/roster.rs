@@ -1,0 +1,199 @@
+//! Which nodes the cluster should have, and how the map comes to say so.
+//!
+//! A roster reaches a keeper in its config, or from `keelhaul admin apply`. All that it means is
+//! written into the map at once, with its revision, so keepers whose configs are older can neither
+//! forget nor undo it. The jobs then move data until the map has nothing left that is to go.
+
+use std::collections::{BTreeMap, HashSet};
+
+use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, StorageNode};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The nodes of a cluster, by name. The first keeper to start makes the cluster map from its own.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    /// Rises with every change.
+    #[serde(default)]
+    pub revision: u64,
+    /// Of each chunk: 3 in a cluster, 1 in the single-process server. It cannot be changed.
+    pub copies: usize,
+    /// The addresses of each catalog shard's members, the root first. A shard that is dropped from
+    /// the end must run until its keys have moved.
+    #[serde(default)]
+    pub shards: Vec<Vec<String>>,
+    /// Their addresses.
+    pub gateways: BTreeMap<String, String>,
+    /// Their addresses.
+    pub keepers: BTreeMap<String, String>,
+    /// One that is left out is drained, and then forgotten.
+    pub storage: BTreeMap<String, Storage>,
+}
+
+/// A storage node in a [`Roster`].
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Storage {
+    /// `host:port`.
+    pub address: String,
+    /// No two copies of a chunk go to nodes that share this.
+    pub domain: String,
+    /// Move its groups to other nodes, and give it no more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drain: bool,
+}
+
+impl Roster {
+    /// Fails unless this can be the next roster of the cluster that has `map`.
+    pub(crate) fn check(&self, map: &ClusterMap) -> Result<(), Error> {
+        let staying = self.storage.values().filter(|node| !node.drain);
+        let domains: HashSet<_> = staying.map(|node| &node.domain).collect();
+        let copies = map.groups.first().map_or(self.copies, |group| group.members.len());
+        let problem = if self.revision < map.roster_revision {
+            format!("it is revision {}, and {} is in force", self.revision, map.roster_revision)
+        } else if self.copies != copies {
+            format!("the cluster keeps {copies} copies, and that cannot be changed")
+        } else if domains.len() < copies {
+            format!("{copies} copies need {copies} failure domains")
+        } else if self.gateways.is_empty() || self.keepers.is_empty() {
+            "a cluster needs a gateway and a keeper".to_owned()
+        } else if self.shards.iter().any(Vec::is_empty) {
+            "a shard has no members".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Error::Roster(problem))
+    }
+
+    /// Brings the map's nodes into line with this roster, unless it has had a later one.
+    pub(crate) fn enrol(&self, map: &mut ClusterMap) {
+        if self.revision < map.roster_revision {
+            return;
+        }
+        map.roster_revision = self.revision;
+        let gateways = self.gateways.clone().into_iter();
+        map.gateways = gateways.map(|(name, address)| Gateway { name, address }).collect();
+        let keepers = self.keepers.clone().into_iter();
+        map.keepers = keepers.map(|(name, address)| cluster::Keeper { name, address }).collect();
+        self.enrol_shards(&mut map.shards);
+        self.enrol_storage(map);
+    }
+
+    fn enrol_shards(&self, shards: &mut Vec<Shard>) {
+        let added = shards.len() as u32..self.shards.len() as u32;
+        shards.extend(added.map(|id| Shard { id, ..Shard::default() }));
+        for (index, shard) in shards.iter_mut().enumerate() {
+            shard.leaving = index >= self.shards.len().max(1);
+            if let Some(endpoints) = self.shards.get(index) {
+                shard.endpoints.clone_from(endpoints);
+            }
+        }
+    }
+
+    fn enrol_storage(&self, map: &mut ClusterMap) {
+        let known: HashSet<_> = map.storage_nodes.iter().map(|node| node.name.clone()).collect();
+        let highest = map.storage_nodes.iter().map(|node| node.id).max().unwrap_or(0);
+        map.last_storage_id = map.last_storage_id.max(highest);
+        for name in self.storage.keys().filter(|name| !known.contains(*name)) {
+            map.last_storage_id += 1;
+            let (id, name) = (map.last_storage_id, name.clone());
+            map.storage_nodes.push(StorageNode { id, name, ..StorageNode::default() });
+        }
+        for node in &mut map.storage_nodes {
+            let listed = self.storage.get(&node.name);
+            (node.leaving, node.draining) = (listed.is_none(), listed.is_none_or(|it| it.drain));
+            if let Some(listed) = listed {
+                node.address.clone_from(&listed.address);
+                node.domain.clone_from(&listed.domain);
+            }
+        }
+    }
+}
+
+/// Takes off the map the storage nodes and shards that are leaving, once nothing is left on them.
+pub(crate) fn see_off(map: &mut ClusterMap) {
+    if map.storage_nodes.iter().any(|node| node.leaving) {
+        let holders = holders(map);
+        map.storage_nodes.retain(|node| !node.leaving || holders.contains(&node.id));
+    }
+    let is_empty = |shard: &mut Shard| map.ranges.iter().all(|range| range.shard != shard.id);
+    while map.range_move.is_none() && map.shards.pop_if(|it| it.leaving && is_empty(it)).is_some() {
+    }
+}
+
+/// What remains to be done before the cluster is as its roster says, for people.
+pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<String> {
+    let mut changes = Vec::new();
+    let holders = holders(map);
+    let draining =
+        |node: &&StorageNode| node.leaving || node.draining && holders.contains(&node.id);
+    changes
+        .extend(map.storage_nodes.iter().filter(draining).map(|it| format!("{} drains", it.name)));
+    if groups_are_due || map.groups.iter().any(|group| !group.leavers.is_empty()) {
+        changes.push("groups are moving".to_owned());
+    }
+    if let Some(range_move) = &map.range_move {
+        changes.push(format!("a key range is moving to shard {}", range_move.destination));
+    }
+    for Shard { id, leaving, .. } in &map.shards {
+        if *leaving {
+            changes.push(format!("shard {id} drains"));
+        } else if map.ranges.iter().all(|range| range.shard != *id) {
+            changes.push(format!("shard {id} has no keys yet"));
+        }
+    }
+    changes
+}
+
+/// The storage nodes that have a part in any group.
+fn holders(map: &ClusterMap) -> HashSet<u32> {
+    map.groups
+        .iter()
+        .flat_map(|group| group.members.iter().chain(&group.leavers))
+        .copied()
+        .collect()
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::placement::first_map;
+
+    /// Node `n` is in domain `n % domains`.
+    pub(crate) fn roster(nodes: usize, domains: usize) -> Roster {
+        let node = |n: usize| {
+            let domain = (n % domains).to_string();
+            (format!("s{n:04}"), Storage { address: String::new(), domain, drain: false })
+        };
+        let one = BTreeMap::from([("one".to_owned(), String::new())]);
+        let (gateways, keepers, storage) = (one.clone(), one, (0..nodes).map(node).collect());
+        Roster { revision: 1, copies: 3, shards: Vec::new(), gateways, keepers, storage }
+    }
+
+    #[test]
+    fn an_older_roster_undoes_nothing() {
+        let mut map = first_map("c", &roster(4, 4)).unwrap();
+        Roster { revision: 2, ..roster(5, 5) }.enrol(&mut map);
+        let grown = map.clone();
+        roster(4, 4).enrol(&mut map);
+        assert_eq!(map, grown);
+        assert!(roster(4, 4).check(&map).is_err());
+        assert!(Roster { revision: 3, ..roster(4, 2) }.check(&map).is_err());
+    }
+
+    #[test]
+    fn a_node_is_forgotten_only_when_it_holds_nothing_and_its_id_is_not_used_again() {
+        let mut map = first_map("c", &roster(4, 4)).unwrap();
+        roster(3, 4).enrol(&mut map);
+        map.groups.iter_mut().for_each(|group| group.members = vec![1, 2, 3]);
+        map.groups[0].leavers.push(4);
+        see_off(&mut map);
+        assert_eq!(map.storage_nodes.len(), 4);
+        map.groups[0].leavers.clear();
+        see_off(&mut map);
+        roster(4, 4).enrol(&mut map);
+        assert_eq!(map.storage_nodes.iter().map(|node| node.id).collect::<Vec<_>>(), [1, 2, 3, 5]);
+    }
+}
