@@ -3,6 +3,7 @@ package keelhaul
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"iter"
 	"time"
 
@@ -48,7 +49,12 @@ func (c *Client) Buckets(ctx context.Context) iter.Seq2[BucketInfo, error] {
 		list := &pb.ListBuckets{}
 		for page := (&pb.BucketPage{More: true}); page.More; {
 			request := &pb.Request{Operation: &pb.Request_ListBuckets{ListBuckets: list}}
-			err := c.begin(ctx, "list buckets", "", "", request).fetch(func(body []byte) error { return decode(body, page) })
+			err := c.begin(ctx, "list buckets", "", "", request).fetch(func(body []byte) error {
+				if err := decode(body, page); err != nil || !page.More || len(page.Buckets) > 0 {
+					return err
+				}
+				return fmt.Errorf("%w: an empty page has more after it", ErrCorrupt) // O-51
+			})
 			if err != nil {
 				yield(BucketInfo{}, err)
 				return

@@ -32,8 +32,8 @@ type Config struct {
 	// Timeout is how long an operation may go without progress. The default is 30 seconds. Time
 	// spent waiting for the caller to read or write does not count.
 	Timeout time.Duration
-	// Discover lets the client also use the gateways that those in Gateways name.
-	Discover bool
+	// NoDiscovery keeps the client to Gateways, rather than adding those that they name.
+	NoDiscovery bool
 }
 
 const minMemory = 256 << 10
@@ -51,14 +51,14 @@ func LoadConfig(path string) (Config, error) {
 }
 
 func readConfig(path string) (Config, error) {
-	var file struct {
+	file := struct {
 		Gateways         []string
 		CA, Token, Label string
 		Connections      int
 		Memory           size
 		Timeout          duration
 		Discover         bool
-	}
+	}{Discover: true}
 	meta, err := toml.DecodeFile(path, &file)
 	if err != nil {
 		return Config{}, err
@@ -75,7 +75,7 @@ func readConfig(path string) (Config, error) {
 	ca, err := os.ReadFile(file.CA)
 	return Config{
 		Gateways: file.Gateways, CA: ca, Token: file.Token, Label: file.Label, Connections: file.Connections,
-		Memory: int64(file.Memory), Timeout: time.Duration(file.Timeout), Discover: file.Discover,
+		Memory: int64(file.Memory), Timeout: time.Duration(file.Timeout), NoDiscovery: !file.Discover,
 	}, err
 }
 

@@ -48,7 +48,7 @@ func TestP4dAGatewayFailsInMidDownload(t *testing.T) {
 	} {
 		t.Run(kind, func(t *testing.T) {
 			// The client knows of the other gateway only from this one.
-			s := newStore(t, oneConnection, func(c *keelhaul.Config) { c.Gateways, c.Discover = c.Gateways[:1], true })
+			s := newStore(t, oneConnection, func(c *keelhaul.Config) { c.Gateways = c.Gateways[:1] })
 			s.put("a", data)
 			r, got := must(s.Get(t.Context(), s.bucket, "a", nil)), new(bytes.Buffer)
 			defer r.Close()

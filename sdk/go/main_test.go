@@ -69,7 +69,7 @@ func memory(bytes int64) func(*keelhaul.Config) {
 
 func through(t testing.TB, tap testcluster.Tap) func(*keelhaul.Config) {
 	return func(config *keelhaul.Config) {
-		config.Gateways = []string{cluster.Relay(t, config.Gateways[0], tap)}
+		config.Gateways, config.NoDiscovery = []string{cluster.Relay(t, config.Gateways[0], tap)}, true
 	}
 }
 

@@ -81,10 +81,11 @@ func TestMetadataConditionsCopyAndDelete(t *testing.T) {
 	create := &keelhaul.PutOptions{Metadata: metadata, If: keelhaul.IfAbsent()}
 	first := must(s.PutBytes(ctx, s.bucket, "a", []byte("one"), create))
 	expectFailure(t, errorOf(s.PutBytes(ctx, s.bucket, "a", nil, create)), keelhaul.ErrConditionFailed)
-	first.Metadata = metadata
-	if info := must(s.Stat(ctx, s.bucket, "a", nil)); !reflect.DeepEqual(info, first) {
+	first.Metadata, first.ETag = metadata, must(s.Stat(ctx, s.bucket, "a", nil)).ETag
+	if info := must(s.Stat(ctx, s.bucket, "a", &keelhaul.StatOptions{If: keelhaul.IfETag(first.ETag)})); !reflect.DeepEqual(info, first) {
 		t.Errorf("got %+v, want %+v", info, first)
 	}
+	expectFailure(t, errorOf(s.Delete(ctx, s.bucket, "a", &keelhaul.DeleteOptions{If: keelhaul.IfETag("x")})), keelhaul.ErrConditionFailed)
 	unchanged := keelhaul.IfNotVersion(first.Version)
 	expectFailure(t, errorOf(s.Stat(ctx, s.bucket, "a", &keelhaul.StatOptions{If: unchanged})), keelhaul.ErrConditionFailed)
 	expectFailure(t, errorOf(s.Get(ctx, s.bucket, "a", &keelhaul.GetOptions{If: unchanged})), keelhaul.ErrConditionFailed)
@@ -246,11 +247,11 @@ func TestConfigFiles(t *testing.T) {
 		}
 		return config, ours
 	}
-	got := must(load("label = 'l'\nconnections = 2\nmemory = '2.5MiB'\ntimeout = '2m'\ndiscover = true"))
-	if got.Label != "l" || got.Connections != 2 || got.Memory != 5*mib/2 || got.Timeout != 2*time.Minute || !got.Discover {
+	got := must(load("label = 'l'\nconnections = 2\nmemory = '2.5MiB'\ntimeout = '2m'\ndiscover = false"))
+	if got.Label != "l" || got.Connections != 2 || got.Memory != 5*mib/2 || got.Timeout != 2*time.Minute || !got.NoDiscovery {
 		t.Errorf("got %+v", got)
 	}
-	if got := must(load("memory = 8000000")); got.Memory != 8e6 || got.Discover {
+	if got := must(load("memory = 8000000")); got.Memory != 8e6 || got.NoDiscovery {
 		t.Errorf("got %+v", got)
 	}
 	if slices.ContainsFunc([]string{"colour = 1", "memory = 'much'", "timeout = 3"}, func(bad string) bool { return errorOf(load(bad)) == nil }) {

@@ -190,7 +190,7 @@ func (p *pool) dial(g *gateway) {
 	}
 	g.failures = 0
 	p.clockOffset.Store(int64(welcome.TimeMs) - time.Now().UnixMilli())
-	if p.config.Discover {
+	if !p.config.NoDiscovery {
 		p.learn(welcome.Gateways)
 	}
 	p.connections = slices.DeleteFunc(p.connections, func(c connection) bool { return !c.State().Usable })

@@ -1,8 +1,11 @@
 package keelhaul
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
+	"keelhaul/sdk/go/internal/checksum"
 	"keelhaul/sdk/go/internal/pb"
 )
 
@@ -15,6 +18,8 @@ type ObjectInfo struct {
 	Checksum uint64
 	// Modified is by a gateway's clock, and says nothing about the order of writes.
 	Modified time.Time
+	// ETag is what HTTP calls the bytes, without quotes. It is left empty in the result of a write.
+	ETag string
 	// Metadata is left empty in lists, and in the result of a write.
 	Metadata
 }
@@ -56,6 +61,11 @@ func IfVersion(version uint64) Condition {
 // IfNotVersion holds if the object does not exist, or has another version.
 func IfNotVersion(version uint64) Condition {
 	return Condition{&pb.Condition{Test: &pb.Condition_NotVersion{NotVersion: version}}}
+}
+
+// IfETag holds if the object exists and has this ETag.
+func IfETag(etag string) Condition {
+	return Condition{&pb.Condition{Test: &pb.Condition_Etag{Etag: checksum.Prefix{}.Add([]byte(etag)).Sum}}}
 }
 
 // Range selects some of an object's bytes. The zero Range selects all. One that reaches past the
@@ -107,10 +117,12 @@ func infoFrom(wire *pb.ObjectInfo) ObjectInfo {
 		Size:     int64(wire.GetSize()),
 		Checksum: wire.GetChecksum(),
 		Modified: time.UnixMilli(int64(wire.GetModifiedMs())),
+		ETag:     cmp.Or(wire.GetTag().GetEtag(), fmt.Sprintf("%016x%016x-1", wire.GetChecksum(), wire.GetSize())), // O-59
 		Metadata: Metadata{wire.GetMetadata().GetContentType(), wire.GetMetadata().GetAttributes()},
 	}
 }
 
 func infoOfWrite(wire *pb.Written) ObjectInfo {
-	return infoFrom(&pb.ObjectInfo{Version: wire.Version, Size: wire.Size, Checksum: wire.Checksum, ModifiedMs: wire.ModifiedMs})
+	modified := time.UnixMilli(int64(wire.ModifiedMs))
+	return ObjectInfo{Version: wire.Version, Size: int64(wire.Size), Checksum: wire.Checksum, Modified: modified}
 }

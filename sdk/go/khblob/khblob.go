@@ -4,8 +4,8 @@
 // Without config, the file is the one that $KEELHAUL_CONFIG names. To share one client among
 // buckets, use [OpenBucket].
 //
-// Keys and metadata are stored as they are, with no escaping. The ETag is the object's version.
-// There is no stored MD5, and no signed URLs.
+// Keys and metadata are stored as they are, with no escaping. There is no stored MD5, and there are
+// no signed URLs.
 //
 // # As
 //
@@ -93,7 +93,7 @@ func (b *bucket) Attributes(ctx context.Context, key string) (*driver.Attributes
 		Metadata:           metadata,
 		ModTime:            info.Modified,
 		Size:               info.Size,
-		ETag:               fmt.Sprintf(`"%d"`, info.Version),
+		ETag:               `"` + info.ETag + `"`,
 		AsFunc:             expose(info),
 	}, nil
 }
