@@ -67,6 +67,30 @@ fn p2_f_a_dead_attempt_is_cleaned_up_and_its_successful_retry_is_not() {
 }
 
 #[test]
+fn p2_f_chunks_that_a_retry_inherited_are_kept_although_their_upload_is_fenced() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    let keyed = |resume| PutOptions { key: Some(Key::new("job-1")), resume, ..Default::default() };
+    cluster.runtime.block_on(async {
+        let mut attempt = cluster.client.upload(BUCKET, "resumed", None, keyed(false));
+        attempt.write(body(1, LONG)).await.unwrap();
+        let checkpoints = || cluster.metric("gateway-0", "keelhaul_checkpoints_total");
+        wait_until("it has a checkpoint", || checkpoints() > 0.0);
+        cluster.kill("gateway-0");
+    });
+    cluster.start_node("gateway-0");
+    let retry = cluster.client.put(BUCKET, "resumed", body(1, LONG), keyed(true));
+    cluster.runtime.block_on(retry).unwrap();
+    cluster.record("resumed", 1, LONG);
+    cluster.wait_healthy();
+
+    // A lone copy from a fenced upload is just what collected garbage looks like.
+    ["storage-1", "storage-2"].iter().for_each(|node| cluster.wipe(node));
+    ["storage-1", "storage-2"].iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
 fn p1_d_an_upload_that_outlives_the_collectors_patience_fails_or_is_whole() {
     let cluster = Harness::start(Cluster::builder().set("keeper.abandon_after=2s"));
     let ending = cluster.runtime.block_on(async {

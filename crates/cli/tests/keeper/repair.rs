@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use keelhaul_testkit::{Cluster, wait_until};
+use serde_json::Value;
 
 use crate::harness::{BUCKET, Harness, MIB, body, files_under, is_whole};
 
@@ -91,10 +92,7 @@ fn a_drained_node_hands_everything_over_while_clients_write() {
         cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
         let drain = "--set=keeper.roster.storage.storage-0.drain=true";
         cluster.run(&["cluster", "up", cluster.dir().to_str().unwrap(), "--detach", drain]);
-        cluster.wait_status("it is empty", |status| {
-            let mut nodes = status["nodes"].as_array().into_iter().flatten();
-            is_whole(status) && nodes.any(|node| node["name"] == "storage-0" && node["chunks"] == 0)
-        });
+        cluster.wait_status("it is empty", |it| is_whole(it) && is_empty(it, "storage-0"));
     });
     cluster.wait_healthy();
     ["storage-0", "storage-1", "storage-2"].iter().for_each(|node| cluster.wipe(node));
@@ -158,4 +156,23 @@ fn p4_f_damaged_copies_are_mended_even_when_no_copy_is_whole() {
     cluster.kill("storage-1");
     cluster.kill("storage-2");
     cluster.verify();
+}
+
+#[test]
+fn p1_b_a_leaver_is_not_emptied_while_it_has_the_only_copies() {
+    let cluster = Harness::start(Cluster::builder());
+    cluster.fill("before", 200);
+    cluster.wait_healthy();
+    cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
+    cluster.wipe("storage-1");
+    cluster.wipe("storage-2");
+    let drain = "--set=keeper.roster.storage.storage-0.drain=true";
+    cluster.run(&["cluster", "up", cluster.dir().to_str().unwrap(), "--detach", drain]);
+    cluster.wait_status("it is empty", |status| is_whole(status) && is_empty(status, "storage-0"));
+    cluster.verify();
+}
+
+fn is_empty(status: &Value, name: &str) -> bool {
+    let mut nodes = status["nodes"].as_array().into_iter().flatten();
+    nodes.any(|node| node["name"] == name && node["chunks"] == 0)
 }
