@@ -16,7 +16,7 @@ import (
 
 const (
 	labelFile    = "keelhaul-catalog.json"
-	labelFormat  = 1
+	labelFormat  = 2
 	etcdFolder   = "member" // etcd's choice
 	damagedAside = "member.damaged"
 

@@ -89,10 +89,11 @@ func (f *front) intercept(
 }
 
 // offered leaves out changes of membership, which would void the rejoin rule,
-// and etcd's own users, which could lock the cluster out.
+// etcd's own users, which could lock the cluster out, and leases, which would
+// delete rows behind the checkedStore's back.
 func offered(method string) bool {
 	return method == pb.Cluster_MemberList_FullMethodName ||
-		!strings.HasPrefix(method, "/etcdserverpb.Cluster/") && !strings.HasPrefix(method, "/etcdserverpb.Auth/")
+		strings.HasPrefix(method, "/etcdserverpb.Maintenance/")
 }
 
 func (f *front) beginReign() context.CancelFunc {

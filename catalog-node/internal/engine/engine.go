@@ -26,17 +26,20 @@ type Engine struct {
 	log    *raft.MemoryStorage
 	links  *links
 	ids    map[string]types.ID
+	damage <-chan error
 }
 
 // Load starts etcd on the data folder, which takes long for a large shard. The
 // run names this process to its peers; peerClient sends requests to them.
 func Load(cfg *config.Config, run string, peerClient http.RoundTripper) (*Engine, error) {
-	server, err := newServer(cfg)
+	hook := &fatalHook{failures: make(chan error, 1)}
+	server, err := newServer(cfg, hook)
 	if err != nil {
 		return nil, fmt.Errorf("etcd cannot load the data folder: %w", err)
 	}
 	inside := internalsOf(server)
 	e := &Engine{cfg: cfg, server: server, node: *inside.node, log: *inside.log, ids: memberIDs(server.Cfg)}
+	e.damage = hook.failures
 	e.links = takeOverLinks(*inside.transport, run)
 	*inside.transport = e.links
 	*inside.peerClient = peerClient
@@ -118,6 +121,13 @@ func (e *Engine) Read(ctx context.Context) error {
 
 // Stopped is closed when etcd has ended.
 func (e *Engine) Stopped() <-chan struct{} { return e.server.StopNotify() }
+
+// Damage yields the first damage that is found after the load. Whatever met it
+// is stuck for good, so the process must end.
+func (e *Engine) Damage() <-chan error { return e.damage }
+
+// Scrub looks for damage until ctx ends.
+func (e *Engine) Scrub(ctx context.Context) { e.server.KV().(*checkedStore).scrub(ctx) }
 
 // HandOver passes leadership, if this member has it, to the follower that has
 // most of the log. It gives up after an election timeout.

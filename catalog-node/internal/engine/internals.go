@@ -7,12 +7,14 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 )
 
-// internals are the four private fields of etcd's server that the guard needs.
-// etcd has no hook between its network and its Raft node, and the alternatives
-// are a fork, or a proxy that decodes and copies every message.
+// internals are the six private fields of etcd's server that the guard needs.
+// etcd has no hook between its Raft node and its network or its store, and the
+// alternatives are a fork, or a proxy that decodes and copies every message.
 //
 // This is the program's only use of unsafe. Fields are found by name and
 // checked by type, so an etcd that moves one fails at once on every start. They
@@ -22,6 +24,8 @@ type internals struct {
 	log        **raft.MemoryStorage
 	transport  *rafthttp.Transporter
 	peerClient *http.RoundTripper
+	store      *mvcc.WatchableKV
+	applier    *apply.UberApplier
 }
 
 func internalsOf(server *etcdserver.EtcdServer) internals {
@@ -32,6 +36,8 @@ func internalsOf(server *etcdserver.EtcdServer) internals {
 		log:        field[*raft.MemoryStorage](raftFields, "raftStorage"),
 		transport:  field[rafthttp.Transporter](raftFields, "transport"),
 		peerClient: field[http.RoundTripper](fields, "peerRt"),
+		store:      field[mvcc.WatchableKV](fields, "kv"),
+		applier:    field[apply.UberApplier](fields, "uberApply"),
 	}
 }
 

@@ -25,9 +25,9 @@ func IsDamage(err error) bool {
 }
 
 // newServer is etcdserver.NewServer, except that it returns the errors over
-// which etcd would panic or exit, on whichever goroutine they arise.
-func newServer(cfg *config.Config) (*etcdserver.EtcdServer, error) {
-	hook := &fatalHook{failures: make(chan error, 1)}
+// which etcd would panic or exit, on whichever goroutine they arise, and that
+// it verifies the rows. Damage that is found later goes to the hook's channel.
+func newServer(cfg *config.Config, hook *fatalHook) (*etcdserver.EtcdServer, error) {
 	loaded := make(chan *etcdserver.EtcdServer, 1)
 	go func() {
 		debug.SetPanicOnFault(true) // A truncated database is a fault on its memory map.
@@ -39,6 +39,7 @@ func newServer(cfg *config.Config) (*etcdserver.EtcdServer, error) {
 		if server, err := etcdserver.NewServer(settings(cfg, newLogger(cfg.Verbose, hook))); err != nil {
 			hook.failures <- err
 		} else {
+			checkRows(server, hook)
 			loaded <- server
 		}
 	}()
@@ -51,6 +52,17 @@ func newServer(cfg *config.Config) (*etcdserver.EtcdServer, error) {
 	}
 }
 
+func checkRows(server *etcdserver.EtcdServer, hook *fatalHook) {
+	inside := internalsOf(server)
+	store := &checkedStore{WatchableKV: server.KV(), damaged: hook.halt}
+	store.adopt(server.Backend())
+	*inside.store = store
+	*inside.applier = server.NewUberApplier()
+}
+
+// unreadableRow has what etcd says when its index names a row that it cannot read.
+var unreadableRow = []string{"range failed to find revision pair", "failed to unmarshal mvccpb.KeyValue"}
+
 // fatalHook is told of etcd's fatal errors, after they have been logged.
 type fatalHook struct {
 	failures chan error
@@ -58,7 +70,7 @@ type fatalHook struct {
 }
 
 func (h *fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
-	if h.loaded.Load() {
+	if h.loaded.Load() && !slices.Contains(unreadableRow, entry.Message) {
 		os.Exit(1) // With no unwinding: after a failed sync nothing more may be written.
 	}
 	err := errors.New(entry.Message)
@@ -67,8 +79,13 @@ func (h *fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field)
 			err = fmt.Errorf("%w: %w", err, cause)
 		}
 	}
+	h.halt(err)
+}
+
+// halt reports a failure, and never lets its caller go on.
+func (h *fatalHook) halt(err error) {
 	h.failures <- err
-	select {} // The caller must not go on.
+	select {}
 }
 
 // newLogger passes on etcd's errors. Its warnings repeat many times a second

@@ -85,8 +85,14 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 	defer etcd.Stop(stopTimeout)
 	go func() {
-		<-etcd.Stopped()
-		fail(errors.New("etcd has stopped"))
+		select {
+		case <-etcd.Stopped():
+			fail(errors.New("etcd has stopped"))
+		case damage := <-etcd.Damage():
+			// The next load finds it again, and sets the files aside.
+			slog.Error("the database is damaged", "error", damage)
+			fail(ErrStartAgain)
+		}
 	}()
 	if err := m.rejoin(ctx, etcd); err != nil {
 		return err
@@ -96,6 +102,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	listener := clients.release()
 	go func() { fail(server.Serve(listener)) }()
 	go etcd.Upkeep(ctx)
+	go etcd.Scrub(ctx)
 	m.serving.Store(true)
 	slog.Info("serving", "address", cfg.ClientListen, "leader", etcd.Leader())
 	notifySystemd("READY=1\nSTATUS=serving")

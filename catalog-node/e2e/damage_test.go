@@ -1,0 +1,112 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const database = "data/member/snap/db"
+
+// settle waits until the member's database file, and not only its log, has these bytes.
+func (n *node) settle(needle string) {
+	n.t.Helper()
+	n.check(n.put("marker", []byte(needle)))
+	n.eventually("the database is written", func() bool {
+		return bytes.Contains(must(os.ReadFile(n.path(database))), []byte(needle))
+	})
+	// The file has a commit's rows before it has the page that makes them count.
+	commits := n.metric("etcd_disk_backend_commit_duration_seconds_count")
+	n.eventually("the commit ends", func() bool {
+		return n.put("marker", nil) == nil && n.metric("etcd_disk_backend_commit_duration_seconds_count") > commits
+	})
+}
+
+// flip changes one bit, so far from the start of each place that holds needle.
+func (n *node) flip(needle string, distance int) {
+	n.t.Helper()
+	file := must(os.OpenFile(n.path(database), os.O_RDWR, 0))
+	defer file.Close()
+	content, flipped := must(os.ReadFile(n.path(database))), 0
+	for at := range content {
+		if bytes.HasPrefix(content[at:], []byte(needle)) {
+			must(file.WriteAt([]byte{content[at+distance] ^ 1}, int64(at+distance)))
+			flipped++
+		}
+	}
+	if flipped == 0 {
+		n.t.Fatalf("%q is not in the database", needle)
+	}
+}
+
+func (n *node) awaitRefill() {
+	n.t.Helper()
+	n.eventually(n.name+" notices", func() bool { return strings.Contains(n.log(), "the data folder is damaged") })
+	n.await(n)
+}
+
+// etcd builds its index from the keys in the file, so after a restart a row
+// with a damaged key is not there, and a damaged tombstone deletes nothing.
+func TestP4f_AFlippedBitInAKeyHidesNoRowAndRevivesNone(t *testing.T) {
+	t.Parallel()
+	// A tombstone is stored under a revision that ends in "t", and holds only its key.
+	for name, needle := range map[string]string{"row": "k00000007\x10", "tombstone": "t\n\x09kdeleted!"} {
+		t.Run(name, func(t *testing.T) {
+			s := startShard(t)
+			leader, victim, _ := s.roles()
+			writes := new(ledger)
+			writes.next.Store(6)
+			s.eventually("it is written", func() bool { return leader.put("k00000007", nil) == nil })
+			writes.save(leader, 5)
+			s.eventually("it is written", func() bool { return leader.put("kdeleted!", nil) == nil })
+			must(leader.kv.DeleteRange(context.Background(), &pb.DeleteRangeRequest{Key: []byte("kdeleted!")}))
+			victim.settle("all is on the disk")
+			victim.kill()
+			victim.flip(needle, 5)
+			s.start(victim)
+
+			writes.verify(victim)
+			if found := must(victim.scan("kd", "ke")); len(found) > 0 {
+				t.Fatalf("%v came back", found)
+			}
+			victim.awaitRefill()
+		})
+	}
+}
+
+// Each member judges a transaction's comparisons by its own rows.
+func TestP4f_AMemberDoesNotCompareWithADamagedRow(t *testing.T) {
+	s := startShard(t)
+	leader, victim, _ := s.roles()
+	value := []byte("the value that is compared")
+	s.eventually("it is written", func() bool { return leader.put("guard", value) == nil })
+	victim.settle("all is on the disk")
+	victim.flip(string(value), 3)
+
+	transaction := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte("guard"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k1")}}}},
+	}
+	s.eventually("it commits", func() bool {
+		response, err := leader.kv.Txn(context.Background(), transaction)
+		return err == nil && response.Succeeded
+	})
+	(&ledger{saved: []string{"k1"}}).verify(s.members...)
+	victim.awaitRefill()
+}
+
+func TestP4f_DamageThatNothingReadsIsFoundAndMended(t *testing.T) {
+	s := startShard(t)
+	leader, _, _ := s.roles()
+	writes := new(ledger)
+	writes.save(leader, 5)
+	s.eventually("it is written", func() bool { return leader.put("cold", []byte("never read again")) == nil })
+	leader.settle("all is on the disk")
+	leader.flip("never read again", 3)
+	leader.awaitRefill()
+	writes.verify(s.members...)
+}
