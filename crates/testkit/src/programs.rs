@@ -23,6 +23,16 @@ pub(crate) fn build_catalog() {
     });
 }
 
+/// `keelhaul-check`, brought up to date.
+pub fn checker() -> &'static Path {
+    static PATH: LazyLock<PathBuf> = LazyLock::new(|| {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-checker");
+        stdout_of(Command::new(script).arg(keelhaul().with_file_name("")));
+        keelhaul().with_file_name("keelhaul-check")
+    });
+    &PATH
+}
+
 /// Runs a command that must succeed.
 #[track_caller]
 pub(crate) fn stdout_of(command: &mut Command) -> String {
