@@ -31,7 +31,7 @@ changes back does no harm, because the decision depended on nothing else.
 | checkpoint | a long upload goes on elsewhere | its commit, or expiry |
 | fence | that upload may never name a chunk again | purge, raising the horizon |
 | garbage note | candidates; for a replaced version, also what a pinned read uses | collection |
-| closure | a bucket is being deleted, or is gone | never, if it is gone |
+| closure | a bucket is being deleted, or is gone | when the delete fails, or the bucket is made again |
 
 Tombstones have a key space of their own. That costs a fresh upload one more check, but a list after `rm -r` would otherwise wade
 through a day of the dead. A purge raises the guard only to the newest thing that it removed, not to its cut-off, so a keeper with a
@@ -136,7 +136,6 @@ between one and six tests. The epoch is caught only on etcd, since embedded shar
 
 ## Limits
 
-- A key is scoped to a bucket's id. Resent after its bucket was deleted and made again, it is a new request.
 - An attempt that outlasts the retention fails, and must resume from its checkpoint.
 - Every value has a CRC bound to its key, and a damaged one is read from another member. That does not cover a damaged *key*, which
   looks absent; and a damaged member judges checks differently from its peers, so it must be wiped. The log names it; nothing wipes it yet.

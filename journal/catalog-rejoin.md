@@ -122,5 +122,5 @@ not their bytes, and one entry can be 128 commits.
 - Two disks that go bad together are beyond three copies. Two empty or damaged ones are noticed, and wait for an operator. An old one cannot be, so old plus old,
   or old plus empty, can lose writes that the third never had.
 - A machine restored with its memory is the same run, and is not noticed.
-- etcd checksums its log but not its database's values. A flipped bit there is not noticed here.
+- etcd checksums its log but not its database. [checker.md](checker.md) says what was done about that.
 - The power cuts in these tests are SIGKILL, which keeps the page cache. They test the rule, and not etcd's syncs.

@@ -1,9 +1,13 @@
-//! Buckets: a record in the root shard that gives a name an id, which is never used again.
+//! Buckets: a record in the root shard that gives a name an id, which no other name will have.
 //!
 //! A delete must stop writes on every shard, with no transaction that spans them. So it marks the
 //! root's record, puts a [`Closure`] in every range, looks for objects, and only then removes or
 //! unmarks the record. Any writer that meets a closure finishes that work, so a crash at any step
 //! strands nobody. A deleted bucket's closures stay, which is how a stale cache is noticed.
+//!
+//! A bucket that is made again gets its old id, and with that its receipts and its versions. So a
+//! write that is resent after the delete is still known (P3.e). To the ranges, such a bucket is one
+//! whose delete failed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -78,17 +82,15 @@ impl Catalog {
     /// Makes a bucket, or replays the result that `key` had.
     pub async fn create_bucket(&self, bucket: BucketName<'_>, key: WriteKey) -> Result<BucketInfo> {
         let (bucket_key, request) = (bucket.key(), request_digest(&[b"create bucket"]));
-        let last_id = Space::Single.key(b"last bucket id");
         let create = |view: &mut View<'_>| {
             if let Some(receipt) = earlier_result(view, &bucket_key, key)? {
                 return Ok(receipt);
             }
             let mut receipt = receipt(request, key.issued_ms, Outcome::BucketExists);
             if !view.has(&bucket_key) {
-                let id = view.get::<Counter>(&last_id)?.unwrap_or_default().value + 1;
-                let created_ms = receipt.modified_ms;
-                view.put(last_id.clone(), &Counter { value: id });
-                view.put(bucket_key.clone(), &Bucket { id, created_ms, ..Bucket::default() });
+                let record =
+                    Bucket { created_ms: receipt.modified_ms, ..identity(view, &bucket_key)? };
+                view.put(bucket_key.clone(), &record);
                 receipt.set_outcome(Outcome::Done);
             }
             view.put(receipt_key(&bucket_key, &key.digest), &receipt);
@@ -97,6 +99,9 @@ impl Catalog {
         let receipt = self.transact(Place::Root, &mut self.patience(), create).await?;
         self.0.buckets.0.write().remove(&bucket_key);
         let created_ms = receipt.answer(request)?.modified_ms;
+        if let Ok(Some(record)) = self.bucket_record(&bucket_key, &mut self.patience()).await {
+            self.reopen_everywhere(&record).await;
+        }
         Ok(BucketInfo { name: bucket.name.to_owned(), created_ms })
     }
 
@@ -159,18 +164,6 @@ impl Catalog {
         Ok(known)
     }
 
-    /// For a reader that met a closure. What it read stands if the bucket outlived the read.
-    pub(crate) async fn still_exists(
-        &self,
-        known: &Known,
-        patience: &mut Patience,
-    ) -> Result<bool> {
-        match self.current_record(known, patience).await {
-            Err(Error::BucketReplaced) => Ok(false),
-            result => result.map(|_| true),
-        }
-    }
-
     /// For a writer that met a closure at `position`: succeeds if it is worth trying again.
     pub(crate) async fn settle(
         &self,
@@ -188,14 +181,17 @@ impl Catalog {
         helped.map_err(|error| Error::Unavailable(format!("the bucket is being deleted: {error}")))
     }
 
-    async fn current_record(&self, known: &Known, patience: &mut Patience) -> Result<Bucket> {
-        let error = match self.bucket_record(&known.key, patience).await? {
-            Some(record) if record.id == known.id => return Ok(record),
-            Some(_) => Error::BucketReplaced,
-            None => Error::BucketNotFound,
-        };
-        self.0.buckets.0.write().remove(&known.key);
-        Err(error)
+    /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
+    pub(crate) async fn current_record(
+        &self,
+        known: &Known,
+        patience: &mut Patience,
+    ) -> Result<Bucket> {
+        let record = self.bucket_record(&known.key, patience).await?;
+        record.ok_or_else(|| {
+            self.0.buckets.0.write().remove(&known.key);
+            Error::BucketNotFound
+        })
     }
 
     async fn bucket_record(&self, key: &Bytes, patience: &mut Patience) -> Result<Option<Bucket>> {
@@ -205,7 +201,7 @@ impl Catalog {
     /// Decides the delete that marked `marked`. Any number of processes may do so at once.
     async fn finish_delete(&self, bucket_key: &Bytes, marked: &Bucket) -> Result<()> {
         let Some(deleter) = &marked.deleter else { return Ok(()) };
-        let starts = self.close_everywhere(marked).await?;
+        self.close_everywhere(marked).await?;
         let empty = self.is_empty(marked.id).await?;
         let decide = |view: &mut View<'_>| {
             // Closures are lifted only after the mark, so if it is still there they all held.
@@ -213,26 +209,34 @@ impl Catalog {
                 let outcome = if empty { Outcome::Done } else { Outcome::BucketNotEmpty };
                 let receipt = receipt(delete_digest(), deleter.issued_ms, outcome);
                 view.put(receipt_key(bucket_key, &deleter.key), &receipt);
+                let unmarked = Bucket { deleter: None, ..marked.clone() };
                 if empty {
                     view.remove(bucket_key.clone());
+                    view.put(former_key(bucket_key), &unmarked);
                 } else {
-                    view.put(bucket_key.clone(), &Bucket { deleter: None, ..marked.clone() });
+                    view.put(bucket_key.clone(), &unmarked);
                 }
             }
             view.get::<Bucket>(bucket_key)
         };
         let record = self.transact(Place::Root, &mut self.patience(), decide).await?;
-        if let Some(open) =
-            record.filter(|record| record.id == marked.id && record.deleter.is_none())
-        {
-            // A closure that this misses is lifted by the first writer to meet it.
-            join_all(starts.iter().map(|start| self.reopen(start, &open))).await;
+        if let Some(record) = record {
+            self.reopen_everywhere(&record).await;
         }
         Ok(())
     }
 
-    /// Returns the starts of the ranges.
-    async fn close_everywhere(&self, marked: &Bucket) -> Result<Vec<Vec<u8>>> {
+    /// A closure that this misses is lifted by the first writer to meet it.
+    async fn reopen_everywhere(&self, record: &Bucket) {
+        if record.closings > 0
+            && record.deleter.is_none()
+            && let Ok(routes) = self.routes(&mut self.patience()).await
+        {
+            join_all(routes.ranges.iter().map(|range| self.reopen(&range.start, record))).await;
+        }
+    }
+
+    async fn close_everywhere(&self, marked: &Bucket) -> Result<()> {
         let close = |view: &mut View<'_>| {
             let key = view.range().closure_key(marked.id);
             if view.get::<Closure>(&key)?.is_none_or(|old| old.closing < marked.closings) {
@@ -246,7 +250,7 @@ impl Catalog {
             let routes = self.routes(&mut self.patience()).await?;
             let starts: Vec<_> = routes.ranges.iter().map(|range| range.start.clone()).collect();
             if starts == closed {
-                return Ok(closed);
+                return Ok(());
             }
             let closings = starts.iter().map(|start| async {
                 self.transact(Place::At(start), &mut self.patience(), close).await
@@ -301,6 +305,21 @@ fn begin_delete(
     let receipt = receipt(delete_digest(), key.issued_ms, outcome);
     view.put(receipt_key(bucket_key, &key.digest), &receipt);
     Ok(Deleting::Decided(receipt))
+}
+
+/// The record that the name had when it was last deleted, or else one with a new id.
+fn identity(view: &mut View<'_>, bucket_key: &Bytes) -> Result<Bucket> {
+    if let Some(former) = view.get(&former_key(bucket_key))? {
+        return Ok(former);
+    }
+    let last_id = Space::Single.key(b"last bucket id");
+    let id = view.get::<Counter>(&last_id)?.unwrap_or_default().value + 1;
+    view.put(last_id, &Counter { value: id });
+    Ok(Bucket { id, ..Bucket::default() })
+}
+
+fn former_key(bucket_key: &[u8]) -> Bytes {
+    Space::FormerBucket.key(&bucket_key[1..])
 }
 
 fn earlier_result(

@@ -16,9 +16,6 @@ pub enum Error {
     /// The bucket holds objects.
     #[error("the bucket is not empty")]
     BucketNotEmpty,
-    /// The write began in an earlier bucket of the same name. A new attempt will find the new one.
-    #[error("the bucket was deleted and made again during the write")]
-    BucketReplaced,
     /// The version has been collected, or never existed.
     #[error("that version no longer exists")]
     VersionGone,
@@ -92,7 +89,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::KeyExpired => return ErrorKind::KeyExpired.into(),
             Error::Superseded => return ErrorKind::Superseded.into(),
             Error::UploadNotFound => return ErrorKind::UploadNotFound.into(),
-            Error::BucketReplaced | Error::PartReplaced => ErrorKind::Superseded,
+            Error::PartReplaced => ErrorKind::Superseded,
             Error::SourceNotFound => ErrorKind::NotFound,
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,

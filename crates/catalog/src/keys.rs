@@ -55,6 +55,8 @@ pub(crate) enum Space {
     // The rest are in the root shard only.
     /// By tenant and name.
     Bucket = b'B',
+    /// By tenant and name: the record of a bucket that was deleted.
+    FormerBucket = b'F',
     /// By tenant, name and the digest of the idempotency key.
     BucketReceipt = b'R',
     /// By name.

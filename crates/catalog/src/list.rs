@@ -22,14 +22,12 @@ impl Catalog {
     /// One page of a tenant's bucket. It fails if any shard that might contribute does.
     pub async fn list(&self, tenant: &str, request: &List) -> Result<ListPage> {
         let patience = &mut self.patience();
-        loop {
-            let bucket =
-                self.resolve(BucketName { tenant, name: &request.bucket }, patience).await?;
-            let (page, closed) = self.list_by_id(bucket.id, request, patience).await?;
-            if !closed || self.still_exists(&bucket, patience).await? {
-                return Ok(page);
-            }
+        let bucket = self.resolve(BucketName { tenant, name: &request.bucket }, patience).await?;
+        let (page, closed) = self.list_by_id(bucket.id, request, patience).await?;
+        if closed {
+            self.current_record(&bucket, patience).await?;
         }
+        Ok(page)
     }
 
     /// Also says whether the bucket was closed anywhere.

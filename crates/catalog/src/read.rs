@@ -48,27 +48,24 @@ impl Catalog {
         version: Option<u64>,
     ) -> Result<Option<Object>> {
         let patience = &mut self.patience();
-        loop {
-            let known = self.resolve(bucket, patience).await?;
-            let position = self.position(known.id, name, patience).await?;
-            let query = |range: &Range| {
-                let mut keys = Vec::with_capacity(4);
-                keys.extend([range.closure_key(known.id), position.object()]);
-                keys.extend(version.map(|version| position.garbage(Note::Version(version))));
-                Query { keys, span: None }
-            };
-            let (_, answer) = self.read(Place::At(position.as_bytes()), patience, query).await?;
-            let (closure, record) = (&answer.values[0], &answer.values[1]);
-            if closure.is_some() && !self.still_exists(&known, patience).await? {
-                continue;
-            }
-            let current = record.as_deref().map(Object::decode).transpose()?;
-            if version.is_none() || current.as_ref().map(|object| object.info.version) == version {
-                return Ok(current);
-            }
-            let note: Option<Discard> =
-                answer.values[2].as_deref().map(records::decode).transpose()?;
-            return Ok(note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })));
+        let known = self.resolve(bucket, patience).await?;
+        let position = self.position(known.id, name, patience).await?;
+        let query = |range: &Range| {
+            let mut keys = Vec::with_capacity(4);
+            keys.extend([range.closure_key(known.id), position.object()]);
+            keys.extend(version.map(|version| position.garbage(Note::Version(version))));
+            Query { keys, span: None }
+        };
+        let (_, answer) = self.read(Place::At(position.as_bytes()), patience, query).await?;
+        let (closure, record) = (&answer.values[0], &answer.values[1]);
+        if closure.is_some() {
+            self.current_record(&known, patience).await?;
         }
+        let current = record.as_deref().map(Object::decode).transpose()?;
+        if version.is_none() || current.as_ref().map(|object| object.info.version) == version {
+            return Ok(current);
+        }
+        let note: Option<Discard> = answer.values[2].as_deref().map(records::decode).transpose()?;
+        Ok(note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })))
     }
 }

@@ -137,11 +137,8 @@ impl Catalog {
                 let version = receipt.answer(request)?.version;
                 return Ok(Deleted { version: (version != 0).then_some(version) });
             }
-            match self.settle(&known, &intent.position, patience).await {
-                Ok(()) => {}
-                Err(Error::BucketReplaced) if !patience.in_doubt => {}
-                Err(error) => return Err(patience.blame(error)),
-            }
+            let settled = self.settle(&known, &intent.position, patience).await;
+            settled.map_err(|error| patience.blame(error))?;
         }
     }
 

@@ -95,15 +95,14 @@ impl Catalog {
     ) -> Result<MultipartPage> {
         let patience = &mut self.patience();
         let bucket = BucketName { tenant, name: &request.bucket };
-        loop {
-            let known = self.resolve(bucket, patience).await?;
-            let stripes = 0..self.routes(patience).await?.stripes;
-            let scans = stripes.map(|stripe| self.stripe_uploads(stripe as u8, known.id, request));
-            let scans = try_join_all(scans).await?;
-            if !scans.iter().any(|scan| scan.closed) || self.still_exists(&known, patience).await? {
-                return merge(scans);
-            }
+        let known = self.resolve(bucket, patience).await?;
+        let stripes = 0..self.routes(patience).await?.stripes;
+        let scans = stripes.map(|stripe| self.stripe_uploads(stripe as u8, known.id, request));
+        let scans = try_join_all(scans).await?;
+        if scans.iter().any(|scan| scan.closed) {
+            self.current_record(&known, patience).await?;
         }
+        merge(scans)
     }
 
     /// A stripe's next uploads. There are some, unless that is the end.

@@ -115,10 +115,9 @@ impl Catalog {
             if let Some(result) = self.transact(place, patience, decide).await? {
                 return Ok((position, result));
             }
-            match self.settle(&known, &position, patience).await {
-                Ok(()) | Err(Error::BucketReplaced) => {}
-                Err(error) => return Err(patience.blame(error)),
-            }
+            self.settle(&known, &position, patience)
+                .await
+                .map_err(|error| patience.blame(error))?;
         }
     }
 }

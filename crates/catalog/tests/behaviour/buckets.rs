@@ -8,6 +8,7 @@ use crate::harness::{BUCKET, World, key, new_key};
 on_both_engines!(
     buckets_belong_to_tenants,
     p3_b_bucket_replays_change_nothing,
+    p3_e_receipts_and_versions_outlive_their_bucket,
     p4_h_a_stale_bucket_cache_never_gives_a_wrong_answer,
     p1_a_bucket_is_never_deleted_from_under_a_saved_object,
     p1_a_delete_may_stop_at_any_step_and_wake_later,
@@ -49,6 +50,22 @@ async fn p3_b_bucket_replays_change_nothing(world: World) {
     assert_eq!(gateway.get(BUCKET, "a").await, Ok(None));
 }
 
+async fn p3_e_receipts_and_versions_outlive_their_bucket(world: World) {
+    let gateway = world.gateway();
+    let (put, delete) = (new_key(), new_key());
+    let first = gateway.put("a", put, "old").await.unwrap();
+    assert_eq!(gateway.remove("a", delete).await, Ok(Some(1)));
+    for _ in 0..2 {
+        gateway.delete_bucket(BUCKET, new_key()).await.unwrap();
+        gateway.create_bucket(BUCKET, new_key()).await.unwrap();
+        assert_eq!(gateway.put("a", put, "old").await, Ok(first));
+        assert_eq!(gateway.version("a").await, None);
+    }
+    assert_eq!(gateway.put("a", new_key(), "new").await.unwrap().version, 2);
+    assert_eq!(gateway.remove("a", delete).await, Ok(Some(1)));
+    assert_eq!(gateway.version("a").await, Some(2));
+}
+
 async fn p4_h_a_stale_bucket_cache_never_gives_a_wrong_answer(world: World) {
     let stale = [(); 6].map(|()| world.gateway());
     for gateway in &stale {
@@ -64,7 +81,6 @@ async fn p4_h_a_stale_bucket_cache_never_gives_a_wrong_answer(world: World) {
     assert_eq!(stale[2].version("a").await, Some(1));
     let all = List { bucket: BUCKET.name.into(), ..List::default() };
     assert_eq!(stale[3].list(BUCKET.tenant, &all).await.unwrap().entries.len(), 1);
-    assert_eq!(stale[4].put("a", key("k"), "bytes").await, Err(Error::BucketReplaced));
     assert_eq!(stale[4].put("a", key("k"), "bytes").await.unwrap().version, 2);
     assert_eq!(stale[5].remove("a", new_key()).await, Ok(Some(2)));
 }

@@ -40,7 +40,7 @@ impl Cursor {
 
     /// Checks that `start` goes on with the same object, from where the cursor is.
     pub(super) fn resume(&mut self, start: &GetStart) -> Result<(), Fault> {
-        // A version number alone could come round again in a new bucket of the same name.
+        // A version number alone could come round again, if the catalog was restored from a copy.
         let identity = |o: &ObjectInfo| (o.version, o.size, o.checksum, o.modified_ms);
         if start.object.as_ref().map(identity) != Some(identity(&self.object)) {
             let reason = "another object has taken its place";
