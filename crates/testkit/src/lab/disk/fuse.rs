@@ -110,9 +110,15 @@ pub(super) struct Server {
 impl Server {
     pub(super) fn new(state: Arc<Mutex<State>>) -> Self {
         let (queue, jobs) = sync_channel::<(Instant, Job)>(QUEUE_DEPTH);
+        let watched = state.clone();
         thread::spawn(move || {
             for (due, job) in jobs {
-                thread::sleep(due.saturating_duration_since(Instant::now()));
+                // A process cannot die while it waits for its disk, so a power cut ends the wait.
+                while let Some(left) = due.checked_duration_since(Instant::now())
+                    && !watched.lock().is_unplugged
+                {
+                    thread::sleep(left.min(Duration::from_millis(50)));
+                }
                 job();
             }
         });
