@@ -13,6 +13,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 build: setup
 	$(CARGO) build --locked --release --package keelhaul
 	scripts/build-catalog $(TARGET)/release
+	scripts/check-no-defects $(TARGET)/release/keelhaul $(TARGET)/release/keelhaul-catalog
 
 ## The same in target/debug, with debug assertions. The end-to-end tests run these.
 debug: setup

@@ -1,7 +1,11 @@
 //! Reading one object.
 
+use std::collections::BTreeMap;
+
 use keelhaul_model::chunk::Layout;
+use keelhaul_model::defect::Defect;
 use keelhaul_model::object::ObjectInfo;
+use parking_lot::Mutex;
 
 use crate::engine::Query;
 use crate::keys::Note;
@@ -28,7 +32,12 @@ impl Object {
 impl Catalog {
     /// The object's current version, in one linearizable read.
     pub async fn get(&self, bucket: BucketName<'_>, name: &str) -> Result<Option<Object>> {
-        self.find(bucket, name, None).await
+        let found = self.find(bucket, name, None).await?;
+        if Defect::StaleRead.is_planted() {
+            static CACHE: Mutex<BTreeMap<String, Option<Object>>> = Mutex::new(BTreeMap::new());
+            return Ok(CACHE.lock().entry(name.to_owned()).or_insert(found).clone());
+        }
+        Ok(found)
     }
 
     /// A version that is current, or that was replaced or deleted and has not been collected.

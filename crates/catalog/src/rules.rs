@@ -5,6 +5,7 @@
 
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::defect::Defect;
 use keelhaul_model::etag_digest;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, ObjectInfo};
@@ -100,7 +101,7 @@ pub(crate) fn admit(view: &mut View<'_>, intent: &Intent) -> Result<Verdict<Stat
         Some(record) if record.key == key.digest => Some(record.receipt()),
         _ => view.get(&position.receipt(&key.digest))?,
     };
-    if let Some(receipt) = receipt {
+    if let Some(receipt) = receipt.filter(|_| !Defect::NoReceipt.is_planted()) {
         return Ok(Verdict::Decided(receipt));
     }
     if view.has(&view.range().closure_key(intent.bucket_id)) {
@@ -299,7 +300,9 @@ pub(crate) fn is_fenced(view: &mut View<'_>, at: &Position, upload: UploadId) ->
 }
 
 pub(crate) fn fence(view: &mut View<'_>, position: &Position, upload: UploadId) {
-    view.put(position.fence(upload), &Fence { stamp_ms: upload.started_ms });
+    if !Defect::NoFence.is_planted() {
+        view.put(position.fence(upload), &Fence { stamp_ms: upload.started_ms });
+    }
 }
 
 pub(crate) fn discard(view: &mut View<'_>, at: &Position, note: Note, layout: Layout, now_ms: u64) {

@@ -1,14 +1,16 @@
 //! Checkpoints, and uploads that go on from them.
 
+use keelhaul_catalog::{BucketName, Checkpoint, WriteKey, WriteRequest};
 use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::{Chunk, Extent, Layout, UploadId};
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutStart};
 use keelhaul_model::units::Time;
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use prost::Message;
 
-use crate::cluster::{Cluster, Plan};
-use crate::peer::{MIB, Peer, Upload, kind, put, random_bytes, sum};
+use crate::cluster::{Cluster, Plan, TENANT};
+use crate::peer::{BUCKET, MIB, Peer, Upload, kind, put, random_bytes, sum};
 
 async fn next_checkpoint(upload: &Upload<'_>) -> Result<BodySum, ErrorKind> {
     let note = upload.stream.note().await.map_err(kind)?;
@@ -108,4 +110,41 @@ async fn p1_g_an_object_of_many_chunks_is_read_through_its_manifests() {
         let range = Kind::Bounded(Bounded { start: start as u64, end: start as u64 + 40_000 });
         assert_eq!(peer.range("a", range).await.unwrap(), body[start..start + 40_000]);
     }
+}
+
+/// The first 4 GiB are a checkpoint that no storage node has heard of, so that only the bytes
+/// around the boundary need to be moved.
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let (request, tail) = (put("master"), random_bytes(3 * MIB + 1));
+    let start = (1 << 32) - MIB as u64;
+    let key = WriteKey::new(&[TENANT, "test", ""], request.key.as_ref().unwrap()).unwrap();
+    let earlier = cluster.catalog.begin(WriteRequest {
+        bucket: BucketName { tenant: TENANT, name: BUCKET },
+        name: "master",
+        key,
+        condition: None,
+        metadata: None,
+        source: None,
+        upload: UploadId { started_ms: 1, random: 1 },
+    });
+    let extents = vec![Extent { chunk: Some(Chunk::default()), depth: 1, span: start }];
+    let layout = Layout { extents, ..Layout::default() };
+    let prefix = Checkpoint { sum: BodySum { size: start, checksum: 7 }, salt: 9, layout };
+    assert!(earlier.await.unwrap().checkpoint(prefix).await.unwrap());
+
+    let mut first = resume(&peer, &request).await;
+    first.send(&tail[..2 * MIB]).await;
+    checkpoint(&first).await.unwrap();
+    let mut second = resume(&peer, &request).await;
+    assert_eq!(second.sum.size, (1 << 32) + MIB as u64);
+    second.send(&tail[2 * MIB..]).await;
+    assert_eq!(second.end().await.unwrap().size, start + tail.len() as u64);
+
+    for part in [0..tail.len(), MIB - 1..MIB + 1, MIB..MIB + 1, 2 * MIB + 5..3 * MIB] {
+        let range = Bounded { start: start + part.start as u64, end: start + part.end as u64 };
+        assert!(peer.range("master", Kind::Bounded(range)).await.unwrap() == tail[part]);
+    }
+    assert_eq!(peer.range("master", Kind::Suffix(1)).await.unwrap(), tail[3 * MIB..]);
 }

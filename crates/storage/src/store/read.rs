@@ -5,6 +5,7 @@ use std::io::{self, IoSliceMut};
 use std::sync::Arc;
 
 use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::defect::Defect;
 use prometheus_client::metrics::counter::Counter;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
@@ -146,6 +147,10 @@ impl Core {
         let rows = record::rows(sealed, &front[span]);
         let verify = |((buffer, number), Row { checksum, .. }): ((&mut _, u32), Row)| {
             let bytes = &Buffer::bytes(buffer)[..length(number)];
+            let checksum = match Defect::NoChecksum.is_planted() {
+                true => position.advance(u64::from(number) * BLOCK_SIZE as u64).checksum(bytes),
+                false => checksum,
+            };
             let filled = Filled { length: bytes.len(), checksum };
             chunk::matches(position, number, bytes, checksum).then_some(filled).ok_or_else(mismatch)
         };

@@ -1,0 +1,44 @@
+//! Bugs that a test can plant, to show that the checker would catch them.
+//!
+//! A debug build plants the one that `KEELHAUL_DEFECT` names. A release build has none: there
+//! [`Defect::is_planted`] is constant, and `scripts/check-no-defects` looks for what might be left.
+
+/// A planted bug. `keelhaul-catalog` has one more, `old-disk-votes`.
+#[derive(Clone, Copy, Debug)]
+pub enum Defect {
+    /// `no-sync`: a storage node says that a chunk is saved without having synced it.
+    NoSync,
+    /// `stale-read`: a gateway answers from what the catalog said earlier.
+    StaleRead,
+    /// `no-receipt`: a commit does not look for its key's receipt.
+    NoReceipt,
+    /// `no-checksum`: a storage node vouches for whatever its disk returns.
+    NoChecksum,
+    /// `no-fence`: the collector deletes an upload's chunks, and lets it go on to commit.
+    NoFence,
+}
+
+impl Defect {
+    /// Whether this process is to have the bug.
+    #[cfg(debug_assertions)]
+    pub fn is_planted(self) -> bool {
+        use std::sync::LazyLock;
+
+        static PLANTED: LazyLock<String> =
+            LazyLock::new(|| std::env::var("KEELHAUL_DEFECT").unwrap_or_default());
+        let name = match self {
+            Self::NoSync => "no-sync",
+            Self::StaleRead => "stale-read",
+            Self::NoReceipt => "no-receipt",
+            Self::NoChecksum => "no-checksum",
+            Self::NoFence => "no-fence",
+        };
+        *PLANTED == name
+    }
+
+    /// Never, in this build.
+    #[cfg(not(debug_assertions))]
+    pub const fn is_planted(self) -> bool {
+        false
+    }
+}
