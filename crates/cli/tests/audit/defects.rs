@@ -42,7 +42,7 @@ fn p1_a_success_before_the_sync_is_caught() {
 fn p4_h_a_stale_catalog_read_is_caught() {
     const READ_EACH: &str = r#"
         name = "read-each"
-        duration = "200ms"
+        duration = "1s"
         keys = [{ name = "k", count = 4, prefill = true, size = { fixed = "200KB" } }]
         class = [{ name = "get", keys = "k", op = "get", streams = 1 }]
     "#;
@@ -60,7 +60,7 @@ fn p4_h_a_stale_catalog_read_is_caught() {
 fn p3_a_a_commit_that_ignores_receipts_is_caught() {
     const RESEND: &str = r#"
         name = "resend"
-        duration = "300ms"
+        duration = "1s"
         keys = [{ name = "k", count = 2, size = { fixed = "1KB" } }]
         class = [{ name = "put", keys = "k", op = "put", streams = 2, resend = { chance = 1.0 } }]
     "#;
