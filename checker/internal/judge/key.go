@@ -53,7 +53,7 @@ func (j *judge) checkKey(k *key, deadline time.Time) {
 	case register.Impossible:
 		find("P4.b", fmt.Sprintf("not linearizable: no order has room for %v", &stuck), stuck.Operation)
 	case register.Undecided:
-		j.cannotTell("the search for an order of %s did not finish", k.name)
+		j.cannotTell("the search for an order of %s gave up at %v", k.name, &stuck)
 	}
 }
 

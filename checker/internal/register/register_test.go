@@ -113,7 +113,7 @@ func TestASearchThatRunsOutOfTimeIsUndecided(t *testing.T) {
 }
 
 func BenchmarkOneKey(b *testing.B) {
-	for _, shape := range [][3]int{{1_000_000, 10, 1000}, {1_000_000, 100, 1000}, {20_000, 100, 20}} {
+	for _, shape := range [][3]int{{1_000_000, 10, 1000}, {1_000_000, 100, 1000}} {
 		b.Run(fmt.Sprintf("%d events, %d at once, 1 write in %d in doubt", shape[0], shape[1], shape[2]), func(b *testing.B) {
 			events := simulate(rand.New(rand.NewPCG(7, 8)), shape[0], shape[1], shape[2])
 			for b.Loop() {

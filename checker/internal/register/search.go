@@ -26,7 +26,7 @@ const (
 	maxSteps    = 50_000
 )
 
-// Check looks for an order of the events that respects real time and the model. If there is none,
+// Check looks for an order of the events that respects real time and the model. If it finds none,
 // it also returns the first event that could not be placed.
 func Check(events []Event, deadline time.Time) (Verdict, Event) {
 	return prune(events).search(windowSteps, deadline)
@@ -49,17 +49,13 @@ func (p *plan) search(window int, deadline time.Time) (Verdict, Event) {
 		verdict, order := p.thriftyOrder(settled, pending, horizon, deadline)
 		if verdict == Impossible && taken > 0 {
 			if next > maxSteps {
-				return Undecided, Event{}
+				return Undecided, firstLeft(pending, order)
 			}
 			settled, pending = state{}, slices.Clone(p.steps[:next])
 			verdict, order = p.order(state{allowance: maxSteps}, pending, horizon, deadline)
 		}
-		switch verdict {
-		case Undecided:
-			return Undecided, Event{}
-		case Impossible:
-			left := without(pending, order)
-			return Impossible, slices.MinFunc(left, func(a, b *step) int { return byEnd(a.Event, b.Event) }).Event
+		if verdict != Linearizable {
+			return verdict, firstLeft(pending, order)
 		}
 
 		order = order[:max(0, len(order)-window/2)]
@@ -82,6 +78,10 @@ func (p *plan) thriftyOrder(from state, steps []*step, horizon int64, deadline t
 			return verdict, order
 		}
 	}
+}
+
+func firstLeft(steps, order []*step) Event {
+	return slices.MinFunc(without(steps, order), func(a, b *step) int { return byEnd(a.Event, b.Event) }).Event
 }
 
 func without(steps, unwanted []*step) []*step {
