@@ -32,6 +32,7 @@ test: setup
 	scripts/build-catalog $(TARGET)/debug
 	$(CARGO) test --locked --workspace --no-fail-fast
 	python3 -m unittest bench.test_bench
+	interop/run $(TARGET)
 	@set -e; for module in $(GO_MODULES); do echo "go test in $$module"; go -C $$module test -count=1 ./...; done
 
 ## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers, and `wire` no unsafe code.

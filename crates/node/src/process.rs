@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 /// Cancelled when it is time to drain and stop.
@@ -17,7 +17,9 @@ pub type Shutdown = tokio_util::sync::CancellationToken;
 /// `KEELHAUL_LOG_FORMAT=json` makes each line a JSON object.
 pub fn init_logging(default: Level) {
     let chosen = std::env::var("KEELHAUL_LOG").ok().and_then(|text| text.parse().ok());
-    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(default));
+    // The S3 library calls every 404 an error.
+    let usual = || Targets::new().with_default(default).with_target("s3s", LevelFilter::OFF);
+    let filter = chosen.unwrap_or_else(usual);
     // A full disk under the log must not take the node down with it.
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     let lines = match std::env::var("KEELHAUL_LOG_FORMAT").as_deref() {

@@ -9,8 +9,10 @@ mod cp;
 mod generate;
 mod ls;
 mod mb;
+mod presign;
 mod rb;
 mod rm;
+mod s3;
 mod serve;
 mod server;
 mod stat;
@@ -40,6 +42,10 @@ pub(crate) enum Command {
     Ls(ls::Args),
     /// Remove objects
     Rm(rm::Args),
+    /// Serve the S3 API, over a few connections to the cluster
+    S3(s3::Args),
+    /// Print a URL with which any HTTP client can reach one object through the S3 front
+    Presign(presign::Args),
     /// Look after a cluster
     Admin(admin::Args),
     /// Run a workload, check every byte, and report
@@ -73,6 +79,8 @@ impl Command {
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
+            Self::S3(args) => runtime::block_on(None, s3::run(args)),
+            Self::Presign(args) => presign::run(&args),
             Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),
             Self::Bench(args) => bench::run(args),
             Self::Serve(args) => serve::run(&args),

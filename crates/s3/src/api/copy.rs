@@ -1,0 +1,157 @@
+//! Copies. A gateway makes them if it can; the bytes come through the front only if it must hash them.
+
+use keelhaul_client::{Condition, CopyOptions, Download, GetOptions, ObjectInfo, Range};
+use s3s::dto::{
+    self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource, ETag,
+    UploadPartCopyInput, UploadPartCopyOutput,
+};
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+
+use super::{Caller, unversioned};
+use crate::body::{Body, Claims};
+use crate::checksum::{Algorithm, Checksum, with_checksum};
+use crate::conditions::{self, Preconditions};
+use crate::error::to_s3;
+use crate::metadata::{etag, metadata_in, timestamp};
+use crate::tag::checksum_of;
+
+/// The object that a copy reads.
+struct Original {
+    bucket: Box<str>,
+    name: Box<str>,
+    conditions: Preconditions,
+}
+
+/// The two requests have the same fields, in different structs.
+macro_rules! original {
+    ($input:expr) => {{
+        let conditions = Preconditions {
+            if_match: $input.copy_source_if_match,
+            if_none_match: $input.copy_source_if_none_match,
+            if_modified_since: $input.copy_source_if_modified_since,
+            if_unmodified_since: $input.copy_source_if_unmodified_since,
+        };
+        Original::new($input.copy_source, conditions)
+    }};
+}
+
+impl Original {
+    fn new(source: CopySource, conditions: Preconditions) -> S3Result<Self> {
+        let CopySource::Bucket { bucket, key, version_id } = source else {
+            return Err(s3_error!(NotImplemented, "Access points are not supported."));
+        };
+        unversioned(version_id.as_deref())?;
+        Ok(Self { bucket, name: key, conditions })
+    }
+
+    /// To a copy, "not modified" is a failure like any other.
+    fn check(&self, object: &ObjectInfo) -> S3Result<()> {
+        self.conditions.check(object).map_err(|_| conditions::failed())
+    }
+}
+
+impl Caller {
+    pub(super) async fn copy_object(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> S3Result<CopyObjectOutput> {
+        let metadata = match request.input.metadata_directive.as_ref().map(|it| it.as_str()) {
+            None | Some("COPY") => None,
+            Some("REPLACE") => Some(metadata_in!(request)?),
+            Some(other) => return Err(s3_error!(InvalidArgument, "{other} is not a directive.")),
+        };
+        let (condition, input) = (conditions::for_write_from(&request.headers)?, request.input);
+        let (from, to) = (original!(input)?, (&*input.bucket, &*input.key));
+        let algorithm =
+            input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
+        if (&*from.bucket, &*from.name) == to && metadata.is_none() && algorithm.is_none() {
+            return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
+        }
+
+        let source = match self.head(&from.bucket, &from.name).await {
+            // A replay gets its result even if the source has gone since.
+            Err(error) if *error.code() == S3ErrorCode::NoSuchKey && self.key.is_some() => None,
+            source => Some(source?),
+        };
+        if algorithm.is_some() && algorithm != source.as_ref().map(|it| checksum_of(it).algorithm())
+        {
+            let download = self.open(&from, None).await?;
+            let metadata = metadata.or(download.info().metadata.clone()).unwrap_or_default();
+            let mut body = Body::copied(download, Claims::none(algorithm));
+            let written = self.store(to, &mut body, metadata, condition).await?;
+            return Ok(copied(ETag::Strong(body.etag()), body.checksum(), written.modified_ms));
+        }
+
+        // The gateway reads the source again, and must find the one that met the conditions.
+        let source_condition = match source.as_ref().filter(|_| from.conditions.are_given()) {
+            Some(source) => {
+                from.check(source).map(|()| Some(Condition::Version(source.version)))?
+            }
+            None => from.conditions.are_given().then_some(Condition::Absent),
+        };
+        let options = CopyOptions { key: self.key.clone(), condition, source_condition, metadata };
+        let written = match self.client.copy(&from.bucket, &from.name, to.0, to.1, options).await {
+            Ok(written) => written,
+            Err(error) => return Err(self.explain(to, condition, to_s3(error)).await),
+        };
+        // The copy has its source's tag. That is known already, unless the source has changed.
+        let is_same = |it: &ObjectInfo| (it.size, it.checksum) == (written.size, written.checksum);
+        let copy = match source.filter(is_same) {
+            Some(source) => Some(source),
+            None => self.client.head(to.0, to.1, None).await.ok().filter(is_same),
+        };
+        let (size, checksum) = (written.size, written.checksum);
+        let copy = copy.unwrap_or(ObjectInfo { size, checksum, ..ObjectInfo::default() });
+        Ok(copied(etag(&copy), Some(checksum_of(&copy)), written.modified_ms))
+    }
+
+    pub(super) async fn upload_part_copy(
+        &self,
+        request: S3Request<UploadPartCopyInput>,
+    ) -> S3Result<UploadPartCopyOutput> {
+        let input = request.input;
+        let range = match input.copy_source_range.as_deref().map(dto::Range::parse) {
+            None => None,
+            Some(Ok(dto::Range::Int { first, last: Some(last) })) => Some(first..last + 1),
+            Some(_) => {
+                return Err(s3_error!(InvalidArgument, "The range must be bytes=first-last."));
+            }
+        };
+        let upload = self.upload(&input.bucket, &input.key, &input.upload_id)?;
+        let mut claims = Claims::none(None);
+        self.prepare_part(&upload, input.part_number, &mut claims).await?;
+        let download = self.open(&original!(input)?, range.clone().map(Range::Bounded)).await?;
+        if range.is_some_and(|range| range != download.range()) {
+            let mut error = s3_error!(InvalidRange, "The range runs past the end of the source.");
+            error.set_status_code(http::StatusCode::BAD_REQUEST);
+            return Err(error);
+        }
+        let mut body = Body::copied(download, claims);
+        let part = self.store_part(&upload, input.part_number, &mut body).await?;
+        let result = CopyPartResult {
+            e_tag: Some(ETag::Strong(body.etag())),
+            last_modified: Some(timestamp(part.modified_ms)),
+            ..CopyPartResult::default()
+        };
+        let copy_part_result = Some(with_checksum!(result, body.checksum()));
+        Ok(UploadPartCopyOutput { copy_part_result, ..UploadPartCopyOutput::default() })
+    }
+
+    async fn open(&self, from: &Original, range: Option<Range>) -> S3Result<Download> {
+        let options = GetOptions { range, ..GetOptions::default() };
+        let download = self.client.get(&from.bucket, &from.name, options).await.map_err(to_s3)?;
+        from.check(download.info())?;
+        Ok(download)
+    }
+}
+
+fn copied(etag: ETag, checksum: Option<Checksum>, modified_ms: u64) -> CopyObjectOutput {
+    let result = CopyObjectResult {
+        e_tag: Some(etag),
+        last_modified: Some(timestamp(modified_ms)),
+        checksum_type: checksum.as_ref().map(Checksum::kind),
+        ..CopyObjectResult::default()
+    };
+    let copy_object_result = Some(with_checksum!(result, checksum));
+    CopyObjectOutput { copy_object_result, ..CopyObjectOutput::default() }
+}

@@ -1,0 +1,172 @@
+//! Putting and deleting objects.
+
+use futures::{StreamExt, stream};
+use keelhaul_client::{Condition, DeleteOptions, ErrorKind, Metadata, PutOptions, Written};
+use s3s::dto::{
+    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
+    DeletedObject, ETag, ETagCondition, ObjectIdentifier, PutObjectInput, PutObjectOutput,
+};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
+
+use super::{Caller, unversioned};
+use crate::body::{Body, Claims};
+use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
+use crate::conditions;
+use crate::error::to_s3;
+use crate::metadata::{metadata_in, timestamp};
+use crate::screen::supported;
+
+const MAX_DELETES: usize = 1000;
+const PARALLEL_DELETES: usize = 32;
+
+impl Caller {
+    pub(super) async fn put_object(
+        &self,
+        mut request: S3Request<PutObjectInput>,
+    ) -> S3Result<PutObjectOutput> {
+        screen_form(&request.input)?;
+        let metadata = metadata_in!(request)?;
+        let claims = Claims::new(&request, checksum_in!(request.input)?)?;
+        let content = (request.input.body.take(), request.input.content_length);
+        let mut body = Body::received(&request, content, claims)?;
+        let PutObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
+        let condition = conditions::for_write(if_match, if_none_match)?;
+        let written = self.store((&bucket, &key), &mut body, metadata, condition).await?;
+
+        let own = || Checksum::from_crc(Algorithm::Crc64Nvme, written.checksum);
+        let checksum = body.checksum().unwrap_or_else(own);
+        let output = PutObjectOutput {
+            e_tag: Some(ETag::Strong(body.etag())),
+            checksum_type: Some(checksum.kind()),
+            ..PutObjectOutput::default()
+        };
+        Ok(with_checksum!(output, Some(checksum)))
+    }
+
+    pub(super) async fn store(
+        &self,
+        (bucket, name): (&str, &str),
+        body: &mut Body,
+        metadata: Metadata,
+        condition: Option<Condition>,
+    ) -> S3Result<Written> {
+        let options =
+            PutOptions { key: self.key.clone(), condition, metadata, ..Default::default() };
+        match self.client.put(bucket, name, &mut *body, options).await {
+            Ok(written) => Ok(written),
+            Err(error) => Err(self.explain((bucket, name), condition, body.blame(error)).await),
+        }
+    }
+
+    /// S3 answers an If-Match that finds no object with a 404.
+    pub(super) async fn explain(
+        &self,
+        (bucket, name): (&str, &str),
+        condition: Option<Condition>,
+        error: S3Error,
+    ) -> S3Error {
+        if *error.code() != S3ErrorCode::PreconditionFailed {
+            return error;
+        }
+        if condition.is_some_and(|condition| condition != Condition::Absent)
+            && let Err(missing) = self.client.head(bucket, name, None).await
+            && missing.kind() == ErrorKind::NotFound
+        {
+            return to_s3(missing);
+        }
+        conditions::failed()
+    }
+
+    pub(super) async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> S3Result<DeleteObjectOutput> {
+        let input = request.input;
+        let object = ObjectIdentifier {
+            e_tag: input.if_match.map(|it| match it {
+                ETagCondition::ETag(etag) => etag,
+                ETagCondition::Any => ETag::Strong("*".into()),
+            }),
+            key: input.key,
+            last_modified_time: input.if_match_last_modified_time,
+            size: input.if_match_size,
+            version_id: input.version_id,
+        };
+        self.delete(&input.bucket, &object).await?;
+        Ok(DeleteObjectOutput::default())
+    }
+
+    pub(super) async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<DeleteObjectsOutput> {
+        let DeleteObjectsInput { bucket, delete, .. } = request.input;
+        if !(1..=MAX_DELETES).contains(&delete.objects.len()) {
+            return Err(s3_error!(MalformedXML, "A request deletes from 1 to 1000 objects."));
+        }
+        let bucket = &bucket;
+        let deletes = stream::iter(delete.objects)
+            .map(|object| async move { (self.delete(bucket, &object).await, object) });
+        let mut results = deletes.buffered(PARALLEL_DELETES);
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+        while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
+            let key = Some(key);
+            match result {
+                Ok(()) if delete.quiet == Some(true) => {}
+                Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
+                Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => return Err(error),
+                Err(error) => {
+                    let (code, message) = (error.code().as_str(), error.message().map(Into::into));
+                    errors.push(dto::Error { code: Some(code.into()), message, key, version_id });
+                }
+            }
+        }
+        Ok(DeleteObjectsOutput {
+            deleted: Some(deleted),
+            errors: Some(errors),
+            ..Default::default()
+        })
+    }
+
+    /// Deleting what is not there succeeds, whatever the conditions.
+    async fn delete(&self, bucket: &str, object: &ObjectIdentifier) -> S3Result<()> {
+        let ObjectIdentifier { key: name, e_tag, last_modified_time, size, version_id } = object;
+        unversioned(version_id.as_deref())?;
+        let etag = e_tag.as_ref().map(ETag::value).filter(|etag| *etag != "*");
+        let mut condition = etag.map(Condition::etag);
+        let attempt = async {
+            if size.is_some() || last_modified_time.is_some() {
+                let found = self.client.head(bucket, name, condition).await.map_err(to_s3)?;
+                if size.is_some_and(|size| size != found.size as i64)
+                    || last_modified_time
+                        .as_ref()
+                        .is_some_and(|it| *it != timestamp(found.modified_ms))
+                {
+                    return Err(conditions::failed());
+                }
+                condition = Some(Condition::Version(found.version));
+            }
+            let options = DeleteOptions { key: self.key.clone(), condition };
+            self.client.delete(bucket, name, options).await.map_err(to_s3)
+        };
+        let Err(error) = attempt.await else { return Ok(()) };
+        let error = self.explain((bucket, name), condition, error).await;
+        if *error.code() == S3ErrorCode::NoSuchKey { Ok(()) } else { Err(error) }
+    }
+}
+
+/// A form's fields are not headers, so the screen has not seen them.
+fn screen_form(input: &PutObjectInput) -> S3Result<()> {
+    let fields = [
+        ("x-amz-acl", input.acl.as_ref().map(dto::ObjectCannedACL::as_str)),
+        ("x-amz-storage-class", input.storage_class.as_ref().map(dto::StorageClass::as_str)),
+        (
+            "x-amz-server-side-encryption",
+            input.server_side_encryption.as_ref().map(|it| it.as_str()),
+        ),
+        ("x-amz-server-side-encryption-customer-key", input.sse_customer_key.as_deref()),
+        ("x-amz-tagging", input.tagging.as_deref()),
+        ("x-amz-website-redirect-location", input.website_redirect_location.as_deref()),
+    ];
+    fields.into_iter().try_for_each(|(name, value)| supported(name, value.unwrap_or_default()))
+}

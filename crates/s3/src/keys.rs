@@ -1,0 +1,59 @@
+//! Access keys, and the tokens that they stand for.
+
+use std::fmt;
+use std::path::Path;
+
+use aws_lc_rs::hmac;
+use serde::Deserialize;
+
+use crate::Error;
+
+/// A pair of S3 credentials.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccessKey {
+    /// Who signs.
+    pub access_key: String,
+    /// What they sign with.
+    pub secret_key: String,
+    /// The token whose rights they have. If absent, the front's own.
+    pub token: Option<String>,
+}
+
+impl AccessKey {
+    /// The pair that goes with `token`. Every front that has the token comes to the same pair, and
+    /// the pair does not give the token away.
+    pub fn derived_from(token: &str) -> Self {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes());
+        let derive = |purpose: &str| hex(hmac::sign(&key, purpose.as_bytes()).as_ref());
+        Self {
+            access_key: format!("KH{}", derive("S3 access key")[..18].to_uppercase()),
+            secret_key: derive("S3 secret key")[..40].to_owned(),
+            token: None,
+        }
+    }
+
+    /// Reads a TOML file that has a `[[key]]` table for each pair.
+    pub fn load(path: &Path) -> Result<Vec<Self>, Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct File {
+            key: Vec<AccessKey>,
+        }
+        let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
+        // Only the message: the whole error quotes the line, which may hold a secret.
+        let file: File = toml::from_str(&text).map_err(|e| Error::in_file(path, e.message()))?;
+        Ok(file.key)
+    }
+}
+
+impl fmt::Debug for AccessKey {
+    /// Leaves out the secrets.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("AccessKey").field(&self.access_key).finish()
+    }
+}
+
+pub(crate) fn hex(bytes: &[u8]) -> String {
+    hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower)
+}

@@ -1,0 +1,117 @@
+//! Bounds the memory that a request's body can take.
+//!
+//! `s3s` reads some things whole: XML, forms, and each chunk of an `aws-chunked` body. It sets no
+//! useful bound on that, so the bound is set here, on what it may take from the connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Body as _, Frame, Incoming};
+use parking_lot::Mutex;
+use s3s::{Body, S3Error, S3Result, s3_error};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::server::BUFFER_BYTES;
+
+/// The most that is read whole: an uploaded form, or one chunk.
+pub(crate) const MAX_HELD_BYTES: usize = 32 << 20;
+
+/// How long a request waits for memory, or holds some while it waits for its client.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// Counts the bytes that have been read from a request's connection, and not yet passed on.
+pub(crate) struct Meter {
+    memory: Arc<Semaphore>,
+    /// How many there are, and the memory for those that the connection's own does not cover.
+    held: Mutex<(usize, Option<OwnedSemaphorePermit>)>,
+    has_ended: AtomicBool,
+    failure: Mutex<Option<S3Error>>,
+}
+
+impl Meter {
+    pub(crate) fn new(memory: Arc<Semaphore>) -> Self {
+        let (held, has_ended, failure) = Default::default();
+        Self { memory, held, has_ended, failure }
+    }
+
+    /// Says that so many bytes of the decoded body have been passed on.
+    pub(crate) fn release(&self, bytes: usize) {
+        // The framing of chunks is read, and never passed on. This is more than its size.
+        let bytes = bytes + 128;
+        let (count, permit) = &mut *self.held.lock();
+        *count = count.saturating_sub(bytes);
+        if let Some(permit) = permit {
+            let needed = count.saturating_sub(BUFFER_BYTES);
+            drop(permit.split(permit.num_permits().saturating_sub(needed)));
+        }
+    }
+
+    /// `body`, counted as it is read.
+    pub(crate) fn wrap(self: Arc<Self>, body: Incoming) -> Body {
+        if body.is_end_stream() {
+            return Body::empty();
+        }
+        let pieces = stream::try_unfold((self, body), |(meter, mut body)| async move {
+            match meter.read(&mut body).await {
+                Ok(piece) => Ok(piece.map(|piece| (piece, (meter, body)))),
+                Err(error) => {
+                    *meter.failure.lock() = Some(error);
+                    Err(std::io::Error::other("the body was refused"))
+                }
+            }
+        });
+        Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data)))
+    }
+
+    /// Whether all of the body has been read.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.has_ended.load(Ordering::Relaxed)
+    }
+
+    /// Why the body could not be read, if it could not.
+    pub(crate) fn take_failure(&self) -> Option<S3Error> {
+        self.failure.lock().take()
+    }
+
+    async fn read(&self, body: &mut Incoming) -> S3Result<Option<Bytes>> {
+        let holds_memory = self.held.lock().0 > BUFFER_BYTES;
+        let frame = match holds_memory {
+            true => timeout(PATIENCE, body.frame()).await.map_err(|_| s3_error!(RequestTimeout))?,
+            false => body.frame().await,
+        };
+        let frame = frame.transpose().map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        self.has_ended.store(frame.is_none() || body.is_end_stream(), Ordering::Relaxed);
+        let Some(frame) = frame else { return Ok(None) };
+        let piece = frame.into_data().unwrap_or_default();
+        self.hold(piece.len()).await?;
+        Ok(Some(piece))
+    }
+
+    async fn hold(&self, bytes: usize) -> S3Result<()> {
+        let (count, covered) = {
+            let (count, permit) = &mut *self.held.lock();
+            *count += bytes;
+            (*count, BUFFER_BYTES + permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits))
+        };
+        if count > MAX_HELD_BYTES {
+            return Err(s3_error!(EntityTooLarge, "A form or a chunk may not exceed 32 MiB."));
+        }
+        if count > covered {
+            // Requests that each hold some may all be waiting for more. Giving up breaks that.
+            let more = self.memory.clone().acquire_many_owned((count - covered) as u32);
+            let Ok(Ok(more)) = timeout(PATIENCE, more).await else {
+                return Err(s3_error!(SlowDown, "The front is short of memory."));
+            };
+            match &mut self.held.lock().1 {
+                Some(permit) => permit.merge(more),
+                none => *none = Some(more),
+            }
+        }
+        Ok(())
+    }
+}

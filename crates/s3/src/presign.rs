@@ -1,0 +1,83 @@
+//! URLs that carry their own signature, for programs such as ffmpeg that know only HTTP.
+
+use std::time::{Duration, SystemTime};
+
+use aws_lc_rs::{digest, hmac};
+use http::Uri;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
+use time::OffsetDateTime;
+
+use crate::keys::hex;
+use crate::{AccessKey, Error, REGION};
+
+/// The longest that a presigned URL can work: a week, as in S3.
+pub const MAX_PRESIGN_TIME: Duration = Duration::from_secs(7 * 86_400);
+
+const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+pub(crate) const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
+
+/// A URL with which anyone can do `method` to `path` (`BUCKET/NAME`) at the front `endpoint`, from
+/// `start` and for `lifetime`.
+pub fn presign(
+    endpoint: &str,
+    key: &AccessKey,
+    (method, path): (&str, &str),
+    (start, lifetime): (SystemTime, Duration),
+) -> Result<String, Error> {
+    if !(Duration::from_secs(1)..=MAX_PRESIGN_TIME).contains(&lifetime) {
+        return Err(Error::Config("a presigned URL works for between a second and a week".into()));
+    }
+    let (scheme, host) = origin(endpoint)
+        .ok_or_else(|| Error::Config(format!("`{endpoint}` is not like http://HOST:PORT")))?;
+    let start = OffsetDateTime::from(start);
+    let day = format!("{:04}{:02}{:02}", start.year(), u8::from(start.month()), start.day());
+    let time = format!("{day}T{:02}{:02}{:02}Z", start.hour(), start.minute(), start.second());
+    let scope = format!("{day}/{REGION}/s3/aws4_request");
+
+    let path = encode(path, IN_PATH);
+    let query = format!(
+        "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={}&X-Amz-Date={time}\
+         &X-Amz-Expires={}&X-Amz-SignedHeaders=host",
+        encode(&format!("{}/{scope}", key.access_key), IN_QUERY),
+        lifetime.as_secs(),
+    );
+    let request = format!("{method}\n/{path}\n{query}\nhost:{host}\n\nhost\nUNSIGNED-PAYLOAD");
+    let hash = hex(digest::digest(&digest::SHA256, request.as_bytes()).as_ref());
+    let statement = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}");
+    let mut signature = format!("AWS4{}", key.secret_key).into_bytes();
+    for text in scope.split('/').chain([&*statement]) {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &signature);
+        signature = hmac::sign(&key, text.as_bytes()).as_ref().to_vec();
+    }
+    Ok(format!("{scheme}://{host}/{path}?{query}&X-Amz-Signature={}", hex(&signature)))
+}
+
+/// The scheme, and the `Host` header that a client will send.
+fn origin(endpoint: &str) -> Option<(String, String)> {
+    let uri = endpoint.parse::<Uri>().ok().filter(|uri| uri.path() == "/")?;
+    let (scheme, host) = (uri.scheme_str()?, uri.authority()?.as_str());
+    let usual_port = match scheme {
+        "http" => ":80",
+        "https" => ":443",
+        _ => return None,
+    };
+    Some((scheme.to_owned(), host.strip_suffix(usual_port).unwrap_or(host).to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signs_the_example_in_amazons_documentation() {
+        let key = AccessKey {
+            access_key: "AKIAIOSFODNN7EXAMPLE".into(),
+            secret_key: "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY".into(),
+            token: None,
+        };
+        let may_24_2013 = SystemTime::UNIX_EPOCH + Duration::from_secs(1_369_353_600);
+        let (host, day) = ("https://examplebucket.s3.amazonaws.com:443", Duration::from_hours(24));
+        let url = presign(host, &key, ("GET", "test.txt"), (may_24_2013, day)).unwrap();
+        assert!(url.ends_with("=aeeed9bbccd4d02ee5c0109b86d86835f995330da4c265957d157751f604d404"));
+    }
+}

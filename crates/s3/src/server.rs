@@ -1,0 +1,178 @@
+//! Listens, and serves HTTP/1.1 connections.
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use keelhaul_client::{Budget, Client};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{self, AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::api::Api;
+use crate::edge::Edge;
+use crate::{Config, Error};
+
+/// The most that a connection buffers in each direction.
+pub(crate) const BUFFER_BYTES: usize = 128 << 10;
+
+/// How long a connection may take over its handshake, or go without a request.
+const IDLE_TIME: Duration = Duration::from_secs(60);
+
+/// How long requests get to end after a request to shut down.
+const DRAIN_TIME: Duration = Duration::from_secs(10);
+
+/// How long to go on reading from a connection that has had its last answer.
+const LINGER_TIME: Duration = Duration::from_secs(5);
+
+/// A front that has its address and its connections to the cluster, and is ready to serve.
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    tls: Option<TlsAcceptor>,
+    edge: Arc<Edge>,
+    max_clients: u32,
+}
+
+impl Server {
+    /// Starts to listen, and waits until the cluster has accepted every key's token.
+    pub async fn bind(config: Config) -> Result<Self, Error> {
+        let tls = config.tls.as_ref().map(|(chain, key)| acceptor(chain, key)).transpose()?;
+        let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
+        let listener = listen(&config.listen).await.map_err(cannot_listen)?;
+        let address = listener.local_addr().map_err(cannot_listen)?;
+        let edge = Arc::new(Edge::new(Api::new(connect(&config).await?), &config));
+        Ok(Self { listener, address, tls, edge, max_clients: config.max_clients })
+    }
+
+    /// The URL at which a program on this machine reaches the front.
+    pub fn endpoint(&self) -> String {
+        let mut address = self.address;
+        if address.ip().is_unspecified() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        format!("{}://{address}", if self.tls.is_some() { "https" } else { "http" })
+    }
+
+    /// Serves until `shutdown`, and then lets the requests under way end.
+    pub async fn serve(self, shutdown: CancellationToken) {
+        let Self { listener, tls, edge, max_clients, .. } = self;
+        let seats = Arc::new(Semaphore::new(max_clients as usize));
+        let accept = async {
+            while let Ok(seat) = seats.clone().acquire_owned().await {
+                let socket = next_socket(&listener).await;
+                let (tls, edge, shutdown) = (tls.clone(), edge.clone(), shutdown.clone());
+                tokio::spawn(async move {
+                    let _seat = seat;
+                    let Some(tls) = tls else { return converse(socket, edge, shutdown).await };
+                    if let Ok(Ok(socket)) = timeout(IDLE_TIME, tls.accept(socket)).await {
+                        converse(socket, edge, shutdown).await;
+                    }
+                });
+            }
+        };
+        shutdown.run_until_cancelled(accept).await;
+        drop(listener);
+        _ = timeout(DRAIN_TIME, seats.acquire_many(max_clients)).await;
+    }
+}
+
+/// A client for each access key.
+async fn connect(config: &Config) -> Result<HashMap<String, Client>, Error> {
+    let (budget, mut clients) = (Budget::new(config.client.memory), HashMap::new());
+    for key in &config.keys {
+        let mut settings = config.client.clone();
+        settings.token = key.token.clone().unwrap_or(settings.token);
+        // Access keys that share a token must not see each other's idempotency keys (P3.f).
+        settings.label = format!("{}/s3/{}", settings.label, key.access_key);
+        let client = Client::builder(settings).budget(budget.clone()).build()?;
+        // This waits for the first connection, so one gateway that is down delays nothing.
+        client.new_key().await?;
+        if key.secret_key.is_empty() || clients.insert(key.access_key.clone(), client).is_some() {
+            return Err(Error::Config(format!(
+                "{} is given twice, or has no secret",
+                key.access_key
+            )));
+        }
+    }
+    if clients.is_empty() {
+        return Err(Error::Config("there are no access keys".into()));
+    }
+    Ok(clients)
+}
+
+fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
+    let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
+    let certificates = certificates.map_err(|error| Error::in_file(chain, error))?;
+    let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| Error::in_file(key, error))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
+    Ok(Arc::new(config.map_err(|error| Error::in_file(chain, error))?).into())
+}
+
+/// The default backlog would drop the connections of a program that opens thousands at once.
+async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.min().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+async fn next_socket(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                // A stalled client may stay for as long as it likes, but a dead one must be found.
+                _ = SockRef::from(&socket)
+                    .set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME));
+                _ = socket.set_nodelay(true);
+                return socket;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn converse<S>(mut socket: S, edge: Arc<Edge>, shutdown: CancellationToken)
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+{
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
+    // ffmpeg closes as soon as it has sent its last chunk. Its upload must go on to its commit.
+    http.half_close(true);
+    let service = service_fn(|request| edge.answer(request));
+    {
+        let mut connection = pin!(http.serve_connection(TokioIo::new(&mut socket), service));
+        let Some(ended) = shutdown.run_until_cancelled(connection.as_mut()).await else {
+            connection.as_mut().graceful_shutdown();
+            _ = connection.await;
+            return;
+        };
+        if let Err(error) = ended {
+            // A download that was cut short ends here. Its client must see the connection close.
+            return tracing::debug!(%error, "a connection failed");
+        }
+    }
+    // Closing on a client that is still sending a refused body would reset the connection, and
+    // the client would never read why.
+    _ = timeout(LINGER_TIME, io::copy(&mut socket, &mut io::sink())).await;
+}

@@ -1,0 +1,66 @@
+//! What the front stores in a [`Tag`], so that it needs no records of its own.
+
+use keelhaul_client::{ObjectInfo, PartInfo, Tag};
+use keelhaul_model::limits::MAX_TAG_BYTES;
+use prost::Message;
+
+use crate::checksum::{Algorithm, Checksum};
+
+/// The `detail` of an object's, a part's or a multipart upload's tag.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Detail {
+    /// An upload's has no digest yet, and `parts` says only whether it is to be composite.
+    #[prost(message, optional, tag = "1")]
+    pub(crate) checksum: Option<Checksum>,
+    /// How many parts an object was made of; 0 if it was put whole.
+    #[prost(uint32, tag = "2")]
+    pub(crate) parts: u32,
+    /// Their sizes. Left out if they vary too much to fit, which no SDK's do.
+    #[prost(message, repeated, tag = "3")]
+    runs: Vec<Run>,
+}
+
+/// Neighbouring parts of one size.
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Run {
+    #[prost(uint64, tag = "1")]
+    size: u64,
+    #[prost(uint32, tag = "2")]
+    count: u32,
+}
+
+impl Detail {
+    pub(crate) fn new(checksum: Option<Checksum>, parts: &[PartInfo]) -> Self {
+        let runs = parts.chunk_by(|a, b| a.size == b.size);
+        let runs = runs.map(|run| Run { size: run[0].size, count: run.len() as u32 }).collect();
+        Self { checksum, parts: parts.len() as u32, runs }
+    }
+
+    /// Other writers may keep anything in a tag, so what cannot be read counts as empty.
+    pub(crate) fn of(tag: Option<&Tag>) -> Self {
+        tag.and_then(|tag| Self::decode(&*tag.detail).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn into_tag(mut self, etag: String) -> Tag {
+        let mut tag = Tag { etag, detail: self.encode_to_vec() };
+        if tag.encoded_len() > MAX_TAG_BYTES {
+            self.runs.clear();
+            tag.detail = self.encode_to_vec();
+        }
+        tag
+    }
+
+    /// The size of each part, if that is known.
+    pub(crate) fn part_sizes(&self) -> impl Iterator<Item = u64> {
+        let sizes =
+            self.runs.iter().flat_map(|run| std::iter::repeat_n(run.size, run.count as usize));
+        sizes.take(keelhaul_model::limits::MAX_PARTS as usize)
+    }
+}
+
+/// The checksum that an object's writer chose. As in S3, the default is CRC-64/NVME, which is also
+/// Keelhaul's own: so a client can verify even an object that did not come through a front.
+pub(crate) fn checksum_of(object: &ObjectInfo) -> Checksum {
+    let chosen = Detail::of(object.tag.as_ref()).checksum;
+    chosen.unwrap_or_else(|| Checksum::from_crc(Algorithm::Crc64Nvme, object.checksum))
+}

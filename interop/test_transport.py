@@ -1,0 +1,194 @@
+"""Signatures, keys, framing and memory: what happens around the operations."""
+
+import base64
+import socket
+import urllib.parse
+import warnings
+import zlib
+from pathlib import Path
+
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+
+from .harness import MIB, PATIENCE_S, Case, Front, cluster, fetch, noise
+
+
+class FixedPayloadAuth(S3SigV4Auth):
+    """Signs whatever the test says about the body, true or not."""
+
+    def __init__(self, keys, payload):
+        super().__init__(Credentials(*keys), "s3", "us-east-1")
+        self.payload = lambda request: payload
+
+
+class Transport(Case):
+    def url(self, name: str, method: str = "GET") -> str:
+        return self.tool(
+            "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--method", method
+        ).strip()
+
+    def signed(self, method, target, body=b"", headers=None, payload="UNSIGNED-PAYLOAD"):
+        request = AWSRequest(method, f"{self.front.endpoint}/{self.bucket}{target}", headers)
+        FixedPayloadAuth(self.front.keys, payload).add_auth(request)
+        return fetch(method, request.url, body, dict(request.headers))
+
+    def assert_error(self, answer, status, code):
+        self.assertEqual(answer[0], status, answer[1])
+        self.assertIn(f"<Code>{code}</Code>".encode(), answer[1])
+
+    def start(self, url: str, method: str, headers: str = "") -> socket.socket:
+        """A connection on which a request's head has been sent."""
+        parts = urllib.parse.urlsplit(url)
+        connection = socket.create_connection((parts.hostname, parts.port), PATIENCE_S)
+        self.addCleanup(connection.close)
+        head = (
+            f"{method} {parts.path}?{parts.query} HTTP/1.1\r\nHost: {parts.netloc}\r\n{headers}\r\n"
+        )
+        connection.sendall(head.encode())
+        return connection
+
+    def test_a_presigned_url_does_what_was_signed_and_no_more(self):
+        self.put("secret", b"secret")
+        put, get = self.url("a b+é", "PUT"), self.url("a b+é")
+        self.assertEqual(fetch("PUT", put, iter([b"in ", b"chunks"]))[0], 200)
+        self.assertEqual(fetch("GET", get, headers={"Range": "bytes=3-"}), (206, b"chunks"))
+        self.assert_error(fetch("PUT", get, b"x"), 403, "SignatureDoesNotMatch")
+        theft = {"x-amz-copy-source": f"{self.bucket}/secret"}
+        self.assert_error(fetch("PUT", put, b"", theft), 403, "AccessDenied")
+        self.assert_error(fetch("GET", get.split("?")[0]), 403, "AccessDenied")
+
+        for_ever = self.s3.generate_presigned_url("get_object", self.at("secret"), 8 * 86_400)
+        self.assert_error(fetch("GET", for_ever), 400, "AuthorizationQueryParametersError")
+        for version in ["s3", "s3v4"]:
+            s3 = self.front.client(signature_version=version)
+            self.assertEqual(s3.head_object(**self.at("secret"))["ContentLength"], 6)
+            self.assertEqual(
+                fetch("GET", s3.generate_presigned_url("get_object", self.at("secret"))),
+                (200, b"secret"),
+            )
+
+    def test_p2_c_a_body_is_saved_only_if_it_ends_as_it_should(self):
+        self.put("a", b"old")
+        body = noise(300_000)
+
+        def chunked(content, trailer):
+            framed = b"%x\r\n%s\r\n0\r\n%s\r\n" % (len(content), content, trailer)
+            headers = {
+                "Content-Encoding": "aws-chunked",
+                "x-amz-decoded-content-length": str(len(body)),
+                "x-amz-trailer": "x-amz-checksum-crc32",
+            }
+            return self.signed("PUT", "/a", framed, headers, "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+
+        def trailer(content):
+            return b"x-amz-checksum-crc32:%s\r\n" % base64.b64encode(
+                zlib.crc32(content).to_bytes(4, "big")
+            )
+
+        self.assert_error(chunked(body, trailer(b"other")), 400, "BadDigest")
+        self.assert_error(chunked(body, b""), 400, "MalformedTrailerError")
+        self.assert_error(chunked(body[1:], trailer(body[1:])), 400, "IncompleteBody")
+        self.assert_error(
+            self.signed("PUT", "/a", body, payload="0" * 64), 400, "XAmzContentSHA256Mismatch"
+        )
+        doom = b"<Delete><Object><Key>a</Key></Object></Delete>"
+        self.assert_error(
+            self.signed("POST", "?delete", doom, {"Content-MD5": "A" * 22 + "=="}), 400, "BadDigest"
+        )
+        for header, start in [
+            ("Content-Length: 9", b"part"),
+            ("Transfer-Encoding: chunked", b"4\r\npart\r\n"),
+        ]:
+            connection = self.start(self.url("a", "PUT"), "PUT", f"{header}\r\n")
+            connection.sendall(start)
+            connection.shutdown(socket.SHUT_WR)
+            self.assertEqual(connection.recv(12), b"HTTP/1.1 400")
+        self.assert_holds("a", b"old")
+
+        self.assertEqual(chunked(body, trailer(body))[0], 200)
+        self.assert_holds("a", body)
+        self.assertNotIn("ContentEncoding", self.s3.head_object(**self.at("a")))
+
+    def test_an_upload_is_saved_though_its_client_hangs_up_after_the_last_chunk(self):
+        with self.start(
+            self.url("a", "PUT"), "PUT", "Transfer-Encoding: chunked\r\n"
+        ) as connection:
+            connection.sendall(b"5\r\nhasty\r\n0\r\n\r\n")
+        self.s3.get_waiter("object_exists").wait(
+            **self.at("a"), WaiterConfig={"Delay": 0.1, "MaxAttempts": 600}
+        )
+        self.assert_holds("a", b"hasty")
+
+    def test_p3_a_a_request_with_an_idempotency_key_takes_effect_once(self):
+        swap = {"Idempotency-Key": "swap", "If-Match": self.put("a", b"old")["ETag"]}
+        requests = [
+            ("PUT", "/a", b"A", swap),
+            (
+                "PUT",
+                "/b",
+                b"",
+                {"Idempotency-Key": "copy", "x-amz-copy-source": f"{self.bucket}/a"},
+            ),
+            ("DELETE", "/a", b"", {"Idempotency-Key": "delete"}),
+            ("POST", "/a?uploads", b"", {"Idempotency-Key": "begin"}),
+        ]
+        answers = [self.signed(*request) for request in requests]
+        self.assertEqual([status for status, _ in answers], [200, 200, 204, 200])
+        self.put("a", b"B")
+        self.assertEqual([self.signed(*request) for request in requests], answers)
+        self.assert_error(self.signed("PUT", "/a", b"C", swap), 400, "IdempotencyParameterMismatch")
+        self.assert_holds("a", b"B")
+        self.assert_holds("b", b"A")
+
+    def test_each_key_has_its_tokens_rights_over_tls(self):
+        token = self.tool(
+            "keelhaul", "token", cluster(), f"--grant=read:{self.bucket}/public/"
+        ).strip()
+        keys = self.folder / "keys.toml"
+        keys.write_text(
+            "[[key]]\naccess_key = 'owner'\nsecret_key = 'one'\n"
+            f"[[key]]\naccess_key = 'viewer'\nsecret_key = 'two'\ntoken = '{token}'\n"
+        )
+        node = next(cluster().rglob("gateway-0/node.pem")).parent
+        front = Front(
+            "--keys", keys, "--tls-certificate", node / "node.pem", "--tls-key", node / "node.key"
+        )
+        self.addCleanup(front.stop)
+        self.enterContext(warnings.catch_warnings(action="ignore"))
+
+        # Over TLS, boto3 sends aws-chunked bodies with a checksum trailer.
+        body, viewer = noise(3 * MIB + 1), front.client(("viewer", "two"))
+        front.client().put_object(**self.at("public/a"), Body=body)
+        self.assertEqual(viewer.get_object(**self.at("public/a"))["Body"].read(), body)
+        viewer.head_bucket(Bucket=self.bucket)
+        with self.refused(403, "AccessDenied"):
+            viewer.put_object(**self.at("public/a"), Body=body)
+        with self.refused(403, "SignatureDoesNotMatch"):
+            front.client(("owner", "two")).list_buckets()
+        with self.refused(403, "InvalidAccessKeyId"):
+            front.client(self.front.keys).list_buckets()
+
+    def test_p5_stalled_requests_hold_back_no_others_and_little_memory(self):
+        self.front = Front("--memory=16MiB", "--connections=1")
+        self.addCleanup(self.front.stop)
+        self.s3 = self.front.client()
+        body = noise(48 * MIB)
+        self.put("master", body)
+        get, put = self.url("master"), self.url("stalled", "PUT")
+        for _ in range(50):
+            self.assertEqual(self.start(get, "GET").recv(12), b"HTTP/1.1 200")
+            self.start(put, "PUT", f"Content-Length: {len(body)}\r\n").sendall(body[:MIB])
+        self.put("other", body)
+        self.assert_holds("other", body)
+
+        status = Path(f"/proc/{self.front.process.pid}/status").read_text()
+        self.assertLess(int(status.split("RssAnon:")[1].split()[0]) * 1024, 96 * MIB)
+        # A chunk is held whole until it has been checked, so there is a limit on its size.
+        headers = {
+            "x-amz-decoded-content-length": str(len(body)),
+            "x-amz-trailer": "x-amz-checksum-crc32",
+        }
+        framed = b"%x\r\n%s" % (len(body), body)
+        answer = self.signed("PUT", "/a", framed, headers, "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+        self.assert_error(answer, 400, "EntityTooLarge")
