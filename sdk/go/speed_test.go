@@ -16,7 +16,7 @@ import (
 // reports each one's range in MB/s and the median of their ratios. Like the command line, this
 // client connects anew each time. The README has the command.
 func BenchmarkBulk(b *testing.B) {
-	const size = 256 * mib
+	const size = 128 * mib // each turn of an upload leaves six times this on disk until the run ends
 	s, path := newStore(b), filepath.Join(b.TempDir(), "file")
 	must(0, os.WriteFile(path, random(size), 0o600))
 	url := "kh://" + s.bucket + "/a"
