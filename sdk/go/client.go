@@ -45,12 +45,13 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("keelhaul: config: %w", err)
 	}
+	// The pool adds a number to this, of a few bytes.
 	hello, err := proto.Marshal(&pb.Hello{Token: config.Token, Label: config.Label})
-	if err != nil || len(hello) > frame.MaxMessage || len(config.Label) > 256 {
+	if err != nil || len(hello) > frame.MaxMessage-8 || len(config.Label) > 256 {
 		return nil, fmt.Errorf("keelhaul: config: the token or the label is too long, or not UTF-8")
 	}
 	memory := budget.New(int(config.Memory / blockSize))
-	return &Client{config, memory, newPool(config, roots, hello, memory)}, nil
+	return &Client{config, memory, newPool(config, roots, memory)}, nil
 }
 
 // Close closes the connections. Operations that are under way end with ErrClosed.

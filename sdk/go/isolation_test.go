@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -134,5 +135,23 @@ func TestSmallOperationsTakeOneRoundTrip(t *testing.T) {
 	s.expect("a", data)
 	if waits.Load() != 0 {
 		t.Errorf("credit was asked for or granted %d times", waits.Load())
+	}
+}
+
+func TestABusyClientSpreadsOverGatewaysThatItDiscovers(t *testing.T) {
+	s := newStore(t, func(c *keelhaul.Config) { c.Gateways = c.Gateways[:1] })
+	s.put("a", random(mib))
+	var open []*keelhaul.Reader
+	for len(s.Addresses()) < 4 { // a connection is added whenever none is idle
+		if open = append(open, must(s.Get(t.Context(), s.bucket, "a", nil))); len(open) > 16 {
+			open[0].Close()
+			open = open[1:]
+		}
+	}
+	for _, r := range open {
+		r.Close()
+	}
+	if addresses := s.Addresses(); len(slices.Compact(slices.Sorted(slices.Values(addresses)))) != 2 {
+		t.Errorf("connected to %v", addresses)
 	}
 }

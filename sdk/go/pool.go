@@ -31,6 +31,7 @@ const (
 
 type gateway struct {
 	address   string
+	homes     int       // how many of our connections the cluster has dealt to it (O-2)
 	dialSince time.Time // zero unless a dial is under way
 	failures  int
 	notBefore time.Time
@@ -46,7 +47,6 @@ type connection struct {
 type pool struct {
 	config      Config
 	roots       *x509.CertPool
-	hello       []byte
 	memory      *budget.Budget
 	life        context.Context // ends when the client is closed
 	close       context.CancelFunc
@@ -55,11 +55,12 @@ type pool struct {
 	mu          sync.Mutex
 	gateways    []*gateway
 	connections []connection
+	undealt     bool          // no gateway has said yet where our connections belong
 	dialled     chan struct{} // closed and replaced whenever a dial ends
 }
 
-func newPool(config Config, roots *x509.CertPool, hello []byte, memory *budget.Budget) *pool {
-	p := &pool{config: config, roots: roots, hello: hello, memory: memory, dialled: make(chan struct{})}
+func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
+	p := &pool{config: config, roots: roots, memory: memory, undealt: !config.NoDiscovery, dialled: make(chan struct{})}
 	p.life, p.close = context.WithCancel(context.Background())
 	p.learn(config.Gateways)
 	return p
@@ -118,8 +119,9 @@ func (p *pool) choose(avoid *gateway) (best connection, ideal bool) {
 	return best, lowest == 0
 }
 
-// grow dials the gateway that has fewest of our connections, unless the pool is full. If all of a
-// full pool is on the gateway to avoid, it takes one connection more, and dial retires the oldest.
+// grow dials the gateway that is shortest of its share of our connections, unless the pool is
+// full. If all of a full pool is on the gateway to avoid, it takes one connection more, and dial
+// retires the oldest.
 func (p *pool) grow(avoid *gateway) {
 	now, live, elsewhere := time.Now(), 0, 0
 	count := map[*gateway]int{}
@@ -130,18 +132,22 @@ func (p *pool) grow(avoid *gateway) {
 	}
 	for _, c := range p.connections {
 		if count[c.gateway]++; c.State().Suspect {
-			count[c.gateway] += p.config.Connections
+			count[c.gateway] += 2 * p.config.Connections
 		} else {
 			tally(c.gateway)
 		}
 	}
 	var candidates []*gateway
 	for _, g := range p.gateways {
+		count[g] -= g.homes
 		if g.dialSince.IsZero() && !now.Before(g.notBefore) {
 			candidates = append(candidates, g)
 		} else if !g.dialSince.IsZero() && now.Sub(g.dialSince) < slowDial {
 			tally(g)
 		}
+	}
+	if p.undealt && live > 0 {
+		return // the first welcome will say where the other connections belong
 	}
 	if live >= p.config.Connections {
 		if elsewhere > 0 {
@@ -152,11 +158,15 @@ func (p *pool) grow(avoid *gateway) {
 	if len(candidates) == 0 {
 		return
 	}
-	count[avoid] += p.config.Connections
+	count[avoid] += 2 * p.config.Connections
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(count[a]-count[b], a.failures-b.failures) })
 	chosen.dialSince = now
-	go p.dial(chosen)
+	hello := &pb.Hello{Token: p.config.Token, Label: p.config.Label}
+	if p.undealt {
+		hello.Homes = uint32(p.config.Connections)
+	}
+	go p.dial(chosen, encode(hello))
 }
 
 // dialFailure says why there may be no connection. It is hopeless if every gateway has
@@ -176,8 +186,8 @@ func (p *pool) dialFailure() (cause error, hopeless bool) {
 
 var errNoAnswer = errors.New("no answer")
 
-func (p *pool) dial(g *gateway) {
-	conn, welcome, err := p.greet(g.address)
+func (p *pool) dial(g *gateway, hello []byte) {
+	conn, welcome, err := p.greet(g.address, hello)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	close(p.dialled)
@@ -193,6 +203,9 @@ func (p *pool) dial(g *gateway) {
 	if !p.config.NoDiscovery {
 		p.learn(welcome.Gateways)
 	}
+	if p.undealt {
+		p.deal(welcome.Gateways)
+	}
 	p.connections = slices.DeleteFunc(p.connections, func(c connection) bool { return !c.State().Usable })
 	if len(p.connections) >= p.config.Connections {
 		worst := max(0, slices.IndexFunc(p.connections, func(c connection) bool { return c.State().Suspect }))
@@ -202,10 +215,10 @@ func (p *pool) dial(g *gateway) {
 	go p.tend(conn)
 }
 
-func (p *pool) greet(address string) (*mux.Conn, *pb.Welcome, error) {
+func (p *pool) greet(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
 	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
 	defer cancel()
-	conn, payload, err := mux.Dial(ctx, address, p.roots, p.hello, p.memory)
+	conn, payload, err := mux.Dial(ctx, address, p.roots, hello, p.memory)
 	if (err != nil && ctx.Err() != nil) || errors.Is(err, io.EOF) {
 		err = errNoAnswer // not to be mistaken for the end of the caller's context, or of a body
 	}
@@ -235,6 +248,18 @@ func (p *pool) learn(addresses []string) {
 		known := slices.ContainsFunc(p.gateways, func(g *gateway) bool { return g.address == address })
 		if !known && len(p.gateways) < maxGateways {
 			p.gateways = append(p.gateways, &gateway{address: address})
+		}
+	}
+}
+
+// deal gives our connections in turn to the gateways at the head of the first welcome's list.
+func (p *pool) deal(addresses []string) {
+	p.undealt = false
+	for i := 0; i < p.config.Connections && len(addresses) > 0; i++ {
+		for _, g := range p.gateways {
+			if g.address == addresses[i%len(addresses)] {
+				g.homes++
+			}
 		}
 	}
 }

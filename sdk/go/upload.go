@@ -199,7 +199,7 @@ func (p *piece) trailer() []byte {
 	return encode(&pb.PutEnd{Size: p.through.Size, Checksum: p.through.Sum})
 }
 
-// encode is for messages of numbers alone, which cannot fail to encode. It never returns nil.
+// encode is for messages with no unchecked strings, which cannot fail to encode. It never returns nil.
 func encode(message proto.Message) []byte {
 	payload, _ := proto.MarshalOptions{}.MarshalAppend([]byte{}, message)
 	return payload

@@ -30,7 +30,9 @@ type Hello struct {
 	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Tells apart clients that share a token. It is part of the identity that scopes idempotency
 	// keys, so a client that wants to replay a key after a restart must use the same label.
-	Label         string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Label string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	// Asks to be dealt a gateway for each of so many connections: the first so many in the welcome.
+	Homes         uint32 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *Hello) GetLabel() string {
 	return ""
 }
 
+func (x *Hello) GetHomes() uint32 {
+	if x != nil {
+		return x.Homes
+	}
+	return 0
+}
+
 // The payload of WELCOME.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -86,7 +95,7 @@ type Welcome struct {
 	Gateway string `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// The gateway's clock, in Unix milliseconds. Libraries date their idempotency keys by it.
 	TimeMs uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// Addresses (host:port) of gateways in this cluster: all of them, or a random sample.
+	// Addresses (host:port) of gateways in this cluster: all of them, or some.
 	Gateways      []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -220,6 +229,7 @@ type Request struct {
 	//	*Request_AbortMultipart
 	//	*Request_ListParts
 	//	*Request_ListMultiparts
+	//	*Request_AdminApply
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -404,6 +414,15 @@ func (x *Request) GetListMultiparts() *ListMultiparts {
 	return nil
 }
 
+func (x *Request) GetAdminApply() *AdminApply {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_AdminApply); ok {
+			return x.AdminApply
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -468,6 +487,10 @@ type Request_ListMultiparts struct {
 	ListMultiparts *ListMultiparts `protobuf:"bytes,24,opt,name=list_multiparts,json=listMultiparts,proto3,oneof"`
 }
 
+type Request_AdminApply struct {
+	AdminApply *AdminApply `protobuf:"bytes,30,opt,name=admin_apply,json=adminApply,proto3,oneof"`
+}
+
 func (*Request_Put) isRequest_Operation() {}
 
 func (*Request_Get) isRequest_Operation() {}
@@ -497,6 +520,8 @@ func (*Request_AbortMultipart) isRequest_Operation() {}
 func (*Request_ListParts) isRequest_Operation() {}
 
 func (*Request_ListMultiparts) isRequest_Operation() {}
+
+func (*Request_AdminApply) isRequest_Operation() {}
 
 // Makes a write take effect at most once. Scoped to (identity, bucket, name).
 type IdempotencyKey struct {
@@ -3046,6 +3071,52 @@ func (*AdminStatus) Descriptor() ([]byte, []int) {
 	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
+// Says which nodes the cluster is to have. The client's body is a roster, as JSON.
+type AdminApply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the cluster that the roster was made for.
+	ClusterId     string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminApply) Reset() {
+	*x = AdminApply{}
+	mi := &file_object_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminApply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminApply) ProtoMessage() {}
+
+func (x *AdminApply) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
+func (*AdminApply) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AdminApply) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // From `start` up to, but not including, `end`.
 type Range_Bounded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3057,7 +3128,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3140,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3181,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3193,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,17 +3227,18 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\x0fkeelhaul.object\"3\n" +
+	"\fobject.proto\x12\x0fkeelhaul.object\"I\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
-	"\x05label\x18\x02 \x01(\tR\x05label\"X\n" +
+	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
+	"\x05homes\x18\x03 \x01(\rR\x05homes\"X\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
 	"\bgateways\x18\x03 \x03(\tR\bgateways\"G\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xbf\a\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xff\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
 	"\x03put\x18\x02 \x01(\v2\x14.keelhaul.object.PutH\x00R\x03put\x12(\n" +
@@ -3185,7 +3257,9 @@ const file_object_proto_rawDesc = "" +
 	"\x0fabort_multipart\x18\x16 \x01(\v2\x1f.keelhaul.object.AbortMultipartH\x00R\x0eabortMultipart\x12;\n" +
 	"\n" +
 	"list_parts\x18\x17 \x01(\v2\x1a.keelhaul.object.ListPartsH\x00R\tlistParts\x12J\n" +
-	"\x0flist_multiparts\x18\x18 \x01(\v2\x1f.keelhaul.object.ListMultipartsH\x00R\x0elistMultipartsB\v\n" +
+	"\x0flist_multiparts\x18\x18 \x01(\v2\x1f.keelhaul.object.ListMultipartsH\x00R\x0elistMultiparts\x12>\n" +
+	"\vadmin_apply\x18\x1e \x01(\v2\x1b.keelhaul.object.AdminApplyH\x00R\n" +
+	"adminApplyB\v\n" +
 	"\toperation\"=\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -3385,7 +3459,11 @@ const file_object_proto_rawDesc = "" +
 	"BucketPage\x125\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1b.keelhaul.object.BucketInfoR\abuckets\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\r\n" +
-	"\vAdminStatusb\x06proto3"
+	"\vAdminStatus\"+\n" +
+	"\n" +
+	"AdminApply\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterIdb\x06proto3"
 
 var (
 	file_object_proto_rawDescOnce sync.Once
@@ -3399,7 +3477,7 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_object_proto_goTypes = []any{
 	(*Hello)(nil),             // 0: keelhaul.object.Hello
 	(*Welcome)(nil),           // 1: keelhaul.object.Welcome
@@ -3442,9 +3520,10 @@ var file_object_proto_goTypes = []any{
 	(*BucketInfo)(nil),        // 38: keelhaul.object.BucketInfo
 	(*BucketPage)(nil),        // 39: keelhaul.object.BucketPage
 	(*AdminStatus)(nil),       // 40: keelhaul.object.AdminStatus
-	nil,                       // 41: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),     // 42: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),    // 43: keelhaul.object.ListPage.Entry
+	(*AdminApply)(nil),        // 41: keelhaul.object.AdminApply
+	nil,                       // 42: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),     // 43: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),    // 44: keelhaul.object.ListPage.Entry
 }
 var file_object_proto_depIdxs = []int32{
 	9,  // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
@@ -3462,51 +3541,52 @@ var file_object_proto_depIdxs = []int32{
 	28, // 12: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
 	29, // 13: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
 	33, // 14: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	41, // 15: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	6,  // 16: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 17: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	4,  // 18: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 19: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	6,  // 20: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	26, // 21: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	11, // 22: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	7,  // 23: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	42, // 24: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	15, // 25: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	5,  // 26: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	8,  // 27: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	5,  // 28: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	4,  // 29: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 30: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	43, // 31: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	4,  // 32: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 33: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	6,  // 34: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	5,  // 35: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	4,  // 36: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 37: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 38: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 39: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 40: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	6,  // 41: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	11, // 42: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	7,  // 43: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 44: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 45: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 46: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	30, // 47: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	7,  // 48: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 49: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	32, // 50: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	4,  // 51: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	4,  // 52: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	38, // 53: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	8,  // 54: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	41, // 15: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	42, // 16: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	6,  // 17: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	7,  // 18: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	4,  // 19: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 20: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	6,  // 21: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	26, // 22: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	11, // 23: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	7,  // 24: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	43, // 25: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	15, // 26: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	5,  // 27: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	8,  // 28: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	5,  // 29: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	4,  // 30: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 31: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	44, // 32: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	4,  // 33: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 34: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	6,  // 35: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	5,  // 36: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	4,  // 37: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 38: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	7,  // 39: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 40: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 41: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	6,  // 42: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	11, // 43: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	7,  // 44: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 45: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 46: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 47: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	30, // 48: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	7,  // 49: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 50: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	32, // 51: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	4,  // 52: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	4,  // 53: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	38, // 54: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	8,  // 55: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3530,6 +3610,7 @@ func file_object_proto_init() {
 		(*Request_AbortMultipart)(nil),
 		(*Request_ListParts)(nil),
 		(*Request_ListMultiparts)(nil),
+		(*Request_AdminApply)(nil),
 	}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
@@ -3552,7 +3633,7 @@ func file_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

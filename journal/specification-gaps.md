@@ -1,0 +1,28 @@
+# Where the specification fell short
+
+The Go client in `sdk/go` was written from docs/protocol.md, docs/operations.md, the vectors and object.proto, without reading the
+Rust code. Every question that they left open was put to a running cluster, or to the command line, and the answer was written
+into the specification. This is the list.
+
+**The transport needed no correction.** The first run against a real gateway moved data, with no violation on either side, and the
+credit rules (T-20 to T-32) worked as first implemented. Later, 200 transfers through a gateway with 16 MiB caused 147 take-backs
+by the gateway and 280 by the client, and no `CREDIT_KEPT`. The gaps were at the edges of operations, and around the protocol.
+
+| Where | What was missing or wrong | How the answer was found | Now |
+|---|---|---|---|
+| nowhere | `client.toml` was not specified at all, although the two documents claimed to be enough. | The command line's error for an unknown field lists the known ones. Units were tried one by one: `4M` is binary and `4MB` decimal; `1min` works and `1m30s` does not. | "A client's configuration" in operations.md; a Go test gives the same files to both clients |
+| nowhere | The default of `discover`. | A wrong guess on the way: the command line sent nothing to a gateway that it was not told of, which looked like "off". It did the same with `discover = true`. Killing the one known gateway in mid-upload showed that it is on. | the same table |
+| `ObjectInfo.version` | **Wrong:** "never repeats within a bucket". The first three objects of a bucket all had version 1. A client that cached by version alone would mix objects up. | by looking | the comment, and O-24 |
+| O-24 | Whether 0 is a version, which decides whether an API may use it for "none". | Names begin at 1, and go on rising after a delete. | O-24 |
+| O-30, O-31 | A resuming `Put` "waits for HEAD", but none comes if the key's result is a failed condition, or its metadata differs. | resuming such keys | O-31 |
+| O-31 | HEAD does not say whether `saved` is a checkpoint or a committed body, and the latter may end within a block, after which O-19 forbids more. What should a client with a longer, shorter or different body do? Does `start_over` harm a result? | All three, at sizes on and off a block boundary, end with `KeyReused`, and the result stays. | O-31 |
+| O-17 | Whether "differs" means in encoding. It matters in Go, whose protobuf library writes a map in random order: a retry could have got `KeyReused`. | Replays with 20 attributes, with empty against absent fields, with a size declared only the second time, and from the command line, all got the first result. | O-17 |
+| O-50 | What `DeleteBucket` answers for a missing bucket, and for a replay. Were that `BucketNotFound`, a lost answer would stay unknown for ever under O-14. | replaying, also after making the bucket again | O-50 |
+| O-51 | `ListBuckets` has no cursor, so an empty page with `more` would make a client loop. | A token for only the last of 1,102 buckets found it, with no loop. | O-51; the Go client also refuses such a page |
+| O-40 | Whether a download that has all its bytes must wait for CLOSE. | The Go client does not, and the gateway still counted 602 of 602 as done. | O-40 |
+| T-56, T-60 | A GOAWAY's code has a class, and T-60 says that a class tells what became of "the request". Read so, `BUSY` would mark a committed write as refused. | by reading; only the cautious meaning is safe | T-56 |
+| T-31 | Nothing promised an opening allowance before the first request, or its renewal, so one round trip for a small upload could not be counted on. Nor was there a hint of how much is "small". | a trace of frames: 16 blocks, before SLOTS, renewed unasked | T-31 |
+| object.proto | Its first line sent the reader to protocol.md for rules that are in operations.md. | | the comment |
+
+Left as it is: the `conversations` vectors fix one legal order and one window policy, so a client can replay them only if its test
+steers it. The Go test does, and matches all four byte for byte, except that it sends a PING to draw out a FORFEIT that T-27 lets wait.
