@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::FutureExt;
 use keelhaul_catalog::{Object, holds};
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::{Condition, Get, GetStart};
 use keelhaul_model::{Error, ErrorKind};
@@ -16,9 +17,6 @@ use crate::service::{Answer, Call, encode, gone};
 
 /// While one read is in flight, another is worth its request only for this many blocks.
 const MIN_READ_AHEAD: u32 = 16;
-
-/// A body of up to this size leaves in one write with its CLOSE.
-const SMALL_BYTES: u64 = 256 << 10;
 
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
     let mut download = Box::pin(Download::start(call, get)).await?;
@@ -65,6 +63,7 @@ struct Download<'a> {
     reader: Reader,
     /// The HEAD, while it waits to share a write with the first blocks.
     head: Option<Bytes>,
+    /// Then the body leaves in one write with its CLOSE.
     is_small: bool,
 }
 
@@ -73,7 +72,8 @@ impl<'a> Download<'a> {
         let Object { info, layout } =
             find(call, (&get.bucket, &get.name), get.version, get.condition).await?;
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
-        let (replicas, account) = (&call.gateway.replicas, call.stream.account());
+        let (replicas, is_small) = (&call.gateway.replicas, end - start <= SMALL_BYTES);
+        let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         let reader = Reader::new(replicas, layout, start..end, account, call.id).await?;
         let first = reader.position();
         let head = GetStart {
@@ -83,7 +83,7 @@ impl<'a> Download<'a> {
             first_block_offset: first.offset,
             salt: first.salt,
         };
-        Ok(Self { call, reader, head: Some(encode(&head)), is_small: end - start <= SMALL_BYTES })
+        Ok(Self { call, reader, head: Some(encode(&head)), is_small })
     }
 
     /// Returns when the body has left, or if it is small, when all of it is queued.

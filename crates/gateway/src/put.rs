@@ -9,6 +9,7 @@ use std::time::Duration;
 use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Block;
@@ -25,6 +26,9 @@ use crate::validate;
 const END_MARK_LINGER: Duration = Duration::from_millis(10);
 
 pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
+    if put.size.is_some_and(|size| size <= SMALL_BYTES) {
+        call.stream.expect_small_body();
+    }
     let id = new_upload_id();
     let write = Box::pin(begin(call, &put, id)).await?;
     let (mut salt, mut saved) = (put.salt, Saved::default());

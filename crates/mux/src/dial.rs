@@ -54,8 +54,7 @@ impl Dialer {
         let (charge, socket, reply) = result.unwrap_or(Err(Loss::Silent)).map_err(Error::Unsent)?;
         match reply {
             Content::Welcome(welcome) => {
-                let shared =
-                    Shared::new(Side::Client, self.budget.account(""), self.config.clone());
+                let shared = Shared::new(Side::Client, &self.budget, "", self.config.clone());
                 tokio::spawn(Driver::new(shared.clone(), *socket, charge).run(|_, _| ()));
                 Ok((Connection(Arc::new(Handle(shared))), welcome))
             }

@@ -230,8 +230,8 @@ struct Connections {
 
 impl Connections {
     fn start<S: Service>(&mut self, server: &Server, service: &Arc<S>, new: Accepted<S::Session>) {
-        let account = server.budget.account(&new.admitted.tenant);
-        let shared = Shared::new(Side::Server, account, server.config.clone());
+        let shared =
+            Shared::new(Side::Server, &server.budget, &new.admitted.tenant, server.config.clone());
         let driver = Driver::new(shared.clone(), new.socket, new.charge);
         let state = Arc::downgrade(&shared);
         let (service, session) = (service.clone(), Arc::new(new.admitted.session));

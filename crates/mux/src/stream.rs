@@ -43,6 +43,17 @@ impl Stream {
         self.account.get_or_init(|| self.shared.account.child())
     }
 
+    /// An account for the pages of a request that is known to move 256 KiB or less. It can be given
+    /// pages when bulk has taken all the surplus.
+    pub fn small_account(&self) -> Account {
+        self.shared.small_account.child()
+    }
+
+    /// Says that the peer's body is 256 KiB or less, so that its credit need not wait behind bulk.
+    pub fn expect_small_body(&self) {
+        self.shared.with(|state| state.treat_as_small(self.id, &self.shared.small_account));
+    }
+
     /// The next block, or `None` after the last of a body that is whole.
     pub async fn recv(&self) -> Result<Option<Block>, Error> {
         poll_fn(|cx| self.poll_recv(cx)).await
@@ -85,6 +96,17 @@ impl Stream {
     /// Queues several blocks at once, so that they can share a write.
     pub fn send_all(&self, blocks: Vec<Block>) -> Result<(), Error> {
         self.shared.with(|state| blocks.into_iter().try_for_each(|b| state.send(self.id, b)))
+    }
+
+    /// Queues blocks that may wait up to about a second for others to travel with. They go at once
+    /// with anything else that is sent, and on [`flushed`](Self::flushed) or [`push`](Self::push).
+    pub fn gather(&self, blocks: Vec<Block>) -> Result<(), Error> {
+        self.shared.with(|state| state.gather(self.id, blocks))
+    }
+
+    /// Sends what has been gathered. Call it before waiting for memory, which that holds.
+    pub fn push(&self) {
+        self.shared.with(|state| state.send_gathered(self.id));
     }
 
     /// Waits until more blocks could leave soon, and says how many: the lesser of the peer's

@@ -166,7 +166,9 @@ impl OpenChunk {
         let first_block = self.chunk.size / BLOCK_BYTES;
         let request = self.destination.append_request(&self.chunk, first_block, None);
         grow(&mut self.chunk, blocks);
-        self.copies.append(self.lane(), &request, blocks);
+        // A small body of unknown size seldom comes this way: it arrives whole, with its end mark.
+        let lane = self.destination.upload.size.map_or(Lane::Bulk, Lane::for_size);
+        self.copies.append(lane, &request, blocks);
     }
 
     /// Drives the appends. Returns whether that has made room for another.
@@ -178,7 +180,7 @@ impl OpenChunk {
     /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
     pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
         let members = self.copies.close();
-        let (replicas, lane) = (&self.destination.replicas, self.lane());
+        let (replicas, lane) = (&self.destination.replicas, self.seal_lane());
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
         let lag = replicas.0.config.replica_lag;
         let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
@@ -207,7 +209,7 @@ impl OpenChunk {
     }
 
     /// A body of unknown size counts as small until it proves otherwise.
-    fn lane(&self) -> Lane {
+    fn seal_lane(&self) -> Lane {
         let so_far = self.chunk.origin + u64::from(self.chunk.size);
         Lane::for_size(self.destination.upload.size.unwrap_or(so_far))
     }

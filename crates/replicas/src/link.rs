@@ -7,13 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Connection, Dialer};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
-
-/// The largest operation whose requests take the [`Lane::Small`] link.
-const SMALL_BYTES: u64 = 256 << 10;
 
 /// A node is avoided once a ping has gone unanswered for this long. The link is closed only much
 /// later, because that fails its requests, and a node that is merely busy would still answer them.

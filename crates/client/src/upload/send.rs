@@ -134,6 +134,7 @@ impl<S: Source> Sender<'_, S> {
             if lease.is_some() || ready == 0 || self.body.reader.has_room() {
                 return Ok(lease);
             }
+            stream.push();
             let Body { reader, backlog, checkpoint, account, .. } = &mut *self.body;
             let Some(held) = backlog.as_mut().filter(|backlog| !backlog.is_empty()) else {
                 let pages = reader.pages_needed(ready, max_blocks);

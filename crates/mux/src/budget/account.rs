@@ -9,7 +9,7 @@ use std::{fmt, iter, mem};
 
 use parking_lot::Mutex;
 
-use super::{Budget, Buffer, Charge, PAGE_BYTES, Page, Purpose};
+use super::{Budget, Buffer, Charge, Class, PAGE_BYTES, Page, Purpose};
 
 /// A tenant, a connection or a stream, as a holder of pages. Clones are the same account.
 ///
@@ -22,6 +22,7 @@ pub struct Account(pub(super) Arc<Node>);
 pub(super) struct Node {
     pub(super) budget: Budget,
     parent: Option<Account>,
+    class: Class,
     /// In eighths: how many pages it may hold for each that its parent could still take.
     weight: u64,
     /// Its own pages and its children's.
@@ -37,20 +38,20 @@ const CONNECTION_WEIGHT: u64 = 16;
 const STREAM_WEIGHT: u64 = 1;
 
 impl Account {
-    pub(super) fn tenant(budget: Budget) -> Self {
-        Self::new(budget, None, TENANT_WEIGHT)
+    pub(super) fn tenant(budget: Budget, class: Class) -> Self {
+        Self::new(budget, None, class, TENANT_WEIGHT)
     }
 
     /// A new account within this one's share.
     #[must_use]
     pub fn child(&self) -> Self {
         let weight = if self.0.parent.is_none() { CONNECTION_WEIGHT } else { STREAM_WEIGHT };
-        Self::new(self.0.budget.clone(), Some(self.clone()), weight)
+        Self::new(self.0.budget.clone(), Some(self.clone()), self.0.class, weight)
     }
 
-    fn new(budget: Budget, parent: Option<Self>, weight: u64) -> Self {
+    fn new(budget: Budget, parent: Option<Self>, class: Class, weight: u64) -> Self {
         let (held, alarm, watchers) = Default::default();
-        Self(Arc::new(Node { budget, parent, weight, held, alarm, watchers }))
+        Self(Arc::new(Node { budget, parent, class, weight, held, alarm, watchers }))
     }
 
     /// The budget that this account is part of.
@@ -87,7 +88,9 @@ impl Account {
 
     /// Takes up to `most` pages of this account's share of the surplus, if it has any left.
     pub fn try_lease(&self, most: u32) -> Option<Lease> {
-        let pages = self.budget().take_surplus(|free| self.share(free).min(most.into()) as u32);
+        let pages = self
+            .budget()
+            .take_surplus(self.0.class, |free| self.share(free).min(most.into()) as u32);
         if pages < most {
             self.budget().note_refusal();
         }
@@ -125,6 +128,9 @@ impl Account {
     }
 
     fn count(&self, pages: u32) -> Lease {
+        if self.0.class == Class::Small {
+            self.budget().0.small_pages.fetch_add(pages.into(), Relaxed);
+        }
         for node in self.lineage() {
             node.held.fetch_add(pages, SeqCst);
         }
@@ -132,6 +138,9 @@ impl Account {
     }
 
     fn uncount(&self, pages: u32) {
+        if self.0.class == Class::Small {
+            self.budget().0.small_pages.fetch_sub(pages.into(), Relaxed);
+        }
         for node in self.lineage() {
             if node.held.fetch_sub(pages, SeqCst) - pages < node.alarm.load(SeqCst) {
                 let watchers = {

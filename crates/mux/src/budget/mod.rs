@@ -4,12 +4,13 @@
 //! the more it is needed to free other memory, the higher that is:
 //!
 //! ```text
-//!   0%                                   80%         92%        97%        100%
-//!   | surplus: larger windows, read-ahead | admission | progress | essential |
+//!   0%                                  75%         85%        93%     98%         100%
+//!   | surplus: larger windows, read-ahead | admission | progress | small | essential |
 //! ```
 //!
 //! So pressure first stops windows from growing, then admits fewer streams, and still leaves each
-//! admitted stream a page to move with, and a link to move it over.
+//! admitted stream a page to move with, and a link to move it over. Bulk that is backed up fills
+//! whatever it may, so small requests have a twentieth that it cannot touch.
 
 mod account;
 mod page;
@@ -59,15 +60,26 @@ impl Purpose {
     fn ceilings(self) -> (u64, u64) {
         match self {
             Self::Essential => (100, 100),
-            Self::Progress => (97, 100),
+            Self::Progress => (93, 100),
             // A little past admission, so that a full server can still say that it is full.
-            Self::Handshake => (94, 100),
-            Self::Connection => (92, 85),
-            Self::Stream => (92, 78),
-            Self::Surplus => (80, 100),
+            Self::Handshake => (87, 100),
+            Self::Connection => (85, 80),
+            Self::Stream => (85, 74),
+            Self::Surplus => (75, 100),
         }
     }
 }
+
+/// Each tenant has a tree of accounts for each of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Class {
+    Ordinary,
+    /// Requests that move up to 256 KiB. When the surplus has gone, they may still hold
+    /// [`SMALL_PERCENT`] of the budget.
+    Small,
+}
+
+const SMALL_PERCENT: u64 = 5;
 
 /// One process's memory for streams. Clones share it.
 #[derive(Clone)]
@@ -81,13 +93,15 @@ struct Inner {
     overhead: AtomicU64,
     /// The leased pages that exist.
     filled_pages: AtomicU64,
+    /// The leased pages that are in accounts for small requests.
+    small_pages: AtomicU64,
     /// How often surplus was asked for and not fully given.
     refusals: AtomicU64,
     refused: Notify,
     /// The total length of `queues`, so that the usual case takes no lock.
     waiting: AtomicUsize,
     queues: Mutex<[VecDeque<Waiter>; Purpose::QUEUED.len()]>,
-    tenants: Mutex<HashMap<String, Weak<account::Node>>>,
+    tenants: Mutex<HashMap<(String, Class), Weak<account::Node>>>,
 }
 
 struct Waiter {
@@ -147,6 +161,7 @@ impl Budget {
             used: AtomicU64::new(0),
             overhead: AtomicU64::new(0),
             filled_pages: AtomicU64::new(0),
+            small_pages: AtomicU64::new(0),
             refusals: AtomicU64::new(0),
             refused: Notify::new(),
             waiting: AtomicUsize::new(0),
@@ -157,21 +172,26 @@ impl Budget {
 
     /// A new account under `tenant`'s, with the standing of a connection.
     pub fn account(&self, tenant: &str) -> Account {
+        self.account_of(tenant, Class::Ordinary)
+    }
+
+    pub(crate) fn account_of(&self, tenant: &str, class: Class) -> Account {
+        let key = (tenant.to_owned(), class);
         let mut tenants = self.0.tenants.lock();
-        if let Some(node) = tenants.get(tenant).and_then(Weak::upgrade) {
+        if let Some(node) = tenants.get(&key).and_then(Weak::upgrade) {
             return Account(node).child();
         }
         tenants.retain(|_, node| node.strong_count() > 0);
-        let account = Account::tenant(self.clone());
-        tenants.insert(tenant.to_owned(), Arc::downgrade(&account.0));
+        let account = Account::tenant(self.clone(), class);
+        tenants.insert(key, Arc::downgrade(&account.0));
         account.child()
     }
 
     /// Waits in line for memory that is not pages, and that will be given back soon.
     ///
-    /// Only a twentieth of the budget is sure to come free, so no more than that is charged.
+    /// Only a thirty-second of the budget is sure to come free, so no more than that is charged.
     pub async fn charge(&self, bytes: u64) -> Charge {
-        self.wait_for(Purpose::Progress, bytes.min(self.0.limit / 20)).await
+        self.wait_for(Purpose::Progress, bytes.min(self.0.limit / 32)).await
     }
 
     /// Takes memory that is not pages, if there is surplus.
@@ -257,11 +277,18 @@ impl Budget {
     }
 
     /// Takes as many pages of surplus as `share` allows, given how many are free.
-    fn take_surplus(&self, share: impl Fn(u64) -> u32) -> u32 {
-        let ceiling = self.percent(Purpose::Surplus.ceilings().0);
+    fn take_surplus(&self, class: Class, share: impl Fn(u64) -> u32) -> u32 {
+        let [ceiling, progress] =
+            [Purpose::Surplus, Purpose::Progress].map(|purpose| self.percent(purpose.ceilings().0));
+        let band = self.percent(SMALL_PERCENT);
+        let extra = match class {
+            Class::Ordinary => 0,
+            Class::Small => band.saturating_sub(self.0.small_pages.load(Relaxed) * PAGE_BYTES),
+        };
         let mut pages = 0;
         let _ = self.0.used.fetch_update(SeqCst, SeqCst, |used| {
-            pages = share(ceiling.saturating_sub(used) / PAGE_BYTES);
+            let extra = extra.min((progress + band).saturating_sub(used));
+            pages = share(ceiling.saturating_sub(used).max(extra) / PAGE_BYTES);
             (pages > 0).then_some(used + u64::from(pages) * PAGE_BYTES)
         });
         pages

@@ -8,7 +8,7 @@ use keelhaul_wire::{Code, StreamId};
 use super::entry::{Entry, Interest};
 use super::window::Window;
 use super::{Role, State};
-use crate::budget::{Block, Charge};
+use crate::budget::{Account, Block, Charge};
 use crate::{Credit, Error, Loss, Open};
 
 /// How many blocks may be waiting for a connection's socket, shared among the streams that have
@@ -192,6 +192,7 @@ impl State {
         id: StreamId,
         cx: &mut Context<'_>,
     ) -> Poll<Result<(), Error>> {
+        self.send_gathered(id);
         let queued = self.wire.queued(id);
         let entry = self.entry(id);
         match &entry.ending {
@@ -211,11 +212,39 @@ impl State {
 
     pub(crate) fn send(&mut self, id: StreamId, block: Block) -> Result<(), Error> {
         self.entry(id).check_open()?;
+        self.send_gathered(id);
         if !block.is_empty() && !self.wire.send(id, block.checksum(), block) {
             return Err(Error::Finished);
         }
         self.wake_driver();
         Ok(())
+    }
+
+    pub(crate) fn gather(&mut self, id: StreamId, blocks: Vec<Block>) -> Result<(), Error> {
+        let entry = self.entry(id);
+        entry.check_open()?;
+        if entry.gathered.add(blocks) {
+            self.send_gathered(id);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn send_gathered(&mut self, id: StreamId) {
+        for block in self.entry(id).gathered.take().into_iter().filter(|block| !block.is_empty()) {
+            self.wire.send(id, block.checksum(), block);
+            self.wake_driver();
+        }
+    }
+
+    /// Has the stream's credit come from `small`, if it has had none yet.
+    pub(crate) fn treat_as_small(&mut self, id: StreamId, small: &Account) {
+        let entry = self.entry(id);
+        if entry.ending.is_none() && entry.trailer.is_none() {
+            let account = small.child();
+            let window = || Window::following(account.empty_lease(), 0);
+            entry.window.get_or_insert_with(window).move_to(&account);
+            self.renew(id);
+        }
     }
 
     pub(crate) fn retract(&mut self, id: StreamId) -> u64 {
@@ -232,11 +261,13 @@ impl State {
     }
 
     pub(crate) fn send_note(&mut self, id: StreamId, note: Bytes) {
+        self.send_gathered(id);
         self.wire.send_note(id, note);
         self.wake_driver();
     }
 
     pub(crate) fn end(&mut self, id: StreamId, trailer: Bytes) {
+        self.send_gathered(id);
         self.wire.end(id, trailer);
         self.wake_driver();
     }
@@ -255,6 +286,9 @@ impl State {
     }
 
     pub(crate) fn close(&mut self, id: StreamId, code: Code, payload: Bytes) {
+        if code == Code::OK {
+            self.send_gathered(id);
+        }
         let Some(entry) = self.streams.get_mut(&id) else { return };
         let was_open = entry.ending.is_none();
         if entry.unread() > 0 {

@@ -4,6 +4,7 @@ use std::task::Waker;
 
 use bytes::Bytes;
 
+use super::gather::Gathered;
 use super::window::Window;
 use crate::Error;
 use crate::budget::Charge;
@@ -35,6 +36,7 @@ pub(super) struct Entry {
     pub(super) ending: Option<Error>,
     pub(super) end_sent: bool,
 
+    pub(super) gathered: Gathered,
     /// Writers are woken when no more than this many blocks are queued.
     pub(super) low_water: u32,
     waiters: Vec<(Interest, Waker)>,
@@ -55,6 +57,7 @@ impl Entry {
             trailer: None,
             ending: None,
             end_sent: false,
+            gathered: Gathered::default(),
             low_water: 0,
             waiters: Vec::new(),
             holders,
@@ -88,6 +91,7 @@ impl Entry {
     /// Ends the stream, unless it has ended. Blocks that have arrived stay if `keep_unread`.
     pub(super) fn end(&mut self, ending: Error, keep_unread: bool, wakes: &mut Vec<Waker>) {
         self.ending.get_or_insert(ending);
+        self.gathered.take();
         if !keep_unread {
             (self.window, self.trailer) = (None, None);
         }

@@ -6,6 +6,7 @@
 mod admission;
 mod calls;
 mod entry;
+mod gather;
 mod liveness;
 mod turn;
 mod window;
@@ -27,7 +28,7 @@ use self::admission::{Allowance, Slots};
 use self::entry::Entry;
 use self::liveness::Liveness;
 use self::window::Bounds;
-use crate::budget::{Account, Block, Ticket};
+use crate::budget::{Account, Block, Budget, Class, Ticket};
 use crate::{Config, Error, Loss};
 
 type Wire = keelhaul_wire::Connection<Block>;
@@ -37,6 +38,8 @@ type Wire = keelhaul_wire::Connection<Block>;
 pub(crate) struct Shared {
     state: Mutex<State>,
     pub(crate) account: Account,
+    /// For streams that the application knows to be small.
+    pub(crate) small_account: Account,
     /// A client's unused slots. Callers wait here in order.
     pub(crate) slots: Arc<Semaphore>,
     /// Signalled when the connection is lost, and when a client gets GOAWAY.
@@ -93,7 +96,9 @@ impl Shortage {
 }
 
 impl Shared {
-    pub(crate) fn new(side: Side, account: Account, config: Config) -> Arc<Self> {
+    pub(crate) fn new(side: Side, budget: &Budget, tenant: &str, config: Config) -> Arc<Self> {
+        let [account, small_account] =
+            [Class::Ordinary, Class::Small].map(|class| budget.account_of(tenant, class));
         let (slots, on_loss) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
         let role = match side {
             Side::Client => Role::Client {
@@ -103,7 +108,7 @@ impl Shared {
                 is_leaving: false,
             },
             Side::Server => Role::Server {
-                slots: Slots::new(account.budget().clone(), &config),
+                slots: Slots::new(budget.clone(), &config),
                 allowance: Allowance::new(&account, &config),
             },
         };
@@ -119,7 +124,7 @@ impl Shared {
             ticket: None,
             mailbox: Arc::default(),
             swept_at: now,
-            refusals: account.budget().refusals(),
+            refusals: budget.refusals(),
             farewell: None,
             loss: None,
             driver: None,
@@ -127,7 +132,7 @@ impl Shared {
         };
         // Measures the round trip while the connection is still quiet.
         state.ping(now);
-        Arc::new(Self { state: Mutex::new(state), account, slots, on_loss })
+        Arc::new(Self { state: Mutex::new(state), account, small_account, slots, on_loss })
     }
 
     /// Runs `action` under the lock, and then wakes whoever it has news for.

@@ -89,6 +89,13 @@ impl Window {
         self.credit.account()
     }
 
+    /// Takes later credit from another account, unless this one has given some.
+    pub(super) fn move_to(&mut self, account: &Account) {
+        if self.account().held() == 0 {
+            self.credit = account.empty_lease();
+        }
+    }
+
     /// Gives a block that has arrived the page that was set aside for it.
     pub(super) fn receive(&mut self, buffer: Buffer, checksum: u32) {
         let page = self.credit.cover(buffer).expect("the ledger admits only blocks with credit");
