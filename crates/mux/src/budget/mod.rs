@@ -191,7 +191,7 @@ impl Budget {
     ///
     /// Only a thirty-second of the budget is sure to come free, so no more than that is charged.
     pub async fn charge(&self, bytes: u64) -> Charge {
-        self.wait_for(Purpose::Progress, bytes.min(self.0.limit / 32)).await
+        self.wait_for(Purpose::Progress, bytes.min(PAGE_BYTES.max(self.0.limit / 32))).await
     }
 
     /// Takes memory that is not pages, if there is surplus.

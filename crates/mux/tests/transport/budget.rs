@@ -14,6 +14,9 @@ use crate::support::{MIB, PAGE, used, within};
 
 const LIMIT: u64 = 100 * MIB;
 
+/// How full the budget may be before a charge has to wait.
+const RESERVE_PERCENT: usize = 93;
+
 /// Streams that take all that they can, and keep it.
 fn hoard(connection: &Account, streams: usize) -> Vec<Lease> {
     (0..streams).filter_map(|_| connection.child().try_lease(u32::MAX)).collect()
@@ -88,20 +91,20 @@ async fn p5_g_with_no_surplus_an_account_gets_one_page_and_then_waits_for_its_ow
 #[tokio::test]
 async fn the_line_is_served_in_order_even_if_its_head_is_not_polled() {
     let budget = Budget::new(LIMIT);
-    let mut full = fill(&budget, 97).await;
+    let mut full = fill(&budget, RESERVE_PERCENT).await;
     let (mut first, mut second) = (pin!(budget.charge(2 * MIB)), pin!(budget.charge(MIB)));
     assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
     full.pop();
     assert!(poll!(&mut second).is_pending(), "it would fit, but it came later");
-    full.truncate(94);
+    full.truncate(RESERVE_PERCENT - 3);
     assert!(matches!((poll!(second), poll!(first)), (Poll::Ready(_), Poll::Ready(_))));
 }
 
 #[tokio::test]
 async fn a_cancelled_waiter_holds_nobody_up_and_is_no_pressure() {
     let budget = Budget::new(LIMIT);
-    let _full = fill(&budget, 95).await;
-    let (mut large, mut small) = (Box::pin(budget.charge(5 * MIB)), pin!(budget.charge(MIB)));
+    let _full = fill(&budget, RESERVE_PERCENT - 2).await;
+    let (mut large, mut small) = (Box::pin(budget.charge(3 * MIB)), pin!(budget.charge(MIB)));
     assert!(poll!(&mut large).is_pending() && poll!(&mut small).is_pending());
     assert!(budget.pressure().now_or_never().is_some());
     drop(large);
@@ -112,7 +115,7 @@ async fn a_cancelled_waiter_holds_nobody_up_and_is_no_pressure() {
 #[tokio::test]
 async fn a_waiter_that_is_cancelled_after_its_turn_gives_the_memory_back() {
     let budget = Budget::new(LIMIT);
-    let full = fill(&budget, 97).await;
+    let full = fill(&budget, RESERVE_PERCENT).await;
     let mut waiter = Box::pin(budget.charge(MIB));
     assert!(poll!(&mut waiter).is_pending());
     drop(full);

@@ -1,5 +1,6 @@
 //! What an application sees when both ends behave.
 
+use futures::FutureExt;
 use keelhaul_mux::{Budget, Code, Config, Credit, Error, Open, Outcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -130,4 +131,41 @@ async fn p5_j_callers_wait_in_order_for_a_slot() {
     drop(serving);
     assert_eq!(peer.accept().await.0, "second");
     assert_eq!(peer.accept().await.0, "third");
+}
+
+#[tokio::test]
+async fn small_requests_get_memory_when_bulk_has_taken_all_that_it_may() {
+    let peer = Peer::start(100 * MIB, Config { opening_allowance: 0, ..Config::default() }).await;
+    let budget = Budget::new(64 * MIB);
+    let connection = peer.connect(&budget).await;
+    let body = vec![block(&budget, b"thumbnail").await; 4];
+    let open = Open { body, end: Some("".into()), ..Open::new("put") };
+    let mut bulk = Vec::new();
+    while let Some(lease) = peer.budget.account("farm").lease(64).now_or_never() {
+        bulk.push(lease);
+    }
+    let _client = connection.open(open).await.unwrap();
+    let (_, server) = peer.accept().await;
+
+    assert!(server.account().lease(16).now_or_never().is_none());
+    assert_eq!(server.small_account().try_lease(16).unwrap().pages(), 16);
+    server.expect_small_body();
+    assert_eq!(&*within(server.recv()).await.unwrap().unwrap(), b"thumbnail");
+}
+
+#[tokio::test]
+async fn gathered_blocks_leave_together_in_order_and_without_being_pushed() {
+    let (peer, connection, budget) = pair().await;
+    let client = connection.open(Open::new("put")).await.unwrap();
+    let (_, server) = peer.accept().await;
+    let blocks = [block(&budget, b"one").await, block(&budget, b"two").await];
+    blocks.into_iter().for_each(|block| client.gather(vec![block]).unwrap());
+    assert_eq!(client.queued(), 0);
+
+    for expected in ["one", "two"] {
+        assert_eq!(&*within(server.recv()).await.unwrap().unwrap(), expected.as_bytes());
+    }
+    client.gather(vec![block(&budget, b"last").await]).unwrap();
+    client.end("".into());
+    assert_eq!(&*within(server.recv()).await.unwrap().unwrap(), b"last");
 }
