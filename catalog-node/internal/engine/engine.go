@@ -25,6 +25,7 @@ type Engine struct {
 	node   raft.Node
 	log    *raft.MemoryStorage
 	links  *links
+	reigns reigns
 	ids    map[string]types.ID
 	damage <-chan error
 }
@@ -44,6 +45,7 @@ func Load(cfg *config.Config, run string, peerClient http.RoundTripper) (*Engine
 	*inside.transport = e.links
 	*inside.peerClient = peerClient
 	server.Start()
+	go e.followLeaders(e.reigns.begin())
 	return e, nil
 }
 

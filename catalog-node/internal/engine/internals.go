@@ -16,9 +16,8 @@ import (
 // etcd has no hook between its Raft node and its network or its store, and the
 // alternatives are a fork, or a proxy that decodes and copies every message.
 //
-// This is the program's only use of unsafe. Fields are found by name and
-// checked by type, so an etcd that moves one fails at once on every start. They
-// are written only before the server starts.
+// Fields are found by name and checked by type, so an etcd that moves one fails
+// at once on every start. They are written only before the server starts.
 type internals struct {
 	node       *raft.Node
 	log        **raft.MemoryStorage

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -37,11 +38,12 @@ func TakeRun(request *http.Request) string {
 // before Link.
 func (e *Engine) Connect(ctx context.Context, gate *rejoin.Gate) (http.Handler, error) {
 	// This message does nothing to a follower except raise its term.
-	raise := &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(gate.Conditions().Term)}
-	if err := e.node.Step(ctx, raise); err != nil {
+	later := &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(gate.Conditions().Term)}
+	if err := e.node.Step(ctx, later); err != nil {
 		return nil, err
 	}
-	e.links.Raft = gated{e.server, e.node, gate}
+	raise(&e.links.said.term, max(gate.Conditions().Term, e.node.Status().GetTerm()))
+	e.links.Raft = gated{e.server, e.node, gate, &e.links.thrift}
 	return etcdhttp.NewPeerHandler(e.server.Logger(), e.server), nil
 }
 
@@ -65,14 +67,16 @@ func memberIDs(cfg etcdconfig.ServerConfig) map[string]types.ID {
 
 type gated struct {
 	*etcdserver.EtcdServer
-	node raft.Node
-	gate *rejoin.Gate
+	node   raft.Node
+	gate   *rejoin.Gate
+	thrift *thrift
 }
 
 func (g gated) Process(ctx context.Context, m *raftpb.Message) error {
 	if !g.gate.Admit(m) {
 		return nil
 	}
+	g.thrift.heard(m)
 	err := g.EtcdServer.Process(ctx, m)
 	if err == nil && m.GetType() == raftpb.MsgVote {
 		return g.breakTie(ctx, m)
@@ -99,10 +103,14 @@ type links struct {
 
 	sending sync.Mutex
 	sent    rejoin.Position
+
+	said   said
+	thrift thrift
 }
 
 func takeOverLinks(transport rafthttp.Transporter, run string) *links {
 	l := &links{Transport: transport.(*rafthttp.Transport)}
+	l.thrift.followers = map[uint64]*follower{}
 	l.Transport.RemoveAllPeers()
 	l.URLs = types.URLs{url.URL{Scheme: runScheme, Host: run}}
 	return l
@@ -119,7 +127,9 @@ func (l *links) Stop() {
 }
 
 func (l *links) Send(messages []*raftpb.Message) {
+	messages = slices.DeleteFunc(messages, l.thrift.needless)
 	for _, m := range messages {
+		l.said.note(m)
 		if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 {
 			l.noteSent(m.Entries[len(m.Entries)-1])
 		}

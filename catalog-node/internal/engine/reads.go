@@ -3,80 +3,102 @@ package engine
 import (
 	"context"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 )
 
-// maxTxnOps bounds a transaction, the operations of nested ones included.
-const maxTxnOps = 4096
+// Role is what a member believes itself to be. It is a hint, and decides nothing.
+type Role byte
 
-// plainReads reports whether txn only reads the latest values of keys and of
-// runs of keys, which is the form of every read that the catalog makes.
-func plainReads(txn *pb.TxnRequest) bool {
-	if len(txn.Compare)+len(txn.Failure) > 0 || len(txn.Success) == 0 || len(txn.Success) > maxTxnOps {
+// The roles, as they are numbered on the wire.
+const (
+	Leaderless Role = iota
+	Follower
+	Leader
+)
+
+// Standing is what a member says of itself with every answer.
+type Standing struct {
+	// Term is at least the latest in which it has stood, voted or led.
+	Term uint64
+	Role Role
+}
+
+// Standing waits for neither Raft nor the disk.
+func (e *Engine) Standing() Standing {
+	standing := Standing{Term: e.links.said.term.Load(), Role: Follower}
+	switch e.server.Leader() {
+	case 0:
+		standing.Role = Leaderless
+	case e.server.MemberID():
+		standing.Role = Leader
+	}
+	return standing
+}
+
+// HoldsAllOf reports whether this member led that term, and has applied every
+// entry of it, or of an earlier one, that any member can have applied by now.
+//
+// Its state is then the latest unless a later term has a leader, and one other
+// member's Standing can rule that out. journal/catalog-reads.md argues this.
+func (e *Engine) HoldsAllOf(term uint64) bool {
+	// Applying an entry of its own term brings it level with all earlier leaders.
+	if e.links.said.led.Load() != term || e.server.Term() != term {
 		return false
 	}
-	for _, op := range txn.Success {
-		r := op.GetRequestRange()
-		if r == nil || len(r.Key) == 0 || string(r.RangeEnd) == "\x00" ||
-			r.Revision != 0 || r.Serializable || r.KeysOnly || r.CountOnly ||
-			r.SortOrder != pb.RangeRequest_NONE || r.SortTarget != pb.RangeRequest_KEY ||
-			r.MinModRevision|r.MaxModRevision|r.MinCreateRevision|r.MaxCreateRevision != 0 {
-			return false
+	// Nobody else applies an entry before this member has told them to.
+	announced := e.links.said.commit.Load()
+	if e.server.AppliedIndex() < announced {
+		select {
+		case <-e.server.ApplyWait(announced):
+		case <-e.reigns.current().Done():
 		}
 	}
-	return true
+	return e.server.AppliedIndex() >= announced
 }
 
-// readPlainly answers such a transaction as etcd would, except that it stops
-// at each limit. etcd walks on to the end of the run to count it, so that a
-// page of a list would cost as much as the bucket is large. Here Count is the
-// number of keys returned.
-func (e *Engine) readPlainly(ctx context.Context, request any) (any, error) {
-	if err := e.server.LinearizableReadNotify(ctx); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+// Confirm returns once this member has applied all that was committed before
+// the call. It takes a round of Raft's heartbeats, which queue behind syncs.
+func (e *Engine) Confirm() error {
+	ctx, cancel := context.WithTimeout(e.reigns.current(), e.server.Cfg.ReqTimeout())
+	defer cancel()
+	return e.server.LinearizableReadNotify(ctx)
+}
+
+// Query is one key, or with an End, the first Limit keys from Key up to End.
+type Query struct {
+	Key, End []byte
+	Limit    int
+}
+
+// Row is a key that was found.
+type Row = *mvccpb.KeyValue
+
+// A long read copies the buffer of recent writes, so as not to hold up the next
+// write. For a short one the copy would be most of the cost.
+const longReadRows = 256
+
+// Look answers the queries, in order, from one instant of this member's state.
+//
+// It stops at each limit. etcd's own Range walks on to the end of the run to
+// count it, so that a page of a list would cost as much as the bucket is large.
+func (e *Engine) Look(queries []Query, found func(Query, []Row)) error {
+	mode, rows := mvcc.SharedBufReadTxMode, 0
+	for _, query := range queries {
+		rows += max(query.Limit, 1)
 	}
-	view := e.server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+	if rows > longReadRows {
+		mode = mvcc.ConcurrentReadTxMode
+	}
+	view := e.server.KV().Read(mode, traceutil.TODO())
 	defer view.End()
-
-	operations := request.(*pb.TxnRequest).Success
-	responses := make([]*pb.ResponseOp, len(operations))
-	for i, op := range operations {
-		response, err := readRun(ctx, view, op.GetRequestRange())
+	for _, query := range queries {
+		result, err := view.Range(context.Background(), query.Key, query.End, mvcc.RangeOptions{Limit: int64(query.Limit)})
 		if err != nil {
-			return nil, status.Error(codes.Unavailable, err.Error())
+			return err
 		}
-		responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}
+		found(query, result.KVs)
 	}
-	header := &pb.ResponseHeader{
-		ClusterId: uint64(e.server.Cluster().ID()),
-		MemberId:  uint64(e.server.MemberID()),
-		Revision:  view.Rev(),
-		RaftTerm:  e.server.Term(),
-	}
-	return &pb.TxnResponse{Header: header, Succeeded: true, Responses: responses}, nil
-}
-
-func readRun(ctx context.Context, view mvcc.TxnRead, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	var end []byte
-	var options mvcc.RangeOptions
-	if len(r.RangeEnd) > 0 {
-		end = r.RangeEnd
-	}
-	if r.Limit > 0 {
-		options.Limit = r.Limit + 1 // One more tells whether there are more.
-	}
-	found, err := view.Range(ctx, r.Key, end, options)
-	if err != nil {
-		return nil, err
-	}
-	response := &pb.RangeResponse{Kvs: found.KVs}
-	if r.Limit > 0 && int64(len(found.KVs)) > r.Limit {
-		response.Kvs, response.More = found.KVs[:r.Limit], true
-	}
-	response.Count = int64(len(response.Kvs))
-	return response, nil
+	return nil
 }

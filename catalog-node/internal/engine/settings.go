@@ -65,12 +65,17 @@ func settings(cfg *config.Config, logger *zap.Logger) etcdconfig.ServerConfig {
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
 
+		// Reads and writes all wait while the database is synced, so that is done
+		// seldom. The log is what makes a write durable.
+		BackendBatchInterval: 5 * time.Second,
+		BackendBatchLimit:    4096,
+
 		QuotaBackendBytes:       cfg.QuotaBytes,
 		BackendFreelistType:     bolt.FreelistMapType,
 		CompactionBatchLimit:    500,
 		CompactionSleepInterval: 5 * time.Millisecond,
 
-		MaxTxnOps:            maxTxnOps,
+		MaxTxnOps:            MaxOperations,
 		MaxRequestBytes:      8 << 20,
 		MaxConcurrentStreams: 4096,
 

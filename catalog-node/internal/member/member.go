@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelhaul/catalog-node/internal/clients"
 	"keelhaul/catalog-node/internal/config"
 	"keelhaul/catalog-node/internal/datadir"
 	"keelhaul/catalog-node/internal/engine"
@@ -75,7 +76,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	clients := holdClients(ports.client)
+	held := holdClients(ports.client)
 	go func() { fail(m.serveStatus(ports.metrics)) }()
 	go func() { fail(m.peers.Serve(ports.peer, tls.PeerPort(), m.testify)) }()
 
@@ -98,8 +99,8 @@ func Run(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 
-	server := etcd.ClientServer(tls.ClientPort())
-	listener := clients.release()
+	server := clients.NewPort(etcd, m.peers.Runs, tls.ClientPort())
+	listener := held.release()
 	go func() { fail(server.Serve(listener)) }()
 	go etcd.Upkeep(ctx)
 	go etcd.Scrub(ctx)
@@ -112,7 +113,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	m.serving.Store(false)
 	notifySystemd("STOPPING=1")
 	etcd.HandOver()
-	drain(server.GracefulStop)
+	drain(server.Stop)
 	return context.Cause(ctx)
 }
 

@@ -10,6 +10,8 @@ package peers
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,6 +43,7 @@ type Peers struct {
 	// Run is this process's id.
 	Run string
 
+	digest uint64
 	cfg    *config.Config
 	others []*peer
 	raft   atomic.Pointer[raftSide]
@@ -59,11 +62,30 @@ type peer struct {
 
 	meeting sync.Mutex // held while the run or the link changes
 	run     string
+	// digest is of run, and can be read without waiting for a meeting.
+	digest atomic.Uint64
+}
+
+func (p *peer) setRun(run string) {
+	p.run = run
+	p.digest.Store(digest(run))
+}
+
+// digest is a run as clients see it. That of no run matches no process.
+func digest(run string) uint64 {
+	sum := sha256.Sum256([]byte(run))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Runs returns the digests of this run, and of the two that it listens to.
+func (p *Peers) Runs() [3]uint64 {
+	return [3]uint64{p.digest, p.others[0].digest.Load(), p.others[1].digest.Load()}
 }
 
 // New returns the peers that cfg names.
 func New(cfg *config.Config, tls *trust.Trust) *Peers {
 	p := &Peers{Run: rand.Text(), cfg: cfg}
+	p.digest = digest(p.Run)
 	for _, member := range cfg.Others() {
 		other := &peer{name: member.Name}
 		other.address.Store(&member.Peer)
@@ -143,7 +165,7 @@ func (p *Peers) recognise(ctx context.Context, other *peer, run string) error {
 	if err != nil {
 		return fmt.Errorf("it expects %s at %s: %w", other.name, *other.address.Load(), err)
 	}
-	other.run = run
+	other.setRun(run)
 	p.relink(other)
 	return nil
 }
@@ -159,7 +181,7 @@ func (p *Peers) refreshAddress(other *peer) {
 		if member.Name == other.name && member.Peer != *other.address.Load() {
 			slog.Info("a member has moved", "name", other.name, "address", member.Peer)
 			other.address.Store(&member.Peer)
-			other.run = ""
+			other.setRun("")
 			p.relink(other)
 		}
 	}

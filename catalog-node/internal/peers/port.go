@@ -12,6 +12,7 @@ import (
 
 	"keelhaul/catalog-node/internal/engine"
 	"keelhaul/catalog-node/internal/rejoin"
+	"keelhaul/catalog-node/internal/socket"
 	"keelhaul/catalog-node/internal/trust"
 )
 
@@ -105,7 +106,7 @@ func (l impatientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return impatientConn{conn}, nil
+	return impatientConn{socket.Quiet(conn)}, nil
 }
 
 type impatientConn struct{ net.Conn }

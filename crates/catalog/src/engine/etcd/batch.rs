@@ -1,10 +1,10 @@
-//! Packs independent reads, or independent commits, into one etcd transaction.
+//! Packs independent reads, or independent commits, into one request.
 
 use std::collections::{HashMap, HashSet};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
-use super::proto::{Compare, RequestOp, TxnRequest, TxnResponse};
+use super::wire::{Body, Kind, take_value};
 use crate::engine::{Answer, Query, Transaction};
 
 // A member allows 4,096 operations and 8 MiB. A batch is applied in one go, so it is kept well
@@ -13,130 +13,127 @@ const FULL_OPERATIONS: usize = 1024;
 const FULL_BYTES: usize = 1 << 20;
 const FULL_ROWS: usize = 1024;
 
-pub(super) trait Batch: Default + Send + 'static {
+pub(super) trait Batch: Default + Send + Sync + 'static {
     type Input: Send;
     type Output: Send;
+    const KIND: Kind;
 
     /// Gives `input` back if it must wait for the next batch. An empty batch takes anything.
     fn add(&mut self, input: Self::Input) -> Result<(), Self::Input>;
 
-    fn request(&mut self) -> TxnRequest;
+    fn request(&self) -> &Body;
 
     /// One for each input, in order. None if the response does not fit the request.
-    fn outputs(self, response: TxnResponse) -> Option<Vec<Self::Output>>;
+    fn outputs(self, response: Bytes) -> Option<Vec<Self::Output>>;
 }
 
 /// A key that several queries want, such as the guard, is read once.
 #[derive(Default)]
 pub(super) struct Reads {
-    operations: Vec<RequestOp>,
-    /// Which operation reads each key.
+    request: Body,
+    /// Where each key's value will be, among the single values of the response.
     keys: HashMap<Bytes, usize>,
-    /// For each query, the operations for its keys and for its span.
-    queries: Vec<(Vec<usize>, Option<usize>)>,
+    /// Those places, for the keys of all queries in turn.
+    wanted: Vec<usize>,
+    queries: Vec<Shape>,
     rows: usize,
+}
+
+struct Shape {
+    keys: usize,
+    /// How many of them no earlier query asked for.
+    new_keys: usize,
+    has_span: bool,
 }
 
 impl Batch for Reads {
     type Input = Query;
     type Output = Answer;
+    const KIND: Kind = Kind::Read;
 
     fn add(&mut self, query: Query) -> Result<(), Query> {
-        if self.operations.len().max(self.queries.len()) >= FULL_OPERATIONS
-            || self.rows >= FULL_ROWS
-        {
+        if self.keys.len() + self.queries.len() >= FULL_OPERATIONS || self.rows >= FULL_ROWS {
             return Err(query);
         }
-        let mut push = |operation| {
-            self.operations.push(operation);
-            self.operations.len() - 1
-        };
-        let keys = query.keys.into_iter().map(|key| {
-            let read = |key: &Bytes| push(RequestOp::read(key.clone(), Bytes::new(), 0));
-            *self.keys.entry(key).or_insert_with_key(read)
-        });
-        let keys = keys.collect();
-        let span = query.span.map(|span| {
+        let (keys, known) = (query.keys.len(), self.keys.len());
+        for key in query.keys {
+            let place = self.keys.len();
+            self.wanted.push(*self.keys.entry(key).or_insert_with_key(|key| {
+                self.request.value(Some(key)).value(None);
+                place
+            }));
+        }
+        if let Some(span) = &query.span {
             self.rows += span.limit;
-            push(RequestOp::read(span.start, span.end, span.limit))
-        });
-        self.queries.push((keys, span));
+            self.request.value(Some(&span.start)).value(Some(&span.end)).number(span.limit);
+        }
+        let new_keys = self.keys.len() - known;
+        self.queries.push(Shape { keys, new_keys, has_span: query.span.is_some() });
         Ok(())
     }
 
-    fn request(&mut self) -> TxnRequest {
-        TxnRequest { compare: Vec::new(), success: std::mem::take(&mut self.operations) }
+    fn request(&self) -> &Body {
+        &self.request
     }
 
-    fn outputs(self, response: TxnResponse) -> Option<Vec<Answer>> {
-        let rows = |index: usize| Some(response.responses.get(index)?.range.as_ref()?.rows.iter());
-        let answer = |(keys, span): (Vec<usize>, Option<usize>)| {
-            let value = |index| Some(rows(index)?.next().map(|row| row.value.clone()));
-            let values = keys.into_iter().map(value).collect::<Option<_>>()?;
-            let rows = match span {
-                Some(index) => rows(index)?.map(|r| (r.key.clone(), r.value.clone())).collect(),
-                None => Vec::new(),
-            };
-            Some(Answer { values, rows })
+    fn outputs(self, mut response: Bytes) -> Option<Vec<Answer>> {
+        let mut found = Vec::with_capacity(self.keys.len());
+        let mut wanted = self.wanted.into_iter();
+        let answer = |shape: Shape| {
+            for _ in 0..shape.new_keys {
+                found.push(take_value(&mut response)?);
+            }
+            let values = wanted.by_ref().take(shape.keys).map(|at| found[at].clone()).collect();
+            let count = if shape.has_span { response.try_get_u32().ok()? } else { 0 };
+            let row = |_| Some((take_value(&mut response)??, take_value(&mut response)??));
+            Some(Answer { values, rows: (0..count).map(row).collect::<Option<_>>()? })
         };
         self.queries.into_iter().map(answer).collect()
     }
 }
 
-/// Each commit is a nested transaction, which succeeds or fails by itself.
+/// Each commit succeeds or fails by itself.
 #[derive(Default)]
 pub(super) struct Commits {
-    transactions: Vec<Transaction>,
+    request: Body,
     count: usize,
     written: HashSet<Bytes>,
     operations: usize,
-    bytes: usize,
 }
 
 impl Batch for Commits {
     type Input = Transaction;
     type Output = bool;
+    const KIND: Kind = Kind::Commit;
 
     fn add(&mut self, transaction: Transaction) -> Result<(), Transaction> {
-        let entries = || transaction.checks.iter().chain(&transaction.writes);
-        // etcd evaluates every compare before any write, so a commit may not follow one that
-        // writes its keys.
+        let Transaction { checks, writes } = &transaction;
+        // etcd judges every check before any write, so a commit may not follow one that writes
+        // its keys.
         if self.operations >= FULL_OPERATIONS
-            || self.bytes >= FULL_BYTES
-            || entries().any(|(key, _)| self.written.contains(key))
+            || self.request.len() >= FULL_BYTES
+            || checks.iter().chain(writes).any(|(key, _)| self.written.contains(key))
         {
             return Err(transaction);
         }
-        for (key, value) in entries() {
-            self.operations += 1;
-            self.bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        for entries in [checks, writes] {
+            self.operations += entries.len();
+            self.request.number(entries.len());
+            for (key, value) in entries {
+                self.request.value(Some(key)).value(value.as_deref());
+            }
         }
-        self.written.extend(transaction.writes.iter().map(|(key, _)| key.clone()));
-        self.transactions.push(transaction);
+        self.written.extend(transaction.writes.into_iter().map(|(key, _)| key));
         self.count += 1;
         Ok(())
     }
 
-    fn request(&mut self) -> TxnRequest {
-        // Checks that all have in common, as the guard's usually is, are made once.
-        let mut common = self.transactions.first().map(|t| t.checks.clone()).unwrap_or_default();
-        for other in self.transactions.iter().skip(1) {
-            common.retain(|check| other.checks.contains(check));
-        }
-        let nested = |Transaction { checks, writes }| TxnRequest {
-            compare: checks.into_iter().filter(|c| !common.contains(c)).map(Compare::new).collect(),
-            success: writes.into_iter().map(RequestOp::write).collect(),
-        };
-        let success = self.transactions.drain(..).map(nested).map(RequestOp::nested).collect();
-        TxnRequest { compare: common.into_iter().map(Compare::new).collect(), success }
+    fn request(&self) -> &Body {
+        &self.request
     }
 
-    fn outputs(self, response: TxnResponse) -> Option<Vec<bool>> {
-        if !response.succeeded {
-            return Some(vec![false; self.count]);
-        }
-        let verdict = |index| Some(response.responses.get::<usize>(index)?.txn.as_ref()?.succeeded);
-        (0..self.count).map(verdict).collect()
+    fn outputs(self, response: Bytes) -> Option<Vec<bool>> {
+        (response.len() == self.count).then(|| response.iter().map(|&it| it == 1).collect())
     }
 }
 
@@ -156,6 +153,5 @@ mod tests {
         assert!(batch.add(transaction(&["guard", "a"], "b")).is_err());
         assert!(batch.add(transaction(&["guard"], "a")).is_err());
         assert!(batch.add(transaction(&["guard", "b"], "b")).is_ok());
-        assert_eq!(batch.request().compare, [Compare::new(("guard".into(), None))]);
     }
 }

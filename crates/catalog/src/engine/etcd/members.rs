@@ -8,15 +8,18 @@
 //! again would only add to the load of a shard that is struggling.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::grpc::Channel;
-use super::proto::{STATUS, StatusResponse, TXN, TxnRequest, TxnResponse};
+use super::member::Member;
+use super::wire::{Body, Kind, Role, Standing};
+use super::witness::Witnesses;
 use crate::engine::Fault;
 
 /// How long a request may go unanswered before we ask who leads, and how often we ask again.
@@ -33,14 +36,15 @@ const FOLLOWER_GAP: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(super) struct Members {
-    pub(super) channels: Vec<Arc<Channel>>,
+    pub(super) all: Vec<Arc<Member>>,
+    witnesses: Witnesses,
     choice: watch::Receiver<Result<Choice, Fault>>,
     doubts: mpsc::Sender<()>,
 }
 
 #[derive(Clone)]
 struct Choice {
-    channel: Arc<Channel>,
+    member: Arc<Member>,
     term: u64,
     leads: bool,
     made: Instant,
@@ -48,21 +52,37 @@ struct Choice {
 
 impl Members {
     pub(super) fn start(endpoints: &[String], tls: &TlsConnector) -> Self {
-        let channel = |address: &String| Arc::new(Channel::new(address.clone(), tls.clone()));
+        let member = |address: &String| Member::new(address.clone(), tls.clone());
         let (chosen, choice) = watch::channel(Err(Fault::Unavailable("no member answers".into())));
         let (doubts, doubted) = mpsc::channel(1);
-        let channels: Vec<_> = endpoints.iter().map(channel).collect();
-        tokio::spawn(keep_choosing(channels.clone(), chosen, doubted));
-        Self { channels, choice, doubts }
+        let members: Vec<_> = endpoints.iter().map(member).collect();
+        tokio::spawn(keep_choosing(members.clone(), chosen, doubted));
+        Self { all: members, witnesses: Witnesses::default(), choice, doubts }
     }
 
-    /// One attempt, on one member.
-    pub(super) async fn transact(&self, request: TxnRequest) -> Result<TxnResponse, Fault> {
+    /// One attempt, on one member. A read is linearizable whichever kind it is.
+    pub(super) async fn request(&self, kind: Kind, body: &Body) -> Result<Bytes, Fault> {
         let mut choices = self.choice.clone();
         let choice = self.choose(&mut choices).await?;
-        let give_up = |why| Err(Fault::Unknown(format!("{}: {why}", choice.channel.address)));
+        let sent = AtomicBool::new(false);
+        let mut call = std::pin::pin!(async {
+            match kind {
+                Kind::Read if choice.leads => {
+                    self.witnesses.read(&self.all, &choice.member, body).await
+                }
+                Kind::Read => choice.member.call(Kind::ConfirmedRead, body).await,
+                _ => {
+                    let call = choice.member.prepare().await?;
+                    sent.store(true, Relaxed);
+                    call.exchange(kind, body).await
+                }
+            }
+        });
+        let give_up = |why| {
+            let fault = if sent.load(Relaxed) { Fault::Unknown } else { Fault::Unavailable };
+            Err(fault(choice.member.describe(why)))
+        };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let mut call = std::pin::pin!(choice.channel.call::<TxnResponse>(TXN, &request));
         let result = loop {
             tokio::select! {
                 biased;
@@ -73,7 +93,7 @@ impl Members {
                 () = sleep(SUSPECT_AFTER) => {}
             }
             self.doubt();
-            let replaced = |now: &Choice| !Arc::ptr_eq(&now.channel, &choice.channel);
+            let replaced = |now: &Choice| !Arc::ptr_eq(&now.member, &choice.member);
             // In the same term, a leader that is slow to answer surveys may just be busy.
             let cut_off = Instant::now() + REQUEST_TIMEOUT / 2 >= deadline || !choice.leads;
             if Instant::now() >= deadline
@@ -83,10 +103,10 @@ impl Members {
             }
         };
         let settled = choice.leads || choice.made.elapsed() < FOLLOWER_GAP;
-        if !result.as_ref().is_ok_and(|response| settled && response.header.term <= choice.term) {
+        if !result.as_ref().is_ok_and(|response| settled && response.standing.term <= choice.term) {
             self.doubt();
         }
-        result
+        result.map(|response| response.body)
     }
 
     async fn choose(
@@ -106,35 +126,29 @@ impl Members {
     }
 }
 
-/// One attempt, on a member of the caller's choosing.
-pub(super) async fn transact_on(
-    channel: &Channel,
-    request: TxnRequest,
-) -> Result<TxnResponse, Fault> {
-    let attempt = async {
-        channel.connect().await?;
-        channel.call(TXN, &request).await
+/// One linearizable read, on a member of the caller's choosing.
+pub(super) async fn read_from(member: &Arc<Member>, body: &Body) -> Result<Bytes, Fault> {
+    let Ok(response) = timeout(PROBE_TIMEOUT, member.call(Kind::ConfirmedRead, body)).await else {
+        member.disconnect();
+        return Err(Fault::Unknown("no answer in time".into()));
     };
-    timeout(PROBE_TIMEOUT, attempt).await.unwrap_or_else(|_| {
-        channel.disconnect();
-        Err(Fault::Unknown("no answer in time".into()))
-    })
+    Ok(response?.body)
 }
 
 async fn keep_choosing(
-    channels: Vec<Arc<Channel>>,
+    members: Vec<Arc<Member>>,
     chosen: watch::Sender<Result<Choice, Fault>>,
     mut doubted: mpsc::Receiver<()>,
 ) {
     // A question to a silent member outlives its survey, so that it can time out and drop the
     // connection, or a slow dial can finish. The lock keeps that to one for each member.
-    let asking: Vec<_> = channels.iter().map(|_| Arc::new(tokio::sync::Mutex::new(()))).collect();
+    let asking: Vec<_> = members.iter().map(|_| Arc::new(tokio::sync::Mutex::new(()))).collect();
     while doubted.recv().await.is_some() {
-        let questions = channels.iter().zip(&asking).filter_map(|(channel, asking)| {
-            let (channel, turn) = (channel.clone(), asking.clone().try_lock_owned().ok()?);
+        let questions = members.iter().zip(&asking).filter_map(|(member, asking)| {
+            let (member, turn) = (member.clone(), asking.clone().try_lock_owned().ok()?);
             Some(tokio::spawn(async move {
                 let _turn = turn;
-                ask(channel).await
+                ask(member).await
             }))
         });
         let choice = survey(questions.collect()).await;
@@ -171,18 +185,17 @@ async fn survey(
     }
 }
 
-async fn ask(channel: Arc<Channel>) -> Result<Choice, Fault> {
-    let unavailable = |why| Fault::Unavailable(format!("{}: {why}", channel.address));
-    channel.connect().await?;
-    let Ok(status) = timeout(STATUS_TIMEOUT, channel.call::<StatusResponse>(STATUS, &())).await
-    else {
-        channel.disconnect();
+async fn ask(member: Arc<Member>) -> Result<Choice, Fault> {
+    let unavailable = |why| Fault::Unavailable(member.describe(why));
+    let (call, nothing) = (member.prepare().await?, Body::default());
+    let Ok(response) = timeout(STATUS_TIMEOUT, call.exchange(Kind::Standing, &nothing)).await else {
+        member.disconnect();
         return Err(unavailable("no answer in time"));
     };
-    let status = status.map_err(|fault| Fault::Unavailable(fault.to_string()))?;
-    if status.leader == 0 {
+    let Standing { role, term, .. } =
+        response.map_err(|fault| Fault::Unavailable(fault.to_string()))?.standing;
+    if role == Role::Leaderless {
         return Err(unavailable("its shard has no leader"));
     }
-    let leads = status.leader == status.header.member_id;
-    Ok(Choice { channel, term: status.term, leads, made: Instant::now() })
+    Ok(Choice { member, term, leads: role == Role::Leader, made: Instant::now() })
 }

@@ -1,12 +1,13 @@
-//! The engine of a cluster: one etcd cluster for each shard, over gRPC and mutual TLS.
+//! The engine of a cluster: one etcd cluster for each shard, over mutual TLS.
 //!
 //! A request costs etcd far more than an operation inside one, so whatever is waiting when a
 //! shard has room goes as one request. Nothing ever waits for a batch to fill.
 
 mod batch;
-mod grpc;
+mod member;
 mod members;
-mod proto;
+mod wire;
+mod witness;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -44,7 +45,7 @@ impl Etcd {
     /// alone, a mistake in it could never be put right.
     pub fn new(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
         let mut tls = tls.clone();
-        tls.alpn_protocols = vec![b"h2".to_vec()];
+        tls.alpn_protocols = vec![wire::PROTOCOL.to_vec()];
         let tls = TlsConnector::from(Arc::new(tls));
         let root = Arc::new(Root(RwLock::new(Shard::start(root_endpoints.clone(), &tls))));
         Self { tls, configured: root_endpoints, root, others: Mutex::default() }
@@ -130,13 +131,13 @@ impl Engine for Shard {
     }
 
     fn read_from_each(&self, query: Query) -> BoxFuture<'_, Vec<Opinion>> {
-        let opinions = self.members.channels.iter().map(|channel| {
+        let opinions = self.members.all.iter().map(|member| {
             let mut batch = Reads::default();
             let _ = batch.add(query.clone());
             async move {
-                let response = members::transact_on(channel, batch.request()).await;
+                let response = members::read_from(member, batch.request()).await;
                 let answer = |response| batch.outputs(response)?.pop();
-                (channel.address.clone(), response.and_then(|it| answer(it).ok_or_else(malformed)))
+                (member.address.clone(), response.and_then(|it| answer(it).ok_or_else(malformed)))
             }
         });
         Box::pin(join_all(opinions))
@@ -198,8 +199,8 @@ async fn dispatch<B: Batch>(
     }
 }
 
-async fn send<B: Batch>(members: &Members, mut batch: B, replies: Vec<Reply<B>>) {
-    let response = members.transact(batch.request()).await;
+async fn send<B: Batch>(members: &Members, batch: B, replies: Vec<Reply<B>>) {
+    let response = members.request(B::KIND, batch.request()).await;
     match response.and_then(|response| batch.outputs(response).ok_or_else(malformed)) {
         Ok(outputs) => replies.into_iter().zip(outputs).for_each(|(to, it)| drop(to.send(Ok(it)))),
         Err(fault) => replies.into_iter().for_each(|to| drop(to.send(Err(fault.clone())))),
@@ -207,5 +208,5 @@ async fn send<B: Batch>(members: &Members, mut batch: B, replies: Vec<Reply<B>>)
 }
 
 fn malformed() -> Fault {
-    Fault::Unknown("etcd's answer is malformed".into())
+    Fault::Unknown("the member's answer is malformed".into())
 }

@@ -2,10 +2,7 @@ package engine
 
 import (
 	"context"
-	"crypto/tls"
-	"log/slog"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,27 +14,9 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const (
-	// How long a request that began under one leader may go on under the next.
-	// etcd would let it hang for seconds if its proposal died with the leader.
-	leaderChangeGrace = 200 * time.Millisecond
-
-	// Goroutines that are kept for requests, with their stacks already grown.
-	streamWorkers = 64
-
-	// A fixed window spares the ping that gRPC otherwise sends to size it.
-	windowBytes = 4 << 20
-)
-
-// ClientServer returns etcd's gRPC service.
-func (e *Engine) ClientServer(tlsConfig *tls.Config) *grpc.Server {
-	front := &front{engine: e}
-	endReign := front.beginReign()
-	go front.followLeaders(endReign)
-	return v3rpc.Server(e.server, tlsConfig, front.intercept,
-		grpc.NumStreamWorkers(streamWorkers),
-		grpc.InitialWindowSize(windowBytes),
-		grpc.InitialConnWindowSize(4*windowBytes),
+// GRPCServer returns etcd's own service, for connections that have passed TLS.
+func (e *Engine) GRPCServer() *grpc.Server {
+	return v3rpc.Server(e.server, nil, e.intercept,
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
@@ -47,14 +26,8 @@ func (e *Engine) ClientServer(tlsConfig *tls.Config) *grpc.Server {
 	)
 }
 
-// front stands before every unary request.
-type front struct {
-	engine *Engine
-	// reign ends shortly after the present leader's.
-	reign atomic.Pointer[context.Context]
-}
-
-func (f *front) intercept(
+// intercept stands before every unary request.
+func (e *Engine) intercept(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
 	if !strings.HasPrefix(info.FullMethod, "/etcdserverpb.KV/") {
@@ -68,16 +41,12 @@ func (f *front) intercept(
 	if isTxn && len(txn.Success)+len(txn.Failure) == 0 {
 		// etcd answers bare comparisons from local state, however stale. It
 		// asks a majority as soon as either branch holds an ordinary read.
-		if err := f.engine.Read(ctx); err != nil {
+		if err := e.Read(ctx); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
 	}
 
-	if isTxn && plainReads(txn) {
-		handler = f.engine.readPlainly
-	}
-
-	reign := *f.reign.Load()
+	reign := e.reigns.current()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(reign, cancel)()
@@ -94,23 +63,4 @@ func (f *front) intercept(
 func offered(method string) bool {
 	return method == pb.Cluster_MemberList_FullMethodName ||
 		strings.HasPrefix(method, "/etcdserverpb.Maintenance/")
-}
-
-func (f *front) beginReign() context.CancelFunc {
-	reign, end := context.WithCancel(context.Background())
-	f.reign.Store(&reign)
-	return end
-}
-
-func (f *front) followLeaders(endReign context.CancelFunc) {
-	for {
-		select {
-		case <-f.engine.Stopped():
-			return
-		case <-f.engine.server.LeaderChangedNotify():
-		}
-		time.AfterFunc(leaderChangeGrace, endReign)
-		endReign = f.beginReign()
-		slog.Info("the shard held an election", "term", f.engine.node.Status().GetTerm(), "leader", f.engine.Leader())
-	}
 }
