@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::Error;
+use keelhaul_catalog::engine::{Cluster, Engine, Etcd, Query, Transaction};
 use keelhaul_model::object::List;
 use keelhaul_model::object::condition::Test;
 use rustix::process::Signal;
@@ -55,6 +57,59 @@ async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
     tokio::join!(join_all(steps.iter().enumerate().map(count)), faults);
     let members = reader.probe_members().await;
     assert_eq!(members.iter().filter(|(_, _, result)| result.is_ok()).count(), 4);
+}
+
+/// One key, through a process of its own that asks nothing else, and so learns nothing else.
+struct Register(Arc<dyn Engine>);
+
+impl Register {
+    fn new(shards: &Shards, endpoints: std::ops::Range<usize>) -> Self {
+        Self(Etcd::new(shards.map()[0].endpoints[endpoints].to_vec(), &shards.tls).root())
+    }
+
+    async fn set(&self, value: &'static str) {
+        let writes = vec![("register".into(), Some(value.into()))];
+        while self.0.commit(Transaction { checks: vec![], writes: writes.clone() }).await.is_err() {
+        }
+    }
+
+    async fn get(&self) -> Option<Bytes> {
+        loop {
+            let query = Query { keys: vec!["register".into()], span: None };
+            if let Ok(mut answer) = self.0.read(query).await {
+                return answer.values.remove(0);
+            }
+        }
+    }
+}
+
+/// The pause stops the old leader's clock, and the partition keeps the news from it, so it wakes
+/// sure that it leads. Only the reader's witness knows better.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_h_a_deposed_leader_that_has_not_heard_is_not_believed() {
+    let shards = Shards::start_with_relays();
+    let (writer, reader) = (Register::new(&shards, 0..3), Register::new(&shards, 0..3));
+    writer.set("old").await;
+    assert_eq!(reader.get().await.unwrap(), "old");
+
+    let leader = shards.leader_first(0)[0];
+    leader.signal(Signal::STOP);
+    leader.isolate();
+    writer.set("new").await;
+    leader.signal(Signal::CONT);
+    assert_eq!(reader.get().await.unwrap(), "new");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_h_a_process_that_knows_one_member_reads_the_latest_through_it() {
+    let shards = Shards::start(1);
+    let through = [0, 1, 2].map(|n| Register::new(&shards, n..n + 1));
+    for (writer, value) in through.iter().zip(["a", "b", "c"]) {
+        writer.set(value).await;
+        for reader in &through {
+            assert_eq!(reader.get().await.unwrap(), value);
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -188,7 +188,8 @@ async fn survey(
 async fn ask(member: Arc<Member>) -> Result<Choice, Fault> {
     let unavailable = |why| Fault::Unavailable(member.describe(why));
     let (call, nothing) = (member.prepare().await?, Body::default());
-    let Ok(response) = timeout(STATUS_TIMEOUT, call.exchange(Kind::Standing, &nothing)).await else {
+    let Ok(response) = timeout(STATUS_TIMEOUT, call.exchange(Kind::Standing, &nothing)).await
+    else {
         member.disconnect();
         return Err(unavailable("no answer in time"));
     };

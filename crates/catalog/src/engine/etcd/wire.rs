@@ -100,7 +100,8 @@ impl Response {
     /// `frame` is what follows the length.
     pub(super) fn decode(mut frame: Bytes) -> Option<Self> {
         use {Outcome::*, Role::*};
-        let outcome = *[Done, NeedsWitness, Refused, Unknown].get(frame.try_get_u8().ok()? as usize)?;
+        let outcome =
+            *[Done, NeedsWitness, Refused, Unknown].get(frame.try_get_u8().ok()? as usize)?;
         let role = *[Leaderless, Follower, Leader].get(frame.try_get_u8().ok()? as usize)?;
         let mut next = || frame.try_get_u64().ok();
         let standing = Standing { role, term: next()?, run: next()?, peers: [next()?, next()?] };

@@ -1,5 +1,6 @@
 //! A catalog with one bucket, and as many gateways on it as a test wants.
 
+mod relay;
 mod shards;
 mod tap;
 

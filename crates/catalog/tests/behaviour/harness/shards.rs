@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use std::{env, fs, io::Read, io::Write};
@@ -16,13 +17,10 @@ static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
         return binary.into();
     }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let binary = root.join("target/release/keelhaul-catalog");
-    if !binary.exists() {
-        let mut build = Command::new("go");
-        build.args(["build", "-o"]).arg(&binary).current_dir(root.join("catalog-node"));
-        assert!(build.status().expect("Go is needed to build keelhaul-catalog").success());
-    }
-    binary
+    let folder = root.join("target/debug");
+    let built = Command::new(root.join("scripts/build-catalog")).arg(&folder).status();
+    assert!(built.unwrap().success(), "Go is needed to build keelhaul-catalog");
+    folder.join("keelhaul-catalog")
 });
 
 pub(crate) struct Shards {
@@ -36,11 +34,21 @@ pub(crate) struct Member {
     name: String,
     client: String,
     metrics: String,
+    isolated: Arc<AtomicBool>,
     pub(crate) process: Child,
 }
 
 impl Shards {
     pub(crate) fn start(count: usize) -> Self {
+        Self::launch(count, false)
+    }
+
+    /// One shard, on whose members [`Member::isolate`] works.
+    pub(crate) fn start_with_relays() -> Self {
+        Self::launch(1, true)
+    }
+
+    fn launch(count: usize, relayed: bool) -> Self {
         let (binary, folder) = (&*BINARY, tempfile::tempdir().unwrap());
         let names: Vec<_> = (0..3 * count).map(|n| format!("member-{n}")).collect();
         let tls = certify(folder.path(), &names);
@@ -50,6 +58,14 @@ impl Shards {
         let listeners: Vec<_> = (0..3 * names.len()).map(bind).collect();
         let addresses: Vec<_> =
             listeners.into_iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+        let isolated: Vec<Arc<AtomicBool>> = names.iter().map(|_| Arc::default()).collect();
+        let relay_host = format!("{host}0");
+        let route = |from: usize, to: usize| {
+            let (target, ends) =
+                (addresses[3 * to + 1].clone(), [from, to].map(|n| isolated[n].clone()));
+            let is_cut = move || ends.iter().any(|end| end.load(SeqCst));
+            if relayed { super::relay::start(&relay_host, target, is_cut) } else { target }
+        };
 
         let start = |(n, name): (usize, &String)| {
             let [client, peer, metrics] = [0, 1, 2].map(|k| addresses[3 * n + k].clone());
@@ -59,8 +75,8 @@ impl Shards {
                  ca = 'ca.pem'\ncert = '{name}.pem'\nkey = '{name}.key'\n",
                 n / 3
             );
-            for other in n / 3 * 3..n / 3 * 3 + 3 {
-                let (name, peer) = (&names[other], &addresses[3 * other + 1]);
+            for (other, name) in names.iter().enumerate().filter(|(other, _)| other / 3 == n / 3) {
+                let peer = route(n, other);
                 config += &format!("[[members]]\nname = '{name}'\npeer = '{peer}'\n");
             }
             let file = folder.path().join(format!("{name}.toml"));
@@ -69,7 +85,8 @@ impl Shards {
             command.arg("--config").arg(&file).stdout(Stdio::null()).stderr(Stdio::null());
             let created = Command::new(binary).arg("--config").arg(&file).arg("--create").output();
             assert!(created.as_ref().unwrap().status.success(), "{created:?}");
-            Member { name: name.clone(), client, metrics, process: command.spawn().unwrap() }
+            let (isolated, process) = (isolated[n].clone(), command.spawn().unwrap());
+            Member { name: name.clone(), client, metrics, isolated, process }
         };
         let members: Vec<_> = names.iter().enumerate().map(start).collect();
         let deadline = Instant::now() + Duration::from_secs(60);
@@ -98,6 +115,11 @@ impl Shards {
 impl Member {
     pub(crate) fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.process), signal).unwrap();
+    }
+
+    /// Cuts it off from the other members for good, but not from clients.
+    pub(crate) fn isolate(&self) {
+        self.isolated.store(true, SeqCst);
     }
 
     fn readiness(&self) -> String {

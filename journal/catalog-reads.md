@@ -1,0 +1,53 @@
+# Linearizable reads in one round trip
+
+## The problem
+
+Every get reads the catalog, and etcd confirms each read with ReadIndex: the leader sends heartbeats to both followers and waits for one.
+Those messages pass through the loop that also syncs the log, on the leader and on the follower. So a read cost 900 us of CPU when it was alone,
+took two round trips, and waited for two disks that it had no use for. A lease would avoid that, but a paused leader would then answer from old state.
+
+## The rule
+
+The reader asks two members at once. The leader sends its applied state, and a second member, the *witness*, sends only its term. Both answer from
+counters that are raised as Raft's messages leave (`said.go`), so neither touches Raft or a disk. The answer counts if:
+
+1. the leader has led term T in this run, has spoken in no later term, and has applied an entry of T;
+2. it has applied everything that it has told a follower to be committed;
+3. the witness has spoken in no term after T;
+4. each of the two accepts the other's process as the present holder of its seat.
+
+Otherwise the read goes through etcd's ReadIndex as before. That also serves a reader that can reach only one member.
+
+## Why it is safe
+
+Let the read begin at t0. Both answers are made after t0, because a batch is closed before it is sent. We need the state to hold every entry
+that anyone had seen applied by t0, on any member, by a write's answer or by a read.
+
+**No later term had a leader at t0.** It would have needed two votes of three, so one from the leader or from the witness. A vote leaves through
+the transport, and so does a candidate's request for votes, which stands for its vote for itself. The counter is raised before the message leaves,
+and never falls. So one of the two would have reported a term above T, against 1 or 3. Pre-votes are not counted; they promise nothing.
+
+**Earlier terms are covered.** Entries are applied in order, and all that earlier leaders committed lies before T's first entry (1).
+
+**Term T is covered.** The leader's own answers come from its applied state, which only grows. A follower applies an entry only after the leader has
+said that it is committed (2), or has sent it a snapshot of applied state. The leader does *not* wait for entries that are committed but that nobody
+can have seen yet: those writes have not returned, and are ordered after the read.
+
+The state holds only committed entries, so a later read, which by the same argument holds all that this one saw, never goes back.
+
+**Restarts.** A member serves only after the [start guard](catalog-rejoin.md) has given it a term at least as high as any it may have voted in, and its
+counter starts there. So a witness with an old or empty disk is as good as any.
+
+**Replaced machines.** This is the case that we nearly missed. A machine that was replaced may still run, and knows nothing of its successor's votes; a
+reader with an old list of addresses could pair it with a deposed leader. Raft's own links are fenced by run ids, so the answers carry those too. A
+successor takes part only after *both* others have accepted it in place of the old run, so by t0 whichever of the pair is genuine has stopped
+naming the other (4). It also keeps a member from being its own witness, or one of another shard.
+
+No step uses a clock. Timers only choose whom to ask: the other follower 1 ms after the leader's answer, and ReadIndex after 50 ms.
+We add no consensus: this is the quorum check of ReadIndex, with the reader carrying the messages.
+
+## The tests
+
+`p4_h_a_deposed_leader_that_has_not_heard_is_not_believed` pauses the leader, cuts it off from its peers but not from clients, writes through the
+new leader, and wakes the old one just before a reader that still trusts it asks. With rule 3 removed it returns the old value. The older test that
+pauses and kills leaders and followers under load now runs on this path too.
