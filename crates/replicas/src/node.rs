@@ -9,9 +9,14 @@ use bytes::Bytes;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Block, Credit, Dialer, Open, Stream};
+use tokio::sync::Semaphore;
 
 use crate::health::{Conduct, Health};
 use crate::link::{Lane, Link};
+
+/// Of the 1,024 slots on a bulk link. When the disk is behind, writes would otherwise take them
+/// all, and reads that the cache could serve would wait for the disk too.
+const MAX_BULK_WRITES: usize = 256;
 
 pub(crate) struct Node {
     pub(crate) id: u32,
@@ -23,6 +28,7 @@ pub(crate) struct Node {
     pub(crate) reported_down: AtomicBool,
     links: [Arc<Link>; 2],
     writes_in_flight: AtomicU32,
+    bulk_writes: Semaphore,
 }
 
 impl Node {
@@ -37,6 +43,7 @@ impl Node {
             reported_down: AtomicBool::new(false),
             links: [link(), link()],
             writes_in_flight: AtomicU32::new(0),
+            bulk_writes: Semaphore::new(MAX_BULK_WRITES),
         }
     }
 
@@ -97,6 +104,10 @@ impl Node {
 
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
+        let _turn = match lane {
+            Lane::Bulk => self.bulk_writes.acquire().await.ok(),
+            Lane::Small => None,
+        };
         self.call(lane, request, body).await.map(drop)
     }
 
