@@ -11,7 +11,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import limit, tables
+from . import faults, limit, sizes, tables
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
 from .processes import Failed, run
@@ -59,6 +59,27 @@ def compare(options: argparse.Namespace, rig: Rig) -> int:
                     results["trials"].append(result)
                     results_file(options).write_text(json.dumps(results) + "\n")
     return draw(options, rig)
+
+
+def endure(options: argparse.Namespace, rig: Rig) -> int:
+    """Kills, pauses or slows a node under farm-peak, and tells what small operations suffered."""
+    is_bad = False
+    for scenario in options.only or faults.SCENARIOS:
+        try:
+            figures = faults.endure(rig, scenario)
+            print(faults.line(scenario, figures), flush=True)
+            is_bad |= figures["errors"] + figures["wrong"] > 0
+        except Failed as failure:
+            print(f"{scenario} failure: {failure}", flush=True)
+            is_bad = True
+    return int(is_bad)
+
+
+def alone(_: argparse.Namespace, rig: Rig) -> int:
+    """Times one stream, with objects on each side of every internal boundary."""
+    for line in sizes.sweep(rig):
+        print(line, flush=True)
+    return 0
 
 
 def draw(options: argparse.Namespace, _: Rig) -> int:
@@ -123,6 +144,8 @@ def parser() -> argparse.ArgumentParser:
     many.add_argument("workloads", nargs="*", default=list(PLANS))
     many.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     many.add_argument("--rounds", type=int, default=3)
+    command(endure).add_argument("--only", nargs="+", choices=faults.SCENARIOS)
+    command(alone)
     command(draw, page)
     return top
 

@@ -9,6 +9,7 @@ import os
 import re
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .plans import ROOT
@@ -35,8 +36,16 @@ def tls_end(cores: list[int]) -> float:
     return both_ends / 2
 
 
-def disk(scratch: Path) -> tuple[float, float]:
-    """Direct I/O, which is the cheapest kind, where the file system has it."""
+def write_speed(scratch: Path, writers: int = 3) -> float:
+    """The bytes a second that the disk takes from a few writers at once."""
+    start = time.monotonic()
+    with ThreadPoolExecutor(writers) as pool:
+        list(pool.map(lambda _: disk(scratch, (os.pwritev,)), range(writers)))
+    return writers * PIECES * PIECE_BYTES / (time.monotonic() - start)
+
+
+def disk(scratch: Path, moves: tuple = (os.pwritev, os.preadv)) -> list[float]:
+    """The cost of each move by direct I/O, the cheapest kind, where the file system has it."""
     piece = mmap.mmap(-1, PIECE_BYTES)
     piece.write(os.urandom(PIECE_BYTES))
     with tempfile.NamedTemporaryFile(prefix="keelhaul-bench-", dir=scratch) as file:
@@ -45,11 +54,11 @@ def disk(scratch: Path) -> tuple[float, float]:
         except OSError:
             descriptor = os.open(file.name, os.O_RDWR)
         costs = []
-        for move in (os.pwritev, os.preadv):
+        for move in moves:
             start = time.process_time()
             for number in range(PIECES):
                 move(descriptor, [piece], number * PIECE_BYTES)
             os.fdatasync(descriptor)
             costs.append((time.process_time() - start) / (PIECES * PIECE_BYTES / 1e9))
         os.close(descriptor)
-    return costs[0], costs[1]
+    return costs

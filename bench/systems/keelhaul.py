@@ -10,6 +10,8 @@ from .common import Cluster, Setup
 TITLE = "Keelhaul"
 NOTE = "6 storage nodes, 2 catalog shards of 3 members, 3 copies, TLS on every hop, synced."
 
+STORAGE_NODES = 6
+
 
 def is_installed() -> bool:
     return True
@@ -18,7 +20,8 @@ def is_installed() -> bool:
 @contextlib.contextmanager
 def start(setup: Setup) -> Iterator[Cluster]:
     folder = setup.folder / "cluster"
-    up = [setup.keelhaul, "cluster", "up", folder, "--detach", "--storage=6", "--catalog-shards=2"]
+    up = [setup.keelhaul, "cluster", "up", folder, "--detach", "--catalog-shards=2"]
+    up += [f"--storage={STORAGE_NODES}"]
     up += [f"--gateways={setup.gateways}", f"--gateway-memory={setup.gateway_memory}"]
     up += [f"--set={setting}" for setting in setup.settings]
     try:
