@@ -138,3 +138,18 @@ async fn a_restart_reads_the_tables_and_not_the_data() {
     assert_eq!(store.status().chunks, 60);
     assert!(disk.bytes_read() - before < store.status().live_bytes / 10);
 }
+
+/// A power cut may take the marks that say which segments were closed, and then the last batch of
+/// each is checked. That is much of a test's tiny segments, so here the chunks are smaller.
+#[tokio::test]
+async fn a_restart_after_a_power_cut_reads_little_more() {
+    let (disk, store) = fresh();
+    for number in 0..60 {
+        let sample = Sample::new(number, [20 * KIB, 900 * KIB][number as usize % 2]);
+        sample.put(&store, 1).await.unwrap();
+    }
+    let before = disk.bytes_read();
+    let store = cut_power(&disk, store);
+    assert_eq!(store.status().chunks, 60);
+    assert!(disk.bytes_read() - before < store.status().live_bytes / 10);
+}
