@@ -13,7 +13,7 @@ use crate::HeapWrites;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Who it is and where it listens. Its `memory` is for streams. The disk engine takes up to
-    /// 40 MiB more, and 48 bytes for each chunk.
+    /// 56 MiB more, and 48 bytes for each chunk.
     pub node: keelhaul_node::Config,
     /// Where it reads the cluster map.
     #[serde(default)]

@@ -1,7 +1,13 @@
-//! The two threads behind the heap: one writes the blocks of all open chunks, and one syncs them.
+//! The way into the heap: a write-behind buffer that all open chunks share, and the thread that
+//! empties it.
+//!
+//! An append copies its blocks into the buffer and is done. It wakes nobody, and its caller's
+//! pages are free at once. The thread is woken only by a full run or by a seal, so a thousand slow
+//! uploads cost the same few large writes as one fast one. Only a seal promises durability, so
+//! only a seal hears of a write that failed.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
+use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -9,108 +15,132 @@ use std::time::Instant;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::Position;
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, watch};
 
 use super::chunk::{Blocks, SMALL_BLOCKS};
 use super::files::Kind;
-use super::heap::{SLOT_BYTES, Slot};
+use super::heap::{self, SLOT_BYTES, Slot};
 use super::open::{Draft, Piece};
+use super::run::Run;
 use super::{Core, Error, HeapWrites};
-use crate::disk::{DIRECT_ALIGNMENT, File, Mode};
+use crate::disk::{File, Mode};
 
-/// A write takes appends from each queue until it has this many blocks from it.
-const BATCH_BLOCKS: usize = 64;
+/// How many blocks may be waiting for the disk. Beyond that, appends wait and credit is withheld.
+const BULK_BLOCKS: usize = 512;
 
-/// A sync starts at this much even if no seal is waiting. A small chunk's commit queues at the
-/// device behind one such sync at most.
-const SYNC_AFTER_BYTES: u64 = 2 << 20;
+/// The same for chunks that may yet turn out to be small, so that they never wait behind bulk.
+const EARLY_BLOCKS: usize = 256;
 
-/// At this much, writing stops until a sync ends. Blocks then stay in memory and credit is withheld.
-const MAX_UNSYNCED_BYTES: u64 = 16 << 20;
-
-/// Short blocks are padded, so that a batch is one write.
-static PADDING: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
-
-struct Append {
-    draft: Draft,
-    position: Position,
-    first_block: u32,
-    blocks: Box<dyn Blocks>,
-    done: oneshot::Sender<Result<(), Error>>,
-}
+/// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
+/// finds much more than this in the device's cache.
+const SYNC_AFTER_BYTES: u64 = 4 << 20;
 
 pub(super) struct Appender {
     core: Arc<Core>,
     state: Mutex<State>,
     wake_writer: Condvar,
-    wake_syncer: Condvar,
+    early_room: Semaphore,
+    bulk_room: Semaphore,
     /// Every slot below this is durable, or else marked in the heap as lost.
     synced: watch::Sender<Slot>,
 }
 
-/// The queues are bounded by the memory that their blocks hold.
 #[derive(Default)]
 struct State {
-    /// Appends to chunks that may yet turn out to be small. They pass the others, and have an
-    /// allowance of unsynced bytes beyond theirs.
-    early: VecDeque<Append>,
-    late: VecDeque<Append>,
-    /// One past the last slot written.
-    written: Slot,
+    /// The heap file that slots are being handed out from.
+    file: Option<u32>,
+    filling: Option<Run>,
+    /// Oldest first. Each stays here until it has been written, so that it can still be read.
+    full: VecDeque<Arc<Run>>,
+    spare: Vec<Run>,
     /// A seal is waiting for the slots below this.
     wanted: Slot,
-    unsynced_bytes: u64,
-    unsynced_files: Vec<Tail>,
     closed: bool,
 }
 
-/// A heap file that is being written.
-#[derive(Clone)]
-struct Tail {
-    number: u32,
-    file: Arc<dyn File>,
-}
-
 impl Appender {
-    pub(super) fn start(core: &Arc<Core>) -> io::Result<(Arc<Self>, [JoinHandle<()>; 2])> {
+    pub(super) fn start(core: &Arc<Core>) -> io::Result<(Arc<Self>, JoinHandle<()>)> {
         let appender = Arc::new(Self {
             core: Arc::clone(core),
             state: Mutex::default(),
             wake_writer: Condvar::new(),
-            wake_syncer: Condvar::new(),
+            early_room: Semaphore::new(EARLY_BLOCKS),
+            bulk_room: Semaphore::new(BULK_BLOCKS),
             synced: watch::Sender::default(),
         });
-        let spawn = |name: &str, work: fn(&Self)| {
-            let appender = Arc::clone(&appender);
-            thread::Builder::new().name(name.into()).spawn(move || work(&appender))
-        };
-        let threads = [spawn("heap-write", Self::write_all)?, spawn("heap-sync", Self::sync_all)?];
-        Ok((appender, threads))
+        let writer = Writer::new(Arc::clone(&appender));
+        let thread = thread::Builder::new().name("heap-write".into()).spawn(|| writer.run())?;
+        Ok((appender, thread))
     }
 
-    /// Writes verified blocks and adds them to an open chunk. They are not yet durable.
+    /// Adds verified blocks to an open chunk. They are not yet durable, nor even written.
     pub(super) async fn append(
         &self,
         draft: Draft,
         position: Position,
         first_block: u32,
-        blocks: Box<dyn Blocks>,
+        blocks: &impl Blocks,
     ) -> Result<(), Error> {
-        let is_early = first_block + blocks.count() as u32 <= SMALL_BLOCKS;
-        let (done, outcome) = oneshot::channel();
-        {
-            let mut state = self.state.lock();
-            if state.closed {
-                return Err(Error::Closed);
-            }
-            let queue = if is_early { &mut state.early } else { &mut state.late };
-            queue.push_back(Append { draft, position, first_block, blocks, done });
-        }
-        self.wake_writer.notify_one();
-        outcome.await.unwrap_or(Err(Error::Closed))
+        let count = blocks.count() as u32;
+        let is_early = first_block + count <= SMALL_BLOCKS;
+        let room = if is_early { &self.early_room } else { &self.bulk_room };
+        let room = room.acquire_many(count).await.map_err(|_| Error::Closed)?;
+        let Core { space, open, heap, .. } = &*self.core;
+        space.take(u64::from(count) * SLOT_BYTES).inspect_err(|e| self.core.note_failure(e))?;
+        // The writer gives it back.
+        room.forget();
+
+        let first = self.buffer(blocks, is_early);
+        let slots = (first.0..).map(Slot).take(blocks.count());
+        let pieces = slots.clone().enumerate().map(|(index, slot)| {
+            let (bytes, checksum) = blocks.block(index);
+            let number = first_block as u16 + index as u16;
+            Piece { slot, checksum, number, length: bytes.len() as u16 }
+        });
+        open.add(heap, draft, position, pieces).inspect_err(|_| heap.free(slots))
     }
 
-    /// Waits until slots that have been written are durable.
+    /// Copies blocks into consecutive slots, and returns the first.
+    fn buffer(&self, blocks: &impl Blocks, is_early: bool) -> Slot {
+        let state = &mut *self.state.lock();
+        let was_idle = state.full.is_empty();
+        let first = self.allocate(state, blocks.count() as u32);
+        for index in 0..blocks.count() {
+            let run = state.filling.get_or_insert_with(|| {
+                state.spare.pop().unwrap_or_default().starting_at(Slot(first.0 + index as u64))
+            });
+            run.push(blocks.block(index).0, is_early);
+            if run.is_full() {
+                state.end_run();
+            }
+        }
+        if was_idle && !state.full.is_empty() {
+            self.wake_writer.notify_one();
+        }
+        first
+    }
+
+    fn allocate(&self, state: &mut State, count: u32) -> Slot {
+        let Core { heap, files, tuning, .. } = &*self.core;
+        let limit = tuning.heap_file_slots.max(count);
+        loop {
+            if let Some(first) = state.file.and_then(|file| heap.extend(file, count, limit)) {
+                return first;
+            }
+            state.end_run();
+            heap.begin(*state.file.insert(files.next_id(Kind::Heap).number));
+        }
+    }
+
+    /// Copies the start of a slot, unless it has left the buffer.
+    pub(super) fn read(&self, slot: Slot, into: &mut [u8]) -> bool {
+        let state = self.state.lock();
+        let mut runs = state.filling.iter().chain(state.full.iter().map(Arc::as_ref));
+        let block: Option<&[u8; BLOCK_SIZE]> = runs.find_map(|run| run.block(slot));
+        block.inspect(|block| into.copy_from_slice(&block[..into.len()])).is_some()
+    }
+
+    /// Waits until slots that have been appended are durable.
     pub(super) async fn sync(&self, slots: &[Slot]) -> Result<(), Error> {
         let Some(&last) = slots.iter().max() else { return Ok(()) };
         {
@@ -120,194 +150,144 @@ impl Appender {
             }
             state.wanted = state.wanted.max(Slot(last.0 + 1));
         }
-        self.wake_syncer.notify_one();
+        self.wake_writer.notify_one();
         let mut synced = self.synced.subscribe();
         synced.wait_for(|&synced| synced > last).await.map_err(|_| Error::Closed)?;
-        if self.core.heap.has_lost_any(slots) { Err(Error::Unsynced) } else { Ok(()) }
+        self.core.heap.check(slots)
     }
 
-    /// Fails the appends that are queued. The threads end once no seal is waiting.
-    pub(super) fn close(&self) {
-        let mut state = self.state.lock();
-        state.closed = true;
-        state.early.clear();
-        state.late.clear();
+    /// Has what is in the buffer written without waiting for more.
+    pub(super) fn flush(&self) {
+        self.state.lock().end_run();
         self.wake_writer.notify_one();
-        self.wake_syncer.notify_one();
     }
 
-    fn write_all(&self) {
-        let mut writer = Writer { core: &self.core, tail: None, aligned: Vec::new() };
-        while let Some(batch) = self.next_batch() {
-            match writer.write(&batch) {
-                Ok((tail, first)) => self.finish(batch, tail, first),
-                Err(error) => {
-                    self.core.note_failure(&error);
-                    for append in batch {
-                        let _ = append.done.send(Err(error.clone()));
-                    }
-                }
-            }
-        }
+    /// Fails the appends that are waiting. The thread ends once no seal is.
+    pub(super) fn close(&self) {
+        self.state.lock().closed = true;
+        self.early_room.close();
+        self.bulk_room.close();
+        self.wake_writer.notify_one();
     }
 
-    fn next_batch(&self) -> Option<Vec<Append>> {
+    /// Waits for runs to write, or for a seal that wants more than `synced`. Returns the runs'
+    /// number and the slot that seals are waiting for, which those runs reach.
+    fn await_work(&self, synced: Slot) -> Option<(usize, Slot)> {
         let mut state = self.state.lock();
-        while !state.closed {
-            let mut batch = Vec::new();
-            if state.unsynced_bytes < 2 * MAX_UNSYNCED_BYTES {
-                take_some(&mut state.early, &mut batch);
+        loop {
+            let wanted = state.wanted;
+            if state.filling.as_ref().is_some_and(|run| run.first() < wanted) {
+                state.end_run();
             }
-            if state.unsynced_bytes < MAX_UNSYNCED_BYTES {
-                take_some(&mut state.late, &mut batch);
+            if state.closed && wanted <= synced {
+                return None;
             }
-            if !batch.is_empty() {
-                return Some(batch);
+            if wanted > synced || !state.full.is_empty() {
+                return Some((state.full.len(), wanted));
             }
             self.wake_writer.wait(&mut state);
         }
-        None
     }
 
-    /// Accounts for a batch that was written from slot `first` on, and answers it.
-    fn finish(&self, batch: Vec<Append>, tail: Tail, first: Slot) {
-        let count = block_total(&batch) as u64;
+    /// Hands the oldest run to `write`, and then makes room for as much again.
+    fn retire_run(&self, write: impl FnOnce(&Run)) {
+        let Some(run) = self.state.lock().full.front().cloned() else { return };
+        write(&run);
+        let (early, bulk) = run.counts();
+        drop(run);
         {
-            let mut state = self.state.lock();
-            state.written = Slot(first.0 + count);
-            state.unsynced_bytes += count * SLOT_BYTES;
-            if state.unsynced_files.last().is_none_or(|last| last.number != tail.number) {
-                state.unsynced_files.push(tail);
-            }
-            if state.unsynced_bytes >= SYNC_AFTER_BYTES {
-                self.wake_syncer.notify_one();
-            }
+            let state = &mut *self.state.lock();
+            state.spare.extend(state.full.pop_front().and_then(Arc::into_inner));
         }
-        let mut next = first.0;
-        for Append { draft, position, first_block, blocks, done } in batch {
-            let slots = (next..next + blocks.count() as u64).map(Slot);
-            next += blocks.count() as u64;
-            let pieces = slots.clone().enumerate().map(|(index, slot)| {
-                let (bytes, checksum) = blocks.block(index);
-                let number = first_block as u16 + index as u16;
-                Piece { slot, checksum, number, length: bytes.len() as u16 }
-            });
-            let outcome = self.core.open.add(&self.core.heap, draft, position, pieces);
-            if outcome.is_err() {
-                self.core.heap.free(slots);
-            }
-            drop(blocks);
-            let _ = done.send(outcome);
-        }
-    }
-
-    fn sync_all(&self) {
-        let mut synced = Slot::default();
-        let mut state = self.state.lock();
-        loop {
-            while state.wanted <= synced && state.unsynced_bytes < SYNC_AFTER_BYTES {
-                if state.closed {
-                    return;
-                }
-                self.wake_syncer.wait(&mut state);
-            }
-            let (target, bytes) = (state.written, state.unsynced_bytes);
-            let tails = std::mem::take(&mut state.unsynced_files);
-            drop(state);
-
-            let started = Instant::now();
-            for Tail { number, file } in tails {
-                if let Err(error) = file.sync() {
-                    self.core.heap.spoil(number, synced);
-                    self.core.note_failure(&error.into());
-                }
-            }
-            self.core.metrics.commit_seconds(Kind::Heap).observe(started.elapsed().as_secs_f64());
-            synced = target;
-            self.synced.send_replace(synced);
-
-            state = self.state.lock();
-            state.unsynced_bytes -= bytes;
-            self.wake_writer.notify_one();
-        }
+        self.early_room.add_permits(early);
+        self.bulk_room.add_permits(bulk);
     }
 }
 
-fn take_some(queue: &mut VecDeque<Append>, batch: &mut Vec<Append>) {
-    let mut blocks = 0;
-    while blocks < BATCH_BLOCKS
-        && let Some(append) = queue.pop_front()
-    {
-        blocks += append.blocks.count();
-        batch.push(append);
+impl State {
+    fn end_run(&mut self) {
+        self.full.extend(self.filling.take().map(Arc::new));
     }
 }
 
-fn block_total(batch: &[Append]) -> usize {
-    batch.iter().map(|append| append.blocks.count()).sum()
+/// The thread's own state.
+struct Writer {
+    appender: Arc<Appender>,
+    /// The file that is being written. The ones before it have been synced.
+    tail: Option<(u32, Arc<dyn File>)>,
+    /// One past the last slot written.
+    written: Slot,
+    synced: Slot,
+    unsynced_bytes: u64,
 }
 
-struct Writer<'a> {
-    core: &'a Core,
-    tail: Option<Tail>,
-    /// Where direct writes are gathered.
-    aligned: Vec<u8>,
-}
+impl Writer {
+    fn new(appender: Arc<Appender>) -> Self {
+        Self { appender, tail: None, written: Slot(0), synced: Slot(0), unsynced_bytes: 0 }
+    }
 
-impl Writer<'_> {
-    /// Writes a batch into consecutive slots, and returns the first.
-    fn write(&mut self, batch: &[Append]) -> Result<(Tail, Slot), Error> {
-        let count = block_total(batch) as u32;
-        let bytes = u64::from(count) * SLOT_BYTES;
-        self.core.space.take(bytes)?;
-        let (tail, first) = self.allocate(count).inspect_err(|_| self.core.space.release(bytes))?;
-
-        let mut slices = Vec::with_capacity(count as usize + batch.len());
-        for append in batch {
-            for (block, _) in (0..append.blocks.count()).map(|index| append.blocks.block(index)) {
-                slices.push(IoSlice::new(block));
-                if block.len() < BLOCK_SIZE {
-                    slices.push(IoSlice::new(&PADDING[block.len()..]));
+    fn run(mut self) {
+        let appender = Arc::clone(&self.appender);
+        while let Some((runs, wanted)) = appender.await_work(self.synced) {
+            for _ in 0..runs {
+                appender.retire_run(|run| self.write(run));
+                if self.unsynced_bytes >= SYNC_AFTER_BYTES {
+                    self.sync();
                 }
             }
+            if wanted > self.synced {
+                self.sync();
+            }
         }
-        let outcome = match self.core.tuning.heap_writes {
-            HeapWrites::Buffered => tail.file.write(&mut slices, first.offset()),
-            HeapWrites::Direct => tail.file.write_slice(self.gather(&slices), first.offset()),
+    }
+
+    fn write(&mut self, run: &Run) {
+        let first = run.first();
+        let outcome =
+            self.file(first.file()).and_then(|file| file.write_slice(run.bytes(), first.offset()));
+        if let Err(error) = outcome {
+            self.lose(first.file(), first, error.into());
+        }
+        self.appender.core.heap.note_written(first, run.blocks());
+        self.written = Slot(first.0 + u64::from(run.blocks()));
+        self.unsynced_bytes += run.bytes().len() as u64;
+    }
+
+    fn file(&mut self, number: u32) -> io::Result<Arc<dyn File>> {
+        match &self.tail {
+            Some((current, file)) if *current == number => return Ok(Arc::clone(file)),
+            Some(_) => self.sync(),
+            None => {}
+        }
+        let core = &self.appender.core;
+        let mode = match core.tuning.heap_writes {
+            HeapWrites::Buffered => Mode::Create,
+            HeapWrites::Direct => Mode::CreateDirect,
         };
-        if outcome.is_err() {
-            self.core.heap.free((first.0..first.0 + u64::from(count)).map(Slot));
-        }
-        outcome?;
-        Ok((tail, first))
+        self.tail = None;
+        let file = core.files.create(heap::file_id(number), mode)?;
+        self.tail = Some((number, Arc::clone(&file)));
+        Ok(file)
     }
 
-    fn allocate(&mut self, count: u32) -> Result<(Tail, Slot), Error> {
-        let Core { heap, files, tuning, .. } = self.core;
-        loop {
-            if let Some(tail) = &self.tail
-                && let Some(first) =
-                    heap.extend(tail.number, count, tuning.heap_file_slots.max(count))
-            {
-                return Ok((tail.clone(), first));
+    fn sync(&mut self) {
+        if let Some((number, file)) = self.tail.as_ref().filter(|_| self.unsynced_bytes > 0) {
+            let started = Instant::now();
+            if let Err(error) = file.sync() {
+                self.lose(*number, self.synced, error.into());
             }
-            let mode = match tuning.heap_writes {
-                HeapWrites::Buffered => Mode::Create,
-                HeapWrites::Direct => Mode::CreateDirect,
-            };
-            let id = files.next_id(Kind::Heap);
-            self.tail = None;
-            heap.begin(id.number);
-            self.tail = Some(Tail { number: id.number, file: files.create(id, mode)? });
+            let seconds = self.appender.core.metrics.commit_seconds(Kind::Heap);
+            seconds.observe(started.elapsed().as_secs_f64());
         }
+        (self.synced, self.unsynced_bytes) = (self.written, 0);
+        self.appender.synced.send_replace(self.synced);
     }
 
-    fn gather(&mut self, slices: &[IoSlice<'_>]) -> &[u8] {
-        self.aligned.clear();
-        self.aligned.reserve(DIRECT_ALIGNMENT + slices.iter().map(|s| s.len()).sum::<usize>());
-        let start = self.aligned.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
-        self.aligned.resize(start, 0);
-        slices.iter().for_each(|slice| self.aligned.extend_from_slice(slice));
-        &self.aligned[start..]
+    /// Gives up on a file's slots from `first` on.
+    fn lose(&self, file: u32, first: Slot, error: Error) {
+        let core = &self.appender.core;
+        core.note_failure(&error);
+        let reason = if matches!(error, Error::Full) { error } else { Error::Unsynced };
+        core.heap.spoil(file, first, reason);
     }
 }

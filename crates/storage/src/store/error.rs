@@ -55,7 +55,7 @@ pub(crate) enum Error {
     Busy(&'static str),
     #[error("this node's disk has no room")]
     Full,
-    #[error("an earlier sync failed, and may have lost some of the chunk")]
+    #[error("an earlier write or sync failed, and may have lost some of the chunk")]
     Unsynced,
     #[error("disk error: {0}")]
     Disk(Arc<io::Error>),

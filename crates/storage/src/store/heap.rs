@@ -12,8 +12,8 @@ use std::sync::Arc;
 use keelhaul_model::BLOCK_SIZE;
 use parking_lot::Mutex;
 
-use super::Core;
 use super::files::{FileId, Files, Kind};
+use super::{Core, Error};
 use crate::disk::Reach;
 
 pub(super) const SLOT_BYTES: u64 = BLOCK_SIZE as u64;
@@ -72,13 +72,15 @@ struct HeapFile {
     /// A bit for each slot.
     live: Box<[u64; FILE_SLOTS as usize / 64]>,
     live_slots: u32,
-    /// Slots that are not live and still take space.
+    /// Slots that have been written, are not live, and still take space.
     garbage_slots: u32,
     /// Slots from this one on have not been handed out.
     end: u32,
+    /// Slots from this one on have not been written, so their space cannot be had back yet.
+    written: u32,
     is_growing: bool,
-    /// A sync failed, so slots from this one on may not hold what was written to them.
-    lost_from: Option<Slot>,
+    /// A write or a sync failed, so slots from this one on may not hold their blocks.
+    lost_from: Option<(Slot, Error)>,
 }
 
 /// The space that can be had back from one file.
@@ -94,7 +96,8 @@ impl Heap {
     pub(super) fn adopt(&self, file: u32, size: u64, footprint: u64) {
         let end = (size / SLOT_BYTES).min(FILE_SLOTS.into()) as u32;
         let garbage_slots = (footprint / SLOT_BYTES).min(end.into()) as u32;
-        self.files.lock().insert(file, HeapFile { end, garbage_slots, ..HeapFile::new() });
+        let adopted = HeapFile { end, written: end, garbage_slots, ..HeapFile::new() };
+        self.files.lock().insert(file, adopted);
     }
 
     /// Marks slots that a record names as live. Returns whether they all exist.
@@ -123,7 +126,7 @@ impl Heap {
     }
 
     /// Hands out the next `count` slots of a file, unless that would take it past `limit` slots or
-    /// it has failed a sync.
+    /// it has lost any.
     pub(super) fn extend(&self, number: u32, count: u32, limit: u32) -> Option<Slot> {
         let mut files = self.files.lock();
         let file = files.get_mut(&number)?;
@@ -142,22 +145,44 @@ impl Heap {
         let mut files = self.files.lock();
         for slot in slots {
             if let Some(file) = files.get_mut(&slot.file()) {
-                file.garbage_slots += u32::from(file.set_live(slot.index(), false));
+                let was_live = file.set_live(slot.index(), false);
+                file.garbage_slots += u32::from(was_live && slot.index() < file.written);
             }
         }
     }
 
-    /// Records that a file failed a sync, when only the slots below `synced` were durable.
-    pub(super) fn spoil(&self, file: u32, synced: Slot) {
-        if let Some(file) = self.files.lock().get_mut(&file) {
-            file.lost_from.get_or_insert(synced);
+    /// Records that the write of a file's next `count` slots has ended, well or badly.
+    pub(super) fn note_written(&self, first: Slot, count: u32) {
+        if let Some(file) = self.files.lock().get_mut(&first.file()) {
+            file.written = first.index() + count;
+            let freed = (first.index()..file.written).filter(|&index| !file.is_live(index));
+            file.garbage_slots += freed.count() as u32;
         }
     }
 
-    pub(super) fn has_lost_any(&self, slots: &[Slot]) -> bool {
+    /// Records that a file's slots from `first` on may not hold their blocks.
+    pub(super) fn spoil(&self, file: u32, first: Slot, reason: Error) {
+        if let Some(file) = self.files.lock().get_mut(&file)
+            && file.lost_from.as_ref().is_none_or(|(known, _)| first < *known)
+        {
+            file.lost_from = Some((first, reason));
+        }
+    }
+
+    /// Fails if any of the slots has been lost.
+    pub(super) fn check(&self, slots: &[Slot]) -> Result<(), Error> {
         let files = self.files.lock();
-        let lost_from = |slot: &Slot| files.get(&slot.file())?.lost_from;
-        slots.iter().any(|slot| lost_from(slot).is_some_and(|first_lost| *slot >= first_lost))
+        let loss = |slot: &Slot| {
+            let (first, reason) = files.get(&slot.file())?.lost_from.as_ref()?;
+            (slot >= first).then(|| reason.clone())
+        };
+        slots.iter().find_map(loss).map_or(Ok(()), Err)
+    }
+
+    /// Whether every slot that has been handed out has been written.
+    #[cfg(test)]
+    pub(super) fn is_written(&self) -> bool {
+        self.files.lock().values().all(|file| file.written == file.end)
     }
 
     /// The bytes of live slots, and of garbage.
@@ -172,7 +197,8 @@ impl Heap {
     /// A file that has nothing live in it.
     pub(super) fn dead_file(&self) -> Option<Garbage> {
         let files = self.files.lock();
-        let (&number, file) = files.iter().find(|(_, f)| f.live_slots == 0 && !f.is_growing)?;
+        let is_dead = |f: &HeapFile| f.live_slots == 0 && !f.is_growing && f.written == f.end;
+        let (&number, file) = files.iter().find(|(_, file)| is_dead(file))?;
         Some(Garbage { file: number, slots: file.garbage_slots, holes: None })
     }
 
@@ -202,6 +228,7 @@ impl HeapFile {
             live_slots: 0,
             garbage_slots: 0,
             end: 0,
+            written: 0,
             is_growing: false,
             lost_from: None,
         }
@@ -224,7 +251,7 @@ impl HeapFile {
     /// The byte ranges between live slots.
     fn holes(&self) -> Vec<Range<u64>> {
         let mut holes: Vec<Range<u64>> = Vec::new();
-        for index in (0..self.end).filter(|&index| !self.is_live(index)) {
+        for index in (0..self.written).filter(|&index| !self.is_live(index)) {
             let start = u64::from(index) * SLOT_BYTES;
             match holes.last_mut() {
                 Some(hole) if hole.end == start => hole.end += SLOT_BYTES,

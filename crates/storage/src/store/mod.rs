@@ -12,9 +12,9 @@
 //! [`index`]. A chunk is sealed exactly when a live entry for it is durable in one of them.
 //!
 //! The store's memory is bounded term by term: staged and gathered small chunks (32 + 8 MiB), the
-//! queued appends (which hold their callers' pages), 16 bytes for each block of an open chunk, 48
-//! for each sealed chunk, and a bit for each heap slot. At most 32 MiB of the heap is dirty in the
-//! page cache, and one batch of each lane.
+//! heap's write-behind buffer (12 MiB and a few part-filled runs), 16 bytes for each block of an
+//! open chunk, 48 for each sealed chunk, and a bit for each heap slot. One batch of each lane is
+//! dirty in the page cache.
 
 mod appender;
 mod chunk;
@@ -30,6 +30,7 @@ mod read;
 mod reclaim;
 mod record;
 mod recover;
+mod run;
 mod scrub;
 mod segment;
 mod shelf;
@@ -110,9 +111,9 @@ impl Default for Tuning {
 #[serde(rename_all = "lowercase")]
 pub enum HeapWrites {
     /// Through the page cache, which then serves reads of what was written lately.
-    #[default]
     Buffered,
     /// Past the page cache.
+    #[default]
     Direct,
 }
 
@@ -174,7 +175,7 @@ impl Store {
 
         let (small_lane, small_thread) = Lane::start(&core, Kind::Small)?;
         let (large_lane, large_thread) = Lane::start(&core, Kind::Large)?;
-        let (appender, [writer, syncer]) = Appender::start(&core)?;
+        let (appender, heap_thread) = Appender::start(&core)?;
         Ok(Self {
             readers: Readers::new(core.metrics.cache_misses.clone()),
             core,
@@ -184,7 +185,7 @@ impl Store {
             staging: Arc::new(Semaphore::new(STAGING_BYTES)),
             gathering: Arc::new(Semaphore::new(GATHERING_BYTES)),
             upkeep_threads: Arc::new(Semaphore::new(UPKEEP_THREADS)),
-            threads: Mutex::new(vec![small_thread, large_thread, writer, syncer]),
+            threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),
         })
     }
 

@@ -32,6 +32,10 @@ const INDEX_BATCH: usize = 1024;
 impl Store {
     /// Does one bounded step of reclaiming, and says whether there may be more to do.
     pub(crate) async fn reclaim(&self) -> Result<bool, Error> {
+        // Garbage that is still in memory holds space that nothing here could free.
+        if self.is_full() {
+            self.appender.flush();
+        }
         self.blocking(|core| {
             let _alone = core.alone()?;
             core.space.observe(core.files.disk.free_bytes()?);

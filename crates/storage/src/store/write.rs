@@ -68,7 +68,7 @@ impl Store {
         if blocks.count() == 0 {
             return Ok(());
         }
-        self.appender.append(draft, position, first_block, Box::new(blocks)).await
+        self.appender.append(draft, position, first_block, &blocks).await
     }
 
     pub(crate) fn abandon(&self, draft: Draft) {
@@ -156,7 +156,7 @@ impl Store {
         self.core.epochs.claim(label.key, label.group, epoch)
     }
 
-    /// Reads a small chunk back from the heap.
+    /// Reads a small chunk back from the heap, or from the buffer in front of it.
     async fn gather(
         &self,
         label: &Label,
@@ -165,13 +165,18 @@ impl Store {
     ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Error> {
         let memory = Arc::clone(&self.gathering).acquire_many_owned(label.size).await;
         let memory = memory.map_err(|_| Error::Closed)?;
-        let data = vec![0; label.size as usize];
+        let mut data = vec![0; label.size as usize];
+        let blocks = data.chunks_mut(BLOCK_SIZE).zip(&held.slots);
+        let in_memory: Vec<_> =
+            blocks.map(|(into, &slot)| self.appender.read(slot, into)).collect();
+        self.core.heap.check(&held.slots)?;
         let (data, ()) = self
             .readers
             .run(Urgency::Small, pieces.len() as u32, data, move |data, reach| {
-                let mut buffers: Vec<_> =
-                    data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).collect();
-                heap::read(&held.core.files, &held.slots, &mut buffers, reach)
+                let blocks = data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).zip(&held.slots);
+                let on_disk = blocks.zip(&in_memory).filter(|(_, in_memory)| !**in_memory);
+                let (mut buffers, slots): (Vec<_>, Vec<Slot>) = on_disk.map(|(b, _)| b).unzip();
+                heap::read(&held.core.files, &slots, &mut buffers, reach)
             })
             .await?;
         let mut blocks = data.chunks(BLOCK_SIZE).zip(pieces).zip(0..);

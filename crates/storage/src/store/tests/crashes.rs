@@ -39,10 +39,31 @@ async fn p1_e_a_failed_sync_dooms_every_open_chunk_that_it_covered() {
     let [first, bystander] = [1, 2].map(|number| Sample::new(number, 300 * KIB));
     bystander.append_all(&store).await.unwrap();
     first.append_all(&store).await.unwrap();
+    write_out(&store).await;
     disk.plan(Fault::Error, 0);
     assert!(matches!(first.seal(&store, 1).await, Err(Error::Unsynced)));
     Sample::new(3, 300 * KIB).put(&store, 1).await.unwrap();
     assert!(matches!(bystander.seal(&store, 1).await, Err(Error::Unsynced)));
+}
+
+#[tokio::test]
+async fn p1_e_a_write_that_fails_after_its_append_was_answered_fails_the_seal() {
+    for size in [40 * KIB, 300 * KIB] {
+        let (disk, store) = fresh();
+        let [earlier, struck, later] = [1, 2, 3].map(|number| Sample::new(number, size));
+        earlier.append_all(&store).await.unwrap();
+        write_out(&store).await;
+        struck.append_all(&store).await.unwrap();
+        disk.plan(Fault::Error, 0);
+        write_out(&store).await;
+        assert!(matches!(struck.seal(&store, 1).await, Err(Error::Unsynced)));
+        earlier.seal(&store, 1).await.unwrap();
+        later.append_all(&store).await.unwrap();
+        later.seal(&store, 1).await.unwrap();
+        let store = cut_power(&disk, store);
+        earlier.read_all(&store).await.unwrap();
+        later.read_all(&store).await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -56,6 +77,7 @@ async fn p1_e_a_failed_seal_that_a_restart_finds_is_whole_and_stays() {
             let [neighbour, struck] = [Sample::new(1, neighbour), Sample::new(2, size)];
             neighbour.put(&store, 1).await.unwrap();
             struck.append_all(&store).await.unwrap();
+            write_out(&store).await;
             disk.plan(Fault::Error, step);
             assert!(struck.seal(&store, 1).await.is_err());
             // Punch out every free slot, but keep compaction from removing the failed record.
@@ -82,6 +104,7 @@ async fn p2_f_a_failed_seal_and_its_retry_leave_one_set_of_blocks() {
         let [neighbour, struck] = [1, 2].map(|number| Sample::new(number, 17 * BLOCK_SIZE));
         neighbour.put(&store, 1).await.unwrap();
         struck.append_all(&store).await.unwrap();
+        write_out(&store).await;
         disk.plan(Fault::Error, 3);
         assert!(struck.seal(&store, 1).await.is_err());
         struck.put(&store, 1).await.unwrap();

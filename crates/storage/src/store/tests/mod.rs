@@ -66,6 +66,12 @@ async fn reclaim_all(store: &Store) {
     while store.reclaim().await.unwrap() {}
 }
 
+/// Empties the heap's buffer, so that the disk's next step is known to be a sync.
+async fn write_out(store: &Store) {
+    store.appender.flush();
+    until(|| store.core.heap.is_written()).await;
+}
+
 async fn until(condition: impl Fn() -> bool) {
     for _ in 0..60_000 {
         if condition() {

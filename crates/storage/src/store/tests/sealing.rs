@@ -182,7 +182,7 @@ async fn p5_e_small_chunks_and_reads_pass_a_heap_that_cannot_sync() {
     disk.stall_syncs(Some(".heap"));
     let mut writing = pin!(bulk.put(&store, 1));
     let small_work = async {
-        until(|| store.core.heap.usage().0 > 16 << 20).await;
+        until(|| store.core.heap.usage().0 > 8 << 20).await;
         let [whole, in_pieces] = [3, 4].map(|number| Sample::new(number, SMALL));
         whole.put(&store, 1).await.unwrap();
         in_pieces.append_all(&store).await.unwrap();
@@ -195,7 +195,7 @@ async fn p5_e_small_chunks_and_reads_pass_a_heap_that_cannot_sync() {
         written = small_work => Some(written),
     };
     disk.stall_syncs(None);
-    assert!(written.expect("sealed with no sync") < 17 << 20, "dirty bytes are not bounded");
+    assert!(written.expect("sealed with no sync") < 10 << 20, "unsynced bytes are not bounded");
     writing.await.unwrap();
 }
 
