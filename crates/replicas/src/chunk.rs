@@ -91,14 +91,12 @@ impl Destination {
         let seal =
             |epoch| Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch };
         let Chunk { id, salt, origin, .. } = *chunk;
-        let chain = self.replicas.topology().chain(chunk.group);
         self.request(Operation::Append(Append {
             id,
             first_block,
             salt,
             origin,
             seal: epoch.map(seal),
-            chain,
         }))
     }
 

@@ -1,6 +1,6 @@
 //! One cluster map, joined with what is known of each node: where to write, and whom to read from.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -16,9 +16,6 @@ use crate::node::Node;
 /// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
 /// are unhealthy once in four billion times.
 const MAX_DRAWS: usize = 32;
-
-/// Writes go along a chain, for comparison with fan-out. A chain survives no failure yet.
-static CHAINED: LazyLock<bool> = LazyLock::new(|| std::env::var_os("KEELHAUL_CHAIN").is_some());
 
 pub(crate) struct Topology {
     pub(crate) map: Arc<ClusterMap>,
@@ -54,13 +51,7 @@ impl Topology {
     }
 
     pub(crate) fn quorum(&self) -> usize {
-        if *CHAINED { 1 } else { self.map.write_quorum.max(1) as usize }
-    }
-
-    /// The members that the first one must pass writes on to.
-    pub(crate) fn chain(&self, group: u32) -> Vec<u32> {
-        let group = self.group(group).ok().filter(|_| *CHAINED);
-        group.map_or_else(Vec::new, |group| group.members[1..].to_vec())
+        self.map.write_quorum.max(1) as usize
     }
 
     /// Picks the group for a new chunk: the less loaded of two healthy ones, drawn at random.
@@ -94,9 +85,6 @@ impl Topology {
     /// quorum needs them.
     pub(crate) fn writers(&self, group: &Group) -> Vec<Arc<Node>> {
         let members = || self.nodes(&group.members).cloned();
-        if *CHAINED {
-            return members().take(1).collect();
-        }
         let up: Vec<_> = members().filter(|node| node.write_health() < Health::Down).collect();
         if up.len() >= self.quorum() { up } else { members().collect() }
     }

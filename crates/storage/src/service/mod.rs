@@ -1,6 +1,5 @@
 //! The store on the network: who may ask for what, and one task for each request.
 
-mod chain;
 mod fetch;
 mod keeper;
 mod metrics;
@@ -17,10 +16,9 @@ use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Admitted, Block, Code, Dialer, Hello, Page, Service, Stream};
 use keelhaul_node::{Node, Peer, Role};
-use keelhaul_replicas::Replicas;
 use parking_lot::Mutex;
 use prost::Message;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use self::metrics::Metrics;
 use crate::store::{Blocks, Buffer, Draft, Store};
@@ -46,19 +44,13 @@ pub(crate) struct StorageService {
     /// For finding the nodes to fetch from.
     map: Mutex<Arc<ClusterMap>>,
     dialer: Dialer,
-    maps: watch::Sender<Arc<ClusterMap>>,
-    replicas: Replicas,
     fetches: Semaphore,
     metrics: Metrics,
 }
 
 impl StorageService {
     pub(crate) fn new(node: &Node, store: Arc<Store>) -> Self {
-        let maps = watch::Sender::<Arc<ClusterMap>>::default();
-        let (tls, budget) = (node.client_tls(), node.budget().clone());
         Self {
-            replicas: Replicas::new(tls, budget, maps.subscribe(), Default::default()),
-            maps,
             metrics: node.register(|registry| Metrics::register(registry, &store)),
             store,
             incarnation: rand::random(),
@@ -70,7 +62,6 @@ impl StorageService {
 
     pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
         self.store.learn(&map);
-        self.maps.send_replace(Arc::clone(&map));
         *self.map.lock() = map;
     }
 
@@ -81,9 +72,6 @@ impl StorageService {
         stream: &Stream,
     ) -> Result<(), Error> {
         match operation {
-            Operation::Append(append) if !append.chain.is_empty() => {
-                Box::pin(self.append_and_pass_on(append, stream)).await
-            }
             Operation::Append(append) => self.append(append, stream).await,
             Operation::Read(read) => self.read(role, read, stream).await,
             Operation::Abandon(abandon) => {

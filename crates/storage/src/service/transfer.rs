@@ -55,7 +55,7 @@ impl StorageService {
     }
 
     /// The blocks that have arrived: at least one, until the body has ended.
-    pub(super) async fn receive(&self, stream: &Stream) -> Result<Vec<Block>, Error> {
+    async fn receive(&self, stream: &Stream) -> Result<Vec<Block>, Error> {
         let mut blocks = Vec::new();
         stream.recv_many(&mut blocks, MAX_TRANSFER_BLOCKS as usize).await.map_err(cancelled)?;
         self.metrics.received_bytes.inc_by(blocks.iter().map(|block| block.len() as u64).sum());
