@@ -1,6 +1,6 @@
 //! What each catalog operation costs, and how long a failing member holds up its shard.
 //!
-//! `cargo bench -p keelhaul-catalog [-- costs | batching | embedded | hot | list | failover]`
+//! `cargo bench -p keelhaul-catalog [-- costs | batching | embedded | hot | list | move | failover]`
 
 #![allow(clippy::unwrap_used)]
 
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use harness::{BUCKET, Gateway, Shards, World, new_key};
+use keelhaul_model::cluster::RangeMove;
 use keelhaul_model::object::List;
 use rustix::process::Signal;
 
@@ -81,6 +82,21 @@ async fn main() {
             bench.table(&[Operation::List(10), Operation::List(1000)], &[Load::Closed(1)]).await;
         }
     }
+    if wanted("move") {
+        while bench.counts[0].load(Relaxed) < 200_000 {
+            join_all((0..1024).map(|_| bench.perform(Operation::Put, 0))).await;
+        }
+        for load in [Load::Rate(2000), Load::Closed(64)] {
+            println!("no move:");
+            bench.measure(Operation::Overwrite, load).await;
+            let moving = tokio::spawn(move_half(world.gateway()));
+            println!("a move:");
+            while !moving.is_finished() {
+                bench.measure(Operation::Overwrite, load).await;
+            }
+            println!("{}", moving.await.unwrap());
+        }
+    }
     if wanted("failover") {
         let faults = [("follower paused", 1), ("leader paused", 0)].repeat(3);
         for (fault, rank) in faults.into_iter().chain([("leader killed", 0)]) {
@@ -95,6 +111,21 @@ async fn main() {
             tokio::time::sleep(RUN).await;
         }
     }
+}
+
+/// Moves the second of the two ranges to the other shard, and says when each step last ended.
+async fn move_half(keeper: Gateway) -> String {
+    let mut map = keeper.refresh_map().await.unwrap().as_ref().clone();
+    let source = map.ranges[1].clone();
+    let (start, destination, epoch) = (source.start.clone(), 1 - source.shard, map.epoch + 1);
+    map.range_move = Some(RangeMove { source: Some(source), start, destination, epoch });
+    keeper.update_map(map).await.unwrap();
+    let (began, mut steps) = (Instant::now(), Vec::new());
+    while let Some(step) = keeper.advance_move().await.unwrap() {
+        steps.pop_if(|(last, _)| *last == step);
+        steps.push((step, began.elapsed()));
+    }
+    format!("{steps:.3?}")
 }
 
 impl Bench {
