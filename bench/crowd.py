@@ -151,6 +151,10 @@ def main() -> None:
             print(f"{len(crowd.nodes)} nodes serve after {time.monotonic() - start:.0f} s")
             print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
             measure(crowd, args.clients)
+        except Failed:
+            for log in Path(folder).glob("nodes/keeper-*/log"):
+                print(*log.read_text().splitlines()[-30:], sep="\n")
+            raise
         finally:
             run(KEELHAUL, "cluster", "down", folder, "--force")
 
