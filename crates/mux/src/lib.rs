@@ -31,4 +31,5 @@ pub use dial::{Connection, Credit, Dialer, Open};
 pub use error::{Error, Loss};
 pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};
 pub use listen::{Admitted, Hello, Server, Service};
+pub use socket::CONNECTION_BYTES;
 pub use stream::Stream;

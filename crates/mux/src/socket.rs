@@ -23,7 +23,7 @@ use crate::tcp::Tcp;
 /// | 12 | one stream slot |
 ///
 /// What waits in the kernel's receive queue was sent on credit, and is paid for by that.
-pub(crate) const CONNECTION_BYTES: u64 = 160 * 1024;
+pub const CONNECTION_BYTES: u64 = 160 * 1024;
 
 /// How much is read before the other direction, and other tasks, get a turn.
 const READ_TURN_BYTES: usize = 8 * BLOCK_SIZE;

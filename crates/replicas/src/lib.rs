@@ -17,6 +17,7 @@ mod node;
 mod quorum;
 mod read;
 mod reader;
+mod room;
 mod topology;
 mod writer;
 
@@ -41,7 +42,9 @@ pub use reader::Reader;
 pub use writer::{Saved, Upload, Writer};
 
 use hedge::Hedging;
+use link::Linker;
 use metrics::Metrics;
+use room::Room;
 use topology::Topology;
 
 /// How long a storage node that still answers pings may take over one request. It is generous,
@@ -87,7 +90,7 @@ pub struct Replicas(Arc<Shared>);
 
 struct Shared {
     config: Config,
-    dialer: Arc<Dialer>,
+    linker: Arc<Linker>,
     maps: watch::Receiver<Arc<ClusterMap>>,
     topology: RwLock<Arc<Topology>>,
     map_doubted: Notify,
@@ -106,11 +109,13 @@ impl Replicas {
         maps: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> Self {
-        let dialer = Arc::new(Dialer { tls, budget, config: link::mux_config() });
-        let topology = Topology::new(maps.borrow().clone(), None, &dialer, config.link_idle);
+        let room = Room::new(&budget);
+        let dialer = Dialer { tls, budget, config: link::mux_config() };
+        let linker = Arc::new(Linker { dialer, room, close_after: config.link_idle });
+        let topology = Topology::new(maps.borrow().clone(), None, &linker);
         Self(Arc::new(Shared {
             config,
-            dialer,
+            linker,
             maps,
             topology: RwLock::new(Arc::new(topology)),
             map_doubted: Notify::new(),
@@ -158,8 +163,7 @@ impl Replicas {
         }
         let mut known = self.0.topology.write();
         if !Arc::ptr_eq(&known.map, &map) {
-            let idle = self.0.config.link_idle;
-            *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.0.dialer, idle));
+            *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.0.linker));
         }
         known.clone()
     }

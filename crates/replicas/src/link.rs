@@ -1,5 +1,5 @@
 //! A connection to a storage node that is dialled when needed, redialled when lost, and closed
-//! when idle.
+//! when idle, or when another needs its memory.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -12,6 +12,8 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Connection, Dialer};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
+
+use crate::room::Room;
 
 /// A node is avoided once a ping has gone unanswered for this long. The link is closed only much
 /// later, because that fails its requests, and a node that is merely busy would still answer them.
@@ -55,11 +57,18 @@ pub(crate) fn mux_config() -> keelhaul_mux::Config {
     }
 }
 
+/// What all of a process's links share.
+pub(crate) struct Linker {
+    pub(crate) dialer: Dialer,
+    pub(crate) room: Room,
+    /// A link that has not been used for this long is closed.
+    pub(crate) close_after: Duration,
+}
+
 pub(crate) struct Link {
-    dialer: Arc<Dialer>,
+    linker: Arc<Linker>,
     name: String,
     address: String,
-    close_after: Duration,
     state: watch::Sender<State>,
     /// A request found no usable connection.
     needed: Notify,
@@ -80,17 +89,11 @@ enum State {
 }
 
 impl Link {
-    pub(crate) fn new(
-        dialer: Arc<Dialer>,
-        name: &str,
-        address: &str,
-        close_after: Duration,
-    ) -> Arc<Self> {
+    pub(crate) fn new(linker: Arc<Linker>, name: &str, address: &str) -> Arc<Self> {
         Arc::new(Self {
-            dialer,
+            linker,
             name: name.to_owned(),
             address: address.to_owned(),
-            close_after,
             state: watch::Sender::new(State::Idle),
             needed: Notify::new(),
             used: AtomicBool::new(false),
@@ -146,11 +149,16 @@ impl Link {
     async fn maintain(self: Arc<Self>) {
         let mut last_used = Instant::now();
         while !self.is_idle(&mut last_used) {
+            let place = self.linker.room.enter().await;
             let connection = self.dial().await;
             sleep(DIAL_SPACING).await;
             match connection {
-                Some(connection) => self.watch(&connection, &mut last_used).await,
-                None => self.pause(CHECK_EVERY).await,
+                Some(connection) if self.watch(&connection, &mut last_used).await => break,
+                Some(_) => {}
+                None => {
+                    drop(place);
+                    self.pause(CHECK_EVERY).await;
+                }
             }
         }
         self.down.store(false, Relaxed);
@@ -159,7 +167,7 @@ impl Link {
 
     async fn dial(&self) -> Option<Connection> {
         let server_name = format!("{}.storage.keelhaul", self.name);
-        match self.dialer.dial(&self.address, &server_name, Bytes::new()).await {
+        match self.linker.dialer.dial(&self.address, &server_name, Bytes::new()).await {
             Ok((connection, _welcome)) => {
                 self.set_down(None);
                 self.state.send_replace(State::Open(connection.clone()));
@@ -174,9 +182,11 @@ impl Link {
         }
     }
 
-    /// Returns when `connection` can take no more requests, or is no longer wanted.
-    async fn watch(&self, connection: &Connection, last_used: &mut Instant) {
-        while connection.is_usable() && !self.is_idle(last_used) {
+    /// Returns when `connection` can take no more requests, or is no longer wanted. Says whether it
+    /// is making room for another link.
+    async fn watch(&self, connection: &Connection, last_used: &mut Instant) -> bool {
+        let mut makes_room = false;
+        while !makes_room && connection.is_usable() && !self.is_idle(last_used) {
             self.set_down((connection.silence() > SUSPECT_AFTER).then_some("no answer to a ping"));
             let is_quiet = connection.open_streams() == 0 && connection.silence().is_zero();
             let dozes = is_quiet && last_used.elapsed() >= CHECK_EVERY;
@@ -184,10 +194,12 @@ impl Link {
             let pause = if dozes && !self.used.load(Relaxed) { DOZE } else { CHECK_EVERY };
             tokio::select! {
                 _ = connection.closed() => break,
-                () = self.pause(pause.min(self.close_after)) => {}
+                () = self.linker.room.wanted(), if is_quiet => makes_room = connection.open_streams() == 0,
+                () = self.pause(pause.min(self.linker.close_after)) => {}
             }
         }
         self.dozing.store(false, Relaxed);
+        makes_room
     }
 
     async fn pause(&self, longest: Duration) {
@@ -198,7 +210,7 @@ impl Link {
         if self.used.swap(false, Relaxed) {
             *last_used = Instant::now();
         }
-        last_used.elapsed() > self.close_after
+        last_used.elapsed() > self.linker.close_after
     }
 
     fn set_down(&self, reason: Option<&str>) {

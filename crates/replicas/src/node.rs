@@ -3,16 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{Block, Credit, Dialer, Open, Stream};
+use keelhaul_mux::{Block, Credit, Open, Stream};
 use tokio::sync::Semaphore;
 
 use crate::health::{Conduct, Health};
-use crate::link::{Lane, Link};
+use crate::link::{Lane, Link, Linker};
 
 /// Of the 1,024 slots on a bulk link. When the disk is behind, writes would otherwise take them
 /// all, and reads that the cache could serve would wait for the disk too.
@@ -32,8 +31,8 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(entry: &StorageNode, dialer: &Arc<Dialer>, link_idle: Duration) -> Self {
-        let link = || Link::new(dialer.clone(), &entry.name, &entry.address, link_idle);
+    pub(crate) fn new(entry: &StorageNode, linker: &Arc<Linker>) -> Self {
+        let link = || Link::new(linker.clone(), &entry.name, &entry.address);
         Self {
             id: entry.id,
             name: entry.name.clone(),

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use keelhaul_model::chunk::Chunk;
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::Dialer;
 use rustc_hash::FxHashMap;
 
 use crate::health::Health;
+use crate::link::Linker;
 use crate::node::Node;
 
 /// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
@@ -24,18 +23,13 @@ pub(crate) struct Topology {
 
 impl Topology {
     /// Nodes that were in `former` keep their links and their records.
-    pub(crate) fn new(
-        map: Arc<ClusterMap>,
-        former: Option<&Self>,
-        dialer: &Arc<Dialer>,
-        link_idle: Duration,
-    ) -> Self {
+    pub(crate) fn new(map: Arc<ClusterMap>, former: Option<&Self>, linker: &Arc<Linker>) -> Self {
         let mut nodes = FxHashMap::default();
         for entry in &map.storage_nodes {
             let node = former
                 .and_then(|former| former.nodes.get(&entry.id))
                 .filter(|node| node.address == entry.address)
-                .map_or_else(|| Arc::new(Node::new(entry, dialer, link_idle)), Arc::clone);
+                .map_or_else(|| Arc::new(Node::new(entry, linker)), Arc::clone);
             node.reported_down.store(entry.down, Relaxed);
             nodes.insert(entry.id, node);
         }

@@ -124,7 +124,11 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         neighbours(topology, node, Role::Gateway) + neighbours(topology, node, Role::Storage);
     let share = Size::mib((topology.machine(node).memory?.0 / 2 / sharers.max(1) as u64) >> 20);
     let useful = if node.role == Role::Gateway { Size::gib(1) } else { Size::mib(256) };
-    Some(share.clamp(Size::mib(32), useful))
+    let share = share.clamp(Size::mib(32), useful);
+    // A keeper keeps two links to every storage node, and links get half of a budget.
+    let links =
+        Size(4 * keelhaul_mux::CONNECTION_BYTES * topology.of(Role::Storage).count() as u64);
+    Some(if node.role == Role::Keeper { share.max(links) } else { share })
 }
 
 /// The nodes of one role split their machine's cores. Roles overlap, since they are seldom all
