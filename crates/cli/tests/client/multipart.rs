@@ -1,6 +1,7 @@
 //! Multipart uploads, and the parallel put that is made of one.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -8,7 +9,7 @@ use keelhaul_client::{
     BLOCK_SIZE, CompleteOptions, Condition, CopyOptions, ErrorKind, GetOptions, Key, Multipart,
     Pages, PartInfo, PutOptions, Source, Tag,
 };
-use keelhaul_testkit::Cluster;
+use keelhaul_testkit::{Cluster, PATIENCE};
 
 use crate::support::{BUCKET, Farm, Gated, MIB, keyed, random_bytes};
 
@@ -122,8 +123,10 @@ async fn p2_f_parts_outlast_the_sweep_until_they_are_dropped_aborted_or_expire()
     // Its parts are collected only after `abandon_after`, so by then the sweep has had its chance.
     let dying = Dying { body: random_bytes(3, 130 * MIB), at: 40 * MIB as u64 };
     farm.client.put_parallel(BUCKET, "abandoned", dying, PutOptions::default()).await.unwrap_err();
+    let started = Instant::now();
     while farm.client.list_multiparts(BUCKET, "", ("", None)).await.unwrap().uploads.len() > 1 {
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        assert!(started.elapsed() < PATIENCE, "the abandoned upload never expired");
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
     wait_for_chunks(3);
 
