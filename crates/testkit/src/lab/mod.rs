@@ -92,6 +92,11 @@ impl Lab {
         self.disks.get(name).unwrap_or_else(|| panic!("{name} has no disk"))
     }
 
+    /// Every disk, by its node's name.
+    pub fn disks(&self) -> &BTreeMap<String, Disk> {
+        &self.disks
+    }
+
     /// The links between the nodes, and to their clients.
     pub fn network(&self) -> &Network {
         &self.network

@@ -1,0 +1,59 @@
+//! The long run of the fault suite, behind `make soak`.
+
+use std::path::{self, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use keelhaul_faults::{Deck, Kind, Plan, Suite};
+
+/// Runs a cluster under load and seeded faults, and checks every promise
+#[derive(Parser)]
+struct Args {
+    /// Decides the faults and the load [default: a random one]
+    #[arg(long)]
+    seed: Option<u32>,
+    /// Stop after this long [default: 10m, unless --faults is given]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    duration: Option<Duration>,
+    /// Stop after so many faults
+    #[arg(long, value_name = "N")]
+    faults: Option<usize>,
+    /// Faults at a time. Over 1, calls may fail, and blackouts join in. 0 shows creep best
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    together: usize,
+    /// Only these kinds
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    only: Vec<Kind>,
+    /// Where to leave the records, in a folder named after the seed
+    #[arg(long, value_name = "DIR", default_value = "target/soak")]
+    out: PathBuf,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let seed = args.seed.unwrap_or_else(rand::random).into();
+    let out = path::absolute(args.out.join(format!("seed-{seed}"))).expect("a path");
+    println!("seed {seed}; records are in {}", out.display());
+
+    let mut plan = Plan { seed, out: Some(out), round: Duration::from_secs(60), ..Plan::default() };
+    let mut kinds = args.only.clone();
+    if kinds.is_empty() {
+        kinds.extend(Kind::all().iter().filter(|&&kind| kind != Kind::Blackout || args.together > 1));
+    }
+    if args.together > 1 {
+        plan.min_success = 0.0;
+    }
+    let usual = if args.faults.is_some() { Duration::MAX } else { Duration::from_secs(600) };
+    let (duration, faults) = (args.duration.unwrap_or(usual), args.faults.unwrap_or(usize::MAX));
+
+    let tally = Suite::run(&plan, |suite| {
+        let (start, mut deck) = (Instant::now(), Deck::new(suite.lab(), &kinds, seed));
+        while start.elapsed() < duration && suite.tally().faults.values().sum::<usize>() < faults {
+            suite.endure(&deck.draw_hand(args.together));
+        }
+    });
+    let Some(tally) = tally else { return ExitCode::FAILURE };
+    println!("{:?}\nno violation: {tally}", tally.faults);
+    ExitCode::SUCCESS
+}
