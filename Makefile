@@ -7,7 +7,7 @@ GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod sdk/go/*/go
 # Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 
-.PHONY: bench build debug demo test fuzz lint format setup clean
+.PHONY: bench build debug demo test soak fuzz lint format setup clean
 
 ## Leaves target/release/keelhaul, with keelhaul-catalog beside it.
 build: setup
@@ -34,6 +34,11 @@ test: setup
 	python3 -m unittest bench.test_bench
 	interop/run $(TARGET)
 	@set -e; for module in $(GO_MODULES); do echo "go test in $$module"; go -C $$module test -count=1 ./...; done
+
+## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3
+soak: debug
+	$(CARGO) run --locked --package keelhaul-faults --bin soak -- --out=$(TARGET)/soak \
+		$(SEED:%=--seed=%) $(DURATION:%=--duration=%) $(FAULTS:%=--faults=%) $(SOAK)
 
 ## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers, and `wire` no unsafe code.
 FUZZ_SECONDS ?= 10

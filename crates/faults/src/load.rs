@@ -34,7 +34,9 @@ impl Load {
         let log = File::create(dir.join("log")).expect("a log file");
         let mut bench = lab.command();
         bench.current_dir(&dir).stdout(Stdio::null()).stderr(log);
-        bench.arg("bench").arg(format!("{}/../../workloads/{workload}.toml", env!("CARGO_MANIFEST_DIR")));
+        bench
+            .arg("bench")
+            .arg(format!("{}/../../workloads/{workload}.toml", env!("CARGO_MANIFEST_DIR")));
         bench.args(["--history=history.jsonl", "--json=report.json", "--bucket", &bucket]);
         bench.args([format!("--seed={seed}"), format!("--duration={}ms", time.as_millis())]);
         Self { bucket, dir, bench: bench.spawn().expect("keelhaul bench"), read_backs: 0 }
@@ -84,7 +86,8 @@ impl Load {
 
     fn output_of(&self, mut command: Command) -> Vec<u8> {
         let output = command.current_dir(&self.dir).output().expect("a program");
-        let [said, complained] = [&output.stdout, &output.stderr].map(|s| String::from_utf8_lossy(s));
+        let [said, complained] =
+            [&output.stdout, &output.stderr].map(|s| String::from_utf8_lossy(s));
         assert!(output.status.success(), "{command:?}\n{said}{complained}");
         output.stdout
     }

@@ -38,7 +38,7 @@ impl Default for Plan {
     fn default() -> Self {
         // Hurried, so that moves, collection and scrubbing all happen among the faults.
         let hurry = ["keeper.dead_after=3s", "keeper.grace=20s", "storage.scrub_pause=2s"];
-        let cluster = Cluster::builder().catalog_shards(2).set("storage.scrub_rate=50MB/s");
+        let cluster = Cluster::builder().set("storage.scrub_rate=50MB/s");
         let cluster = hurry.into_iter().fold(cluster, Builder::set);
         Self { cluster, seed: 1, round: Duration::from_secs(30), min_success: 0.999, out: None }
     }

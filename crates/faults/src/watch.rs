@@ -30,7 +30,10 @@ impl Watch {
             file
         };
         Self {
-            resources: table("resources.csv", "unix_s,node,pid,memory_bytes,descriptors,disk_bytes"),
+            resources: table(
+                "resources.csv",
+                "unix_s,node,pid,memory_bytes,descriptors,disk_bytes",
+            ),
             latency: table("latency.csv", "unix_s,workload,class,ops,errors,p99_ms"),
         }
     }

@@ -1,3 +1,51 @@
-//! Real clusters under load, with faults of processes, power, disks, links and clocks.
+//! Real clusters under load, with faults of processes, power, disks, links and clocks. This is the
+//! short run of the fault suite; `make soak` is the long one.
 
 mod tools;
+
+use std::time::Duration;
+
+use keelhaul_faults::{Deck, Fault, Kind, Plan, Suite};
+
+fn plan() -> Plan {
+    Plan { round: Duration::from_secs(15), ..Plan::default() }
+}
+
+fn briefly(kind: Kind, node: &str) -> Fault {
+    Fault { kind, node: node.to_owned(), lasts: Duration::from_secs(1), seed: 1 }
+}
+
+#[test]
+fn p1_to_p4_hold_through_faults_of_processes_links_and_clocks() {
+    use Kind::*;
+    let kinds =
+        [Kill, Terminate, Pause, Isolation, Mute, Deaf, Partition, SlowLink, LossyLink, ClockSkew];
+    Suite::run(&plan(), |suite| {
+        for (kind, seed) in kinds.into_iter().zip(1..) {
+            let fault = Deck::new(suite.lab(), &[kind], seed).draw();
+            suite.endure(&[Fault { lasts: Duration::from_millis(1500), ..fault }]);
+        }
+    });
+}
+
+#[test]
+fn p1_a_e_p4_f_h_hold_through_faults_of_power_and_disks() {
+    use Kind::*;
+    Suite::run(&plan(), |suite| {
+        for kind in [SlowDisk, FullDisk, FailedSync, PowerCut, FlippedBits, OldDisk] {
+            suite.endure(&[briefly(kind, "storage-1")]);
+            suite.endure(&[briefly(kind, "catalog-0-1")]);
+        }
+        suite.endure(&[briefly(Blackout, "storage-0")]);
+    });
+}
+
+#[test]
+fn p1_b_every_storage_node_and_catalog_member_can_lose_its_disk_in_turn() {
+    Suite::run(&plan(), |suite| {
+        suite.endure(&[]);
+        for node in suite.lab().disks().keys() {
+            suite.endure(&[briefly(Kind::LostDisk, node)]);
+        }
+    });
+}

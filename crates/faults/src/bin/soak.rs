@@ -37,9 +37,12 @@ fn main() -> ExitCode {
     println!("seed {seed}; records are in {}", out.display());
 
     let mut plan = Plan { seed, out: Some(out), round: Duration::from_secs(60), ..Plan::default() };
+    plan.cluster = plan.cluster.catalog_shards(2);
     let mut kinds = args.only.clone();
     if kinds.is_empty() {
-        kinds.extend(Kind::all().iter().filter(|&&kind| kind != Kind::Blackout || args.together > 1));
+        kinds.extend(
+            Kind::all().iter().filter(|&&kind| kind != Kind::Blackout || args.together > 1),
+        );
     }
     if args.together > 1 {
         plan.min_success = 0.0;
