@@ -170,7 +170,7 @@ impl<'a> Suite<'a> {
             thread::scope(|scope| {
                 for node in dead {
                     assert!(may_stop(&node.name), "{} has stopped by itself", node.name);
-                    scope.spawn(move || self.lab.start_node(&node.name));
+                    scope.spawn(move || self.lab.try_start_node(&node.name));
                 }
             });
         };

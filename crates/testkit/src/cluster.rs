@@ -187,6 +187,15 @@ impl Cluster {
 
     /// Starts a node that is down.
     pub fn start_node(&self, name: &str) {
+        stdout_of(&mut self.starter(name));
+    }
+
+    /// The same for a node that may well stop again at once. Says whether it runs.
+    pub fn try_start_node(&self, name: &str) -> bool {
+        self.starter(name).output().is_ok_and(|output| output.status.success())
+    }
+
+    fn starter(&self, name: &str) -> Command {
         let launch = self.launches.lock().get(name).cloned().unwrap_or_default();
         let mut command = Command::new(keelhaul());
         if let Some(group) = launch.group {
@@ -195,7 +204,8 @@ impl Cluster {
             command.arg(format!("--regid={group}")).arg("--clear-groups").arg(keelhaul());
         }
         command.envs(self.environment.clone()).envs(launch.environment);
-        stdout_of(command.args(["cluster", "start"]).arg(&self.dir).arg(name));
+        command.args(["cluster", "start"]).arg(&self.dir).arg(name);
+        command
     }
 
     /// Starts all the nodes that are down at once, and waits until every node serves.
