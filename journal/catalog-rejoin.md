@@ -123,4 +123,4 @@ not their bytes, and one entry can be 128 commits.
   or old plus empty, can lose writes that the third never had.
 - A machine restored with its memory is the same run, and is not noticed.
 - etcd checksums its log but not its database. [checker.md](checker.md) says what was done about that.
-- The power cuts in these tests are SIGKILL, which keeps the page cache. They test the rule, and not etcd's syncs.
+- The power cuts in these tests are SIGKILL, which keeps the page cache. They test the rule; [the fault suite](fault-suite.md) tests etcd's syncs.

@@ -110,3 +110,31 @@ func TestP4f_DamageThatNothingReadsIsFoundAndMended(t *testing.T) {
 	leader.awaitRefill()
 	writes.verify(s.members...)
 }
+
+func TestAMemberStartsWithHalfOfItsLabelDamaged(t *testing.T) {
+	s := startShard(t)
+	n, label := s.members[0], "data/keelhaul-catalog.label"
+	n.kill()
+	good := string(must(os.ReadFile(n.path(label))))
+	n.write(label, []byte(strings.Replace(good, `"test"`, `"tesu"`, 1)))
+	s.start(n)
+	if mended := string(must(os.ReadFile(n.path(label)))); mended != good {
+		t.Errorf("the label is now %s", mended)
+	}
+}
+
+// bbolt panics over keys that are out of order, on a goroutine that is not ours.
+func TestP4f_ADatabaseThatCrashesItsMemberDoesSoOnce(t *testing.T) {
+	s := startShard(t)
+	leader, victim, _ := s.roles()
+	writes := new(ledger)
+	writes.save(leader, 200)
+	victim.settle("all is on the disk")
+	victim.kill()
+	victim.flip("\x00\x00\x00\x00\x00\x00\x00\x40_", 0) // Revision 64.
+	if output, err := victim.command().CombinedOutput(); err == nil || !bytes.Contains(output, []byte("panic")) {
+		t.Fatalf("%v: %s", err, output)
+	}
+	s.start(victim)
+	writes.verify(victim)
+}

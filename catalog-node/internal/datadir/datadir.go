@@ -3,9 +3,11 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	labelFile    = "keelhaul-catalog.json"
+	labelFile    = "keelhaul-catalog.label"
 	labelFormat  = 2
 	etcdFolder   = "member" // etcd's choice
 	damagedAside = "member.damaged"
@@ -54,6 +56,24 @@ type label struct {
 	Format int   `json:"format"`
 	Owner  Owner `json:"owner"`
 	State  State `json:"state"`
+}
+
+// encode gives a line of JSON and its checksum, twice over, since a member that
+// cannot read its label cannot start.
+func (l *label) encode() ([]byte, error) {
+	text, err := json.Marshal(l)
+	line := fmt.Appendf(nil, "%s %08x\n", text, crc32.ChecksumIEEE(text))
+	return bytes.Repeat(line, 2), err
+}
+
+func (l *label) decode(file []byte) error {
+	for _, line := range [][]byte{file[:len(file)/2], file[len(file)/2:]} {
+		text := line[:max(0, bytes.LastIndexByte(line, ' '))]
+		if bytes.HasSuffix(line, fmt.Appendf(nil, " %08x\n", crc32.ChecksumIEEE(text))) {
+			return json.Unmarshal(text, l)
+		}
+	}
+	return errors.New("both copies fail their checksum")
 }
 
 // Lost reports whether the folder knows that it lacks what it once held.
@@ -98,9 +118,11 @@ func Open(path string, owner Owner) (*Dir, error) {
 			err = dir.mark(Emptied)
 		}
 	default:
-		// After a crash the log's tail may be in the page cache only, and we
-		// are about to tell the others that we hold it.
-		err = syncPath(filepath.Join(path, logs[len(logs)-1]))
+		// We are about to tell the others that we hold all that we can read.
+		databases, _ := fs.Glob(os.DirFS(path), etcdFolder+"/snap/db")
+		for _, name := range append(databases, logs[len(logs)-1]) {
+			err = errors.Join(err, settle(filepath.Join(path, name)))
+		}
 	}
 	return dir, err
 }
@@ -113,6 +135,12 @@ func (d *Dir) Founded() bool { return d.State() == Kept || d.State() == Refillin
 
 // MarkFounded records that etcd has written that log.
 func (d *Dir) MarkFounded() error {
+	// etcd syncs its new database but not the name of it, and will not start without.
+	for _, folder := range []string{etcdFolder + "/snap", etcdFolder} {
+		if err := syncPath(filepath.Join(d.Path, folder)); err != nil {
+			return err
+		}
+	}
 	if d.State() == Created {
 		return d.mark(Kept)
 	}
@@ -183,7 +211,7 @@ func (d *Dir) readLabel() error {
 	}
 	var found label
 	if err == nil {
-		err = json.Unmarshal(text, &found)
+		err = found.decode(text)
 	}
 	switch {
 	case err != nil:
@@ -196,6 +224,9 @@ func (d *Dir) readLabel() error {
 		return fmt.Errorf("is in the unknown state %q", found.State)
 	}
 	d.label = found
+	if !bytes.Equal(text[:len(text)/2], text[len(text)/2:]) {
+		_ = d.mark(found.State) // If that fails, the good copy is still there.
+	}
 	return nil
 }
 
@@ -216,12 +247,12 @@ func (d *Dir) checkEmpty() error {
 
 func (d *Dir) mark(state State) error {
 	d.label.State = state
-	text, err := json.Marshal(d.label)
+	text, err := d.label.encode()
 	if err != nil {
 		return err
 	}
 	path := filepath.Join(d.Path, labelFile)
-	if err := os.WriteFile(path+".new", append(text, '\n'), 0o600); err != nil {
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
 		return err
 	}
 	if err := syncPath(path + ".new"); err != nil {

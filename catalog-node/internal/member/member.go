@@ -80,6 +80,10 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	go func() { fail(m.serveStatus(ports.metrics)) }()
 	go func() { fail(m.peers.Serve(ports.peer, tls.PeerPort(), m.testify)) }()
 
+	if crash := dir.TakeCrash(); crash != nil {
+		return m.discardDamaged(ctx, crash)
+	}
+	stopBlaming := dir.BlameCrashes()
 	etcd, err := m.load(ctx)
 	if err != nil {
 		return err
@@ -98,6 +102,8 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	if err := m.rejoin(ctx, etcd); err != nil {
 		return err
 	}
+
+	stopBlaming()
 
 	server := clients.NewPort(etcd, m.peers.Runs, tls.ClientPort())
 	listener := held.release()
