@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -29,6 +30,9 @@ func (n *node) settle(needle string) {
 // flip changes one bit, so far from the start of each place that holds needle.
 func (n *node) flip(needle string, distance int) {
 	n.t.Helper()
+	// Or a commit could move the page between our finding it and our writing to it.
+	n.signal(syscall.SIGSTOP)
+	defer n.signal(syscall.SIGCONT)
 	file := must(os.OpenFile(n.path(database), os.O_RDWR, 0))
 	defer file.Close()
 	content, flipped := must(os.ReadFile(n.path(database))), 0
