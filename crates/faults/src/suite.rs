@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
-use keelhaul_testkit::{Builder, Cluster, Image, Lab, Loss};
+use keelhaul_testkit::{Builder, Cluster, Image, Lab, Loss, NodeStatus, wait_until};
 
 use crate::load::{Load, reasons};
 use crate::watch::Watch;
@@ -114,9 +114,14 @@ impl<'a> Suite<'a> {
         &self.tally
     }
 
-    /// Does these faults together, ends them, starts whichever nodes are down, and waits until the
-    /// cluster says that it is healthy. The load runs for at least as long as the faults do.
+    /// Does these faults together and under load, ends them, and waits until every node is back.
+    ///
+    /// Before it destroys data it waits, as an operator would, until the cluster says that it is
+    /// healthy. Other faults do not wait, and so fall in the middle of the last one's repairs.
     pub fn endure(&mut self, faults: &[Fault]) {
+        if faults.iter().any(|fault| fault.kind.destroys()) {
+            self.lab.wait_healthy();
+        }
         let lasts = faults.iter().map(|fault| fault.lasts).max().unwrap_or(Duration::from_secs(1));
         self.keep_loaded_for(lasts);
         for fault in faults {
@@ -136,7 +141,7 @@ impl<'a> Suite<'a> {
         self.recover(|node| faults.iter().any(|fault| fault.may_stop(node)));
         self.watch.sample(self.lab);
         if !faults.is_empty() {
-            self.note(format!("  healthy after {:.1?}", ended.elapsed()));
+            self.note(format!("  back after {:.1?}", ended.elapsed()));
         }
     }
 
@@ -174,10 +179,9 @@ impl<'a> Suite<'a> {
                 }
             });
         };
-        revive();
-        self.lab.wait_status("the cluster is healthy again", |status| {
+        wait_until("every node serves again", || {
             revive();
-            status["healthy"] == true
+            self.lab.nodes().iter().all(NodeStatus::is_ready)
         });
     }
 

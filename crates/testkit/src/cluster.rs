@@ -60,6 +60,23 @@ pub struct NodeStatus {
     pub log: PathBuf,
 }
 
+impl NodeStatus {
+    /// Whether it says that it serves.
+    pub fn is_ready(&self) -> bool {
+        self.get("/readyz").is_some()
+    }
+
+    fn get(&self, path: &str) -> Option<String> {
+        let mut socket = TcpStream::connect(self.metrics.split('/').nth(2)?).ok()?;
+        socket.set_read_timeout(Some(PATIENCE)).ok()?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
+        let mut response = String::new();
+        socket.read_to_string(&mut response).ok()?;
+        let (head, body) = response.split_once("\r\n\r\n")?;
+        (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
+    }
+}
+
 impl Cluster {
     /// Starts the default cluster.
     pub fn start() -> Self {
@@ -217,7 +234,7 @@ impl Cluster {
         });
         for node in self.nodes() {
             let what = format!("{} serves", node.name);
-            wait_until(&what, || self.get(&node.name, "/readyz").is_some());
+            wait_until(&what, || node.is_ready());
         }
     }
 
@@ -277,14 +294,7 @@ impl Cluster {
 
     /// A page from a node's monitoring endpoint, if it answers 200.
     pub fn get(&self, name: &str, path: &str) -> Option<String> {
-        let url = self.node(name).metrics;
-        let mut socket = TcpStream::connect(url.split('/').nth(2)?).ok()?;
-        socket.set_read_timeout(Some(PATIENCE)).ok()?;
-        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
-        let mut response = String::new();
-        socket.read_to_string(&mut response).ok()?;
-        let (head, body) = response.split_once("\r\n\r\n")?;
-        (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
+        self.node(name).get(path)
     }
 
     /// What `keelhaul admin status --json` prints; if that is not JSON, its error as a string.
