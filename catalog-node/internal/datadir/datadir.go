@@ -135,8 +135,8 @@ func (d *Dir) Founded() bool { return d.State() == Kept || d.State() == Refillin
 
 // MarkFounded records that etcd has written that log.
 func (d *Dir) MarkFounded() error {
-	// etcd syncs its new database but not the name of it, and will not start without.
-	for _, folder := range []string{etcdFolder + "/snap", etcdFolder} {
+	// etcd syncs its first log and its database, but not their names.
+	for _, folder := range []string{etcdFolder + "/wal", etcdFolder + "/snap", etcdFolder} {
 		if err := syncPath(filepath.Join(d.Path, folder)); err != nil {
 			return err
 		}
