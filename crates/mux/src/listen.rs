@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::{self, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -53,6 +54,11 @@ pub trait Service: Send + Sync + 'static {
         request: Bytes,
         stream: Stream,
     ) -> impl Future<Output = ()> + Send;
+
+    /// The runtime for a connection and its requests, if it is not the listener's.
+    fn runtime(&self, _session: &Self::Session) -> Option<&Handle> {
+        None
+    }
 
     /// The payload that goes with [`Code::BUSY`] when there is no memory for another connection.
     fn busy(&self) -> Bytes {
@@ -229,7 +235,17 @@ struct Connections {
 }
 
 impl Connections {
-    fn start<S: Service>(&mut self, server: &Server, service: &Arc<S>, new: Accepted<S::Session>) {
+    fn start<S: Service>(
+        &mut self,
+        server: &Server,
+        service: &Arc<S>,
+        mut new: Accepted<S::Session>,
+    ) {
+        let elsewhere = service.runtime(&new.admitted.session).map(Handle::enter);
+        if elsewhere.is_some() {
+            // If this fails, the connection works all the same, with one more wake-up a read.
+            let _ = new.socket.move_here();
+        }
         let shared =
             Shared::new(Side::Server, &server.budget, &new.admitted.tenant, server.config.clone());
         let driver = Driver::new(shared.clone(), new.socket, new.charge);

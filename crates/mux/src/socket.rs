@@ -165,6 +165,11 @@ impl Socket {
         Pin::new(&mut self.tls).poll_flush(cx)
     }
 
+    /// Has the current runtime watch the socket, in place of the one that did.
+    pub(crate) fn move_here(&mut self) -> io::Result<()> {
+        self.tls.get_mut().0.move_here()
+    }
+
     /// Keeps the kernel's queue in proportion to the size of a batch.
     pub(crate) fn fit_batches(&mut self, size: usize) -> io::Result<()> {
         self.tls.get_ref().0.limit_unsent(size / 2)

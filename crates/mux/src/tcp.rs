@@ -48,6 +48,13 @@ impl Tcp {
         Ok(())
     }
 
+    /// Has the current runtime watch the socket, in place of the one that did.
+    pub(crate) fn move_here(&mut self) -> io::Result<()> {
+        let duplicate = socket2::SockRef::from(&self.stream).try_clone()?;
+        self.stream = TcpStream::from_std(duplicate.into())?;
+        Ok(())
+    }
+
     /// Whether bytes have been read from the kernel that TLS has not taken yet.
     pub(crate) fn has_read_ahead(&self) -> bool {
         self.ahead.is_some()

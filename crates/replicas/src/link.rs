@@ -7,9 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Connection, Dialer};
+use prost::Message;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
@@ -45,6 +47,10 @@ impl Lane {
     pub(crate) fn for_size(bytes: u64) -> Self {
         if bytes <= SMALL_BYTES { Self::Small } else { Self::Bulk }
     }
+
+    fn hello(self) -> Bytes {
+        LinkHello { bulk: self == Self::Bulk }.encode_to_vec().into()
+    }
 }
 
 pub(crate) fn mux_config() -> keelhaul_mux::Config {
@@ -67,6 +73,7 @@ pub(crate) struct Linker {
 
 pub(crate) struct Link {
     linker: Arc<Linker>,
+    lane: Lane,
     name: String,
     address: String,
     state: watch::Sender<State>,
@@ -89,9 +96,10 @@ enum State {
 }
 
 impl Link {
-    pub(crate) fn new(linker: Arc<Linker>, name: &str, address: &str) -> Arc<Self> {
+    pub(crate) fn new(linker: Arc<Linker>, lane: Lane, name: &str, address: &str) -> Arc<Self> {
         Arc::new(Self {
             linker,
+            lane,
             name: name.to_owned(),
             address: address.to_owned(),
             state: watch::Sender::new(State::Idle),
@@ -167,7 +175,7 @@ impl Link {
 
     async fn dial(&self) -> Option<Connection> {
         let server_name = format!("{}.storage.keelhaul", self.name);
-        match self.linker.dialer.dial(&self.address, &server_name, Bytes::new()).await {
+        match self.linker.dialer.dial(&self.address, &server_name, self.lane.hello()).await {
             Ok((connection, _welcome)) => {
                 self.set_down(None);
                 self.state.send_replace(State::Open(connection.clone()));

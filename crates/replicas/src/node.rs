@@ -32,7 +32,7 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn new(entry: &StorageNode, linker: &Arc<Linker>) -> Self {
-        let link = || Link::new(linker.clone(), &entry.name, &entry.address);
+        let link = |lane| Link::new(linker.clone(), lane, &entry.name, &entry.address);
         Self {
             id: entry.id,
             name: entry.name.clone(),
@@ -40,7 +40,7 @@ impl Node {
             reads: Conduct::default(),
             writes: Conduct::default(),
             reported_down: AtomicBool::new(false),
-            links: [link(), link()],
+            links: [Lane::Small, Lane::Bulk].map(link),
             writes_in_flight: AtomicU32::new(0),
             bulk_writes: Semaphore::new(MAX_BULK_WRITES),
         }

@@ -1,6 +1,6 @@
 //! One storage node on this machine's disk, driven over TLS with no gateway in between.
 //!
-//! `cargo bench -p keelhaul-storage -- [SCENARIO...] [direct]`. CPU is that of the node's threads.
+//! `cargo bench -p keelhaul-storage -- [SCENARIO...] [buffered]`. CPU is that of the node's threads.
 
 #![allow(clippy::unwrap_used, reason = "a benchmark that fails should stop")]
 
@@ -30,18 +30,20 @@ const CALLER_THREAD: &str = "caller";
 fn main() {
     let words: Vec<_> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
     let has = |word: &str| words.iter().any(|given| given == word);
-    let heap_writes = if has("direct") { HeapWrites::Direct } else { HeapWrites::Buffered };
-    let all = words.iter().all(|word| word == "direct");
-    let callers = runtime(CALLER_THREAD);
-    for scenario in ["small", "bulk", "mixed", "slow", "restart"] {
+    let heap_writes = if has("buffered") { HeapWrites::Buffered } else { HeapWrites::Direct };
+    let all = words.iter().all(|word| word == "buffered");
+    let callers = runtime(CALLER_THREAD, 4);
+    for scenario in ["small", "bulk", "mixed", "swamped", "slow", "restart"] {
         if all || has(scenario) {
             println!("{scenario}, {heap_writes:?}");
-            let rig = callers.block_on(Rig::start(heap_writes));
+            let rig = callers
+                .block_on(Rig::start(heap_writes, if scenario == "swamped" { 1 } else { 4 }));
             callers.block_on(async {
                 match scenario {
                     "small" => small(rig).await,
                     "bulk" => bulk(rig).await,
                     "mixed" => mixed(rig).await,
+                    "swamped" => swamped(rig).await,
                     "slow" => slow(rig).await,
                     _ => restart(rig).await,
                 }
@@ -92,6 +94,33 @@ async fn mixed(rig: Rig) {
     rig.stop().await;
 }
 
+/// The same on a node with one worker, beside 32 streams that read or write 4 MB chunks flat out.
+async fn swamped(rig: Rig) {
+    let bytes = bytes(4_000_000);
+    let stored = Arc::new(rig.sample(&bytes));
+    rig.bulk.put(&stored).await.unwrap();
+    for (name, writes) in [("reads", false), ("writes", true)] {
+        let (cpu, end) = (node_cpu(), Instant::now() + RUN);
+        let streams = (1..=32).map(|stream| {
+            let (caller, stored) = (Arc::clone(&rig.bulk), Arc::clone(&stored));
+            rig.bulk_callers.spawn(async move {
+                let mut count = 0;
+                while Instant::now() < end {
+                    count += 1;
+                    let fresh = || Sample::of(stream << 32 | count, Arc::clone(&stored.bytes));
+                    if writes { caller.put(&fresh()).await } else { caller.get(&stored).await }
+                        .unwrap();
+                }
+                count
+            })
+        });
+        let (probe, counts) = tokio::join!(rig.probe(), join_all(streams));
+        let count: u64 = counts.into_iter().map(Result::unwrap).sum();
+        println!("  beside {name}: {probe}; {}", rates(count * 4, cpu, "MB"));
+    }
+    rig.stop().await;
+}
+
 /// The same beside 4,000 uploads that each send 20 blocks, one at a time: 330 MB/s.
 async fn slow(rig: Rig) {
     let (bytes, start, cpu) = (bytes(20 * BLOCK_SIZE), Instant::now(), node_cpu());
@@ -125,12 +154,14 @@ async fn restart(rig: Rig) {
     );
     node.stop().await;
     rig.runtime.shutdown_background();
+    rig.bulk_callers.shutdown_background();
 }
 
 struct Rig {
     site: Arc<Site>,
     config: Config,
     runtime: Runtime,
+    bulk_callers: Runtime,
     node: Running,
     small: Arc<Caller>,
     bulk: Arc<Caller>,
@@ -138,8 +169,8 @@ struct Rig {
 }
 
 impl Rig {
-    async fn start(heap_writes: HeapWrites) -> Self {
-        let (site, runtime) = (Arc::new(Site::new()), runtime("node"));
+    async fn start(heap_writes: HeapWrites, threads: usize) -> Self {
+        let (site, runtime) = (Arc::new(Site::new()), runtime("node", threads));
         let mut config = Config { heap_writes, scrub_rate: Rate(0), ..site.config("node") };
         config.node.memory = Some(Size::mib(256));
         let starting = runtime.spawn({
@@ -148,13 +179,29 @@ impl Rig {
         });
         let node = starting.await.unwrap();
         let small = Arc::new(site.call(Role::Gateway, &node).await);
-        let bulk = Arc::new(site.call(Role::Gateway, &node).await);
-        Self { site, config, runtime, node, small, bulk, next_chunk: AtomicU64::new(0) }
+        // On threads of its own, so that small requests wait for nothing at the callers' end.
+        let bulk_callers = self::runtime(CALLER_THREAD, 2);
+        let calling = bulk_callers.spawn({
+            let site = Arc::clone(&site);
+            async move { (Arc::new(site.call_in_bulk(&node).await), node) }
+        });
+        let (bulk, node) = calling.await.unwrap();
+        Self {
+            site,
+            config,
+            runtime,
+            bulk_callers,
+            node,
+            small,
+            bulk,
+            next_chunk: AtomicU64::new(0),
+        }
     }
 
     async fn stop(self) {
         self.node.stop().await;
         self.runtime.shutdown_background();
+        self.bulk_callers.shutdown_background();
     }
 
     fn sample(&self, bytes: &Arc<[u8]>) -> Sample {
@@ -227,8 +274,13 @@ fn node_cpu() -> (Instant, Duration) {
     (Instant::now(), Duration::from_millis(total.saturating_sub(callers) * 10))
 }
 
-fn runtime(name: &str) -> Runtime {
-    Builder::new_multi_thread().worker_threads(4).thread_name(name).enable_all().build().unwrap()
+fn runtime(name: &str, threads: usize) -> Runtime {
+    Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        .enable_all()
+        .build()
+        .unwrap()
 }
 
 fn bytes(size: usize) -> Arc<[u8]> {

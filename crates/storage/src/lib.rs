@@ -30,7 +30,7 @@ use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
 use crate::disk::{FolderLock, LocalDisk};
-use crate::service::StorageService;
+use crate::service::{BulkThreads, StorageService};
 pub use crate::store::{HeapWrites, OpenError};
 use crate::store::{Options, Store, Tuning};
 
@@ -51,6 +51,9 @@ pub enum Error {
     /// Its data folder was removed, emptied or replaced while it ran.
     #[error("the data folder {} has gone; start the node again to refill it", .0.display())]
     FolderGone(PathBuf),
+    /// The system refused it threads.
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
     NoCatalog,
@@ -78,6 +81,7 @@ pub struct Storage {
     node: Node,
     listener: TcpListener,
     address: SocketAddr,
+    bulk_threads: BulkThreads,
     store: Arc<Store>,
     /// Last, so that it outlives the store.
     lock: FolderLock,
@@ -98,7 +102,8 @@ impl Storage {
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
-        Ok(Self { config, node, listener, address, store: Arc::new(store), lock })
+        let bulk_threads = BulkThreads::start().map_err(Error::Threads)?;
+        Ok(Self { config, node, listener, address, bulk_threads, store: Arc::new(store), lock })
     }
 
     /// Where it listens.
@@ -115,8 +120,8 @@ impl Storage {
         maps: impl Future<Output = watch::Receiver<Arc<ClusterMap>>>,
         shutdown: Shutdown,
     ) {
-        let Self { config, node, listener, store, lock, .. } = self;
-        let service = Arc::new(StorageService::new(&node, Arc::clone(&store)));
+        let Self { config, node, listener, bulk_threads, store, lock, .. } = self;
+        let service = Arc::new(StorageService::new(&node, Arc::clone(&store), &bulk_threads));
         let server = Server {
             tls: node.server_tls(),
             budget: node.budget().clone(),

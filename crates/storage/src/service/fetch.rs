@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding, Read, Request};
+use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding, LinkHello, Read, Request};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Code, Connection, Credit, Open};
 use keelhaul_node::Role;
@@ -154,7 +154,8 @@ impl StorageService {
             return Err(Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map")));
         };
         let name = Role::Storage.node_dns_name(&node.name);
-        let dialled = self.dialer.dial(&node.address, &name, Bytes::new()).await;
+        let hello = LinkHello { bulk: true }.encode_to_vec();
+        let dialled = self.dialer.dial(&node.address, &name, hello.into()).await;
         Ok(dialled.map_err(from_source)?.0)
     }
 }

@@ -1,5 +1,6 @@
 //! The store on the network: who may ask for what, and one task for each request.
 
+mod bulk;
 mod fetch;
 mod keeper;
 mod metrics;
@@ -9,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::chunk::Request;
 use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{LinkHello, Request};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
@@ -18,8 +19,10 @@ use keelhaul_mux::{Admitted, Block, Code, Dialer, Hello, Page, Service, Stream};
 use keelhaul_node::{Node, Peer, Role};
 use parking_lot::Mutex;
 use prost::Message;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::bulk::BulkThreads;
 use self::metrics::Metrics;
 use crate::store::{Blocks, Buffer, Draft, Store};
 
@@ -38,7 +41,14 @@ pub(crate) fn link_config() -> keelhaul_mux::Config {
     }
 }
 
+/// The other end of a link.
+pub(crate) struct Caller {
+    role: Role,
+    is_bulk: bool,
+}
+
 pub(crate) struct StorageService {
+    bulk_threads: Handle,
     store: Arc<Store>,
     incarnation: u64,
     /// For finding the nodes to fetch from.
@@ -49,8 +59,9 @@ pub(crate) struct StorageService {
 }
 
 impl StorageService {
-    pub(crate) fn new(node: &Node, store: Arc<Store>) -> Self {
+    pub(crate) fn new(node: &Node, store: Arc<Store>, bulk_threads: &BulkThreads) -> Self {
         Self {
+            bulk_threads: bulk_threads.handle().clone(),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
             store,
             incarnation: rand::random(),
@@ -86,9 +97,10 @@ impl StorageService {
 }
 
 impl Service for StorageService {
-    type Session = Role;
+    type Session = Caller;
 
-    fn admit(&self, hello: &Hello) -> Result<Admitted<Role>, (Code, Bytes)> {
+    fn admit(&self, hello: &Hello) -> Result<Admitted<Caller>, (Code, Bytes)> {
+        let is_bulk = LinkHello::decode(&*hello.payload).is_ok_and(|hello| hello.bulk);
         match hello.certificate.as_ref().map(Peer::from_certificate) {
             Some(Ok(Peer {
                 role: role @ (Role::Gateway | Role::Keeper | Role::Storage),
@@ -97,7 +109,7 @@ impl Service for StorageService {
                 // Each node has its own share of the memory, however many links it opens.
                 Ok(Admitted {
                     tenant: format!("{name}.{role}"),
-                    session: role,
+                    session: Caller { role, is_bulk },
                     welcome: Bytes::new(),
                 })
             }
@@ -108,11 +120,15 @@ impl Service for StorageService {
         }
     }
 
-    async fn serve(self: Arc<Self>, role: Arc<Role>, request: Bytes, stream: Stream) {
+    fn runtime(&self, caller: &Caller) -> Option<&Handle> {
+        caller.is_bulk.then_some(&self.bulk_threads)
+    }
+
+    async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: Stream) {
         let (id, outcome) = match Request::decode(request) {
             Ok(Request { id, operation: Some(operation) }) => {
                 let _counted = self.metrics.begin(&operation);
-                (id, self.perform(*role, operation, &stream).await)
+                (id, self.perform(caller.role, operation, &stream).await)
             }
             Ok(Request { id, operation: None }) => (id, Err(ErrorKind::Unsupported.into())),
             Err(error) => (0, Err(Error::new(ErrorKind::Invalid, error.to_string()))),

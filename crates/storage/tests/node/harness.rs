@@ -8,7 +8,8 @@ use bytes::Bytes;
 use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Append, Chunk, ChunkId, Holding, NodeStatus, Owner, Read, Request, Seal, Status, UploadId,
+    Append, Chunk, ChunkId, Holding, LinkHello, NodeStatus, Owner, Read, Request, Seal, Status,
+    UploadId,
 };
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::units::Size;
@@ -73,12 +74,27 @@ impl Site {
     }
 
     pub(crate) async fn try_call(&self, role: Role, node: &Running) -> Result<Caller, ErrorKind> {
+        self.dial(role, node, LinkHello::default()).await
+    }
+
+    /// A gateway's link for bulk.
+    pub(crate) async fn call_in_bulk(&self, node: &Running) -> Caller {
+        self.dial(Role::Gateway, node, LinkHello { bulk: true }).await.unwrap()
+    }
+
+    async fn dial(
+        &self,
+        role: Role,
+        node: &Running,
+        hello: LinkHello,
+    ) -> Result<Caller, ErrorKind> {
+        let hello = hello.encode_to_vec().into();
         let identity =
             keelhaul_node::Config { memory: Some(Size::gib(1)), ..self.identity(role, "caller") };
         let caller = Node::start(&identity, role).await.unwrap();
         let dialer = caller.dialer(keelhaul_mux::Config::default());
         let name = Role::Storage.node_dns_name(&node.name);
-        let (link, _) = dialer.dial(&node.address, &name, Bytes::new()).await.map_err(kind)?;
+        let (link, _) = dialer.dial(&node.address, &name, hello).await.map_err(kind)?;
         Ok(Caller { link, account: caller.budget().account("") })
     }
 

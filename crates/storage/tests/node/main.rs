@@ -73,7 +73,7 @@ async fn p1_g_chunks_of_every_size_read_back_after_a_restart() {
         let site = Site::new();
         let config = Config { heap_writes, ..site.config("a") };
         let node = site.start(config.clone()).await;
-        let gateway = site.call(Role::Gateway, &node).await;
+        let gateway = site.call_in_bulk(&node).await;
         let edges = [1, 16 * KIB, 256 * KIB, 1024 * KIB];
         let sizes = edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]).chain([32 << 20]);
         let samples: Vec<_> = sizes.zip(0..).map(|(size, n)| Sample::new(n, size)).collect();
