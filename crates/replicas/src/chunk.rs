@@ -30,6 +30,10 @@ const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 /// Enough appends in flight to keep a link busy. Beyond that, blocks wait and make larger ones.
 const MAX_APPENDS: usize = 4;
 
+/// While an append is in flight, fewer blocks than this wait for company. So the further behind
+/// storage is, the larger its requests are, and an idle stream's blocks still leave at once.
+const WORTH_AN_APPEND: usize = 32;
+
 /// How many groups a whole chunk is offered to, and how many maps a seal is tried under.
 const MAX_TRIES: usize = 3;
 
@@ -114,6 +118,9 @@ pub(crate) struct OpenChunk {
     copies: Copies,
     /// Describes what has been appended so far.
     chunk: Chunk,
+    /// The last blocks of that, which have not been sent. There are none unless an append is in
+    /// flight, so they never wait for the client (P5.g).
+    held: Vec<Block>,
     /// Set once, so that a slow upload does not pay for a timer with every block.
     too_old: Pin<Box<Sleep>>,
     cut_short: bool,
@@ -129,6 +136,7 @@ impl OpenChunk {
             copies: Copies::new(&nodes, topology.quorum()),
             nodes,
             chunk,
+            held: Vec::new(),
             too_old: Box::pin(sleep(destination.replicas.0.config.max_chunk_age)),
             cut_short: false,
             sealed: false,
@@ -146,7 +154,8 @@ impl OpenChunk {
         if self.is_due() || self.copies.in_flight() >= MAX_APPENDS {
             return 0;
         }
-        ((MAX_CHUNK_BYTES - self.chunk.size) / BLOCK_BYTES).min(MAX_TRANSFER_BLOCKS)
+        let in_request = MAX_TRANSFER_BLOCKS - self.held.len() as u32;
+        ((MAX_CHUNK_BYTES - self.chunk.size) / BLOCK_BYTES).min(in_request)
     }
 
     /// Whether it is time to seal. A chunk that has lost a replica is sealed at once: its blocks
@@ -162,27 +171,43 @@ impl OpenChunk {
         self.cut_short = true;
     }
 
-    pub(crate) fn append(&mut self, blocks: &[Block]) {
-        let first_block = self.chunk.size / BLOCK_BYTES;
+    pub(crate) fn append(&mut self, blocks: Vec<Block>) {
+        grow(&mut self.chunk, &blocks);
+        self.held.extend(blocks);
+        if self.held.len() >= WORTH_AN_APPEND || self.copies.in_flight() == 0 {
+            self.send_held();
+        }
+    }
+
+    fn send_held(&mut self) {
+        let blocks = mem::take(&mut self.held);
+        if blocks.is_empty() {
+            return;
+        }
+        let first_block = self.chunk.size.div_ceil(BLOCK_BYTES) - blocks.len() as u32;
         let request = self.destination.append_request(&self.chunk, first_block, None);
-        grow(&mut self.chunk, blocks);
         // A small body of unknown size seldom comes this way: it arrives whole, with its end mark.
         let lane = self.destination.upload.size.map_or(Lane::Bulk, Lane::for_size);
-        self.copies.append(lane, &request, blocks);
+        self.copies.append(lane, &request, &blocks);
     }
 
     /// Drives the appends. Returns whether that has made room for another.
     pub(crate) fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
         self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
-        self.copies.drive(&self.destination.replicas, context)
+        let progressed = self.copies.drive(&self.destination.replicas, context)?;
+        if progressed && self.copies.in_flight() == 0 {
+            self.send_held();
+        }
+        Ok(progressed)
     }
 
     /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
     pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
-        let members = self.copies.close();
+        self.send_held();
         let (replicas, lane) = (&self.destination.replicas, self.seal_lane());
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
-        let lag = replicas.0.config.replica_lag;
+        let lag = self.copies.lag(replicas.0.config.replica_lag);
+        let members = self.copies.close();
         let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
         let end = self.chunk.size.div_ceil(BLOCK_BYTES);
         let mut tries = 0;

@@ -22,6 +22,9 @@ use crate::health::Health;
 use crate::link::Lane;
 use crate::node::Node;
 
+/// A replica may lag by this many of the quorum's usual writes, if that is more than the setting.
+const LAG_IN_WRITES: u32 = 8;
+
 /// Resolves when a replica has answered all its appends.
 pub(crate) type CaughtUp = Shared<BoxFuture<'static, Result<(), Error>>>;
 
@@ -67,6 +70,15 @@ impl Copies {
         self.members.iter().map(|member| member.appends.len()).max().unwrap_or(0)
     }
 
+    /// How far a replica may fall behind. When every disk is busy, which of three is last is a
+    /// matter of chance, and leaving it behind would only add repair to the overload. So this goes
+    /// by the slowest of the quorum, which one bad node cannot stretch.
+    pub(crate) fn lag(&self, least: Duration) -> Duration {
+        let times = || self.members.iter().map(|member| member.node.write_time());
+        let has_quorum = |time: &Duration| times().filter(|t| t <= time).count() >= self.quorum;
+        least.max(LAG_IN_WRITES * times().filter(has_quorum).min().unwrap_or_default())
+    }
+
     /// Starts the same append on every replica. They share the blocks' pages, each of which is
     /// free once the last socket has taken it.
     pub(crate) fn append(&mut self, lane: Lane, request: &Bytes, blocks: &[Block]) {
@@ -98,7 +110,8 @@ impl Copies {
                 return Err(error);
             }
         }
-        if !self.is_degraded && self.poll_lag(replicas.0.config.replica_lag, context).is_ready() {
+        let lag = self.lag(replicas.0.config.replica_lag);
+        if !self.is_degraded && self.poll_lag(lag, context).is_ready() {
             self.is_degraded = true;
             self.note_laggards(replicas);
         }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_model::cluster::StorageNode;
@@ -28,6 +29,7 @@ pub(crate) struct Node {
     links: [Arc<Link>; 2],
     writes_in_flight: AtomicU32,
     bulk_writes: Semaphore,
+    bulk_write_us: AtomicU64,
 }
 
 impl Node {
@@ -43,6 +45,7 @@ impl Node {
             links: [Lane::Small, Lane::Bulk].map(link),
             writes_in_flight: AtomicU32::new(0),
             bulk_writes: Semaphore::new(MAX_BULK_WRITES),
+            bulk_write_us: AtomicU64::new(0),
         }
     }
 
@@ -57,6 +60,11 @@ impl Node {
     /// How many of this process's appends and seals the node has yet to answer.
     pub(crate) fn write_load(&self) -> u32 {
         self.writes_in_flight.load(Relaxed)
+    }
+
+    /// How long its bulk writes have taken of late, queueing included.
+    pub(crate) fn write_time(&self) -> Duration {
+        Duration::from_micros(self.bulk_write_us.load(Relaxed))
     }
 
     fn reachability(&self) -> Health {
@@ -103,11 +111,15 @@ impl Node {
 
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
-        let _turn = match lane {
-            Lane::Bulk => self.bulk_writes.acquire().await.ok(),
-            Lane::Small => None,
-        };
-        self.call(lane, request, body).await.map(drop)
+        if lane == Lane::Small {
+            return self.call(lane, request, body).await.map(drop);
+        }
+        let started = Instant::now();
+        let _turn = self.bulk_writes.acquire().await;
+        self.call(lane, request, body).await?;
+        let mean_us = self.bulk_write_us.load(Relaxed) * 15 + started.elapsed().as_micros() as u64;
+        self.bulk_write_us.store(mean_us / 16, Relaxed);
+        Ok(())
     }
 
     /// Says what went wrong on a stream to this node, and names the node.

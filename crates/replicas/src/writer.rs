@@ -83,7 +83,7 @@ impl Writer {
             Some(open) => open,
             none => none.insert(OpenChunk::new(self.destination.clone(), origin)?),
         };
-        open.append(&blocks);
+        open.append(blocks);
         Ok(())
     }
 
@@ -119,11 +119,7 @@ impl Writer {
         let last = async {
             match self.open {
                 Some(mut open) => {
-                    if !last.is_empty() {
-                        open.append(&last);
-                    }
-                    // Only the replicas' queues may hold the pages now.
-                    drop(last);
+                    open.append(last);
                     Box::pin(open.seal()).await.map(Some)
                 }
                 None if last.is_empty() => Ok(None),
