@@ -1,6 +1,6 @@
 //! One storage node on this machine's disk, driven over TLS with no gateway in between.
 //!
-//! `cargo bench -p keelhaul-storage -- [SCENARIO...] [buffered]`. CPU is that of the node's threads.
+//! `cargo bench -p keelhaul-storage -- [SCENARIO...]`. CPU is that of the node's threads.
 
 #![allow(clippy::unwrap_used, reason = "a benchmark that fails should stop")]
 
@@ -17,7 +17,7 @@ use hdrhistogram::Histogram;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::units::{Rate, Size};
 use keelhaul_node::Role;
-use keelhaul_storage::{Config, HeapWrites};
+use keelhaul_storage::Config;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, sleep_until};
 
@@ -30,14 +30,11 @@ const CALLER_THREAD: &str = "caller";
 fn main() {
     let words: Vec<_> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
     let has = |word: &str| words.iter().any(|given| given == word);
-    let heap_writes = if has("buffered") { HeapWrites::Buffered } else { HeapWrites::Direct };
-    let all = words.iter().all(|word| word == "buffered");
     let callers = runtime(CALLER_THREAD, 4);
     for scenario in ["small", "bulk", "mixed", "swamped", "slow", "restart"] {
-        if all || has(scenario) {
-            println!("{scenario}, {heap_writes:?}");
-            let rig = callers
-                .block_on(Rig::start(heap_writes, if scenario == "swamped" { 1 } else { 4 }));
+        if words.is_empty() || has(scenario) {
+            println!("{scenario}");
+            let rig = callers.block_on(Rig::start(if scenario == "swamped" { 1 } else { 4 }));
             callers.block_on(async {
                 match scenario {
                     "small" => small(rig).await,
@@ -169,9 +166,9 @@ struct Rig {
 }
 
 impl Rig {
-    async fn start(heap_writes: HeapWrites, threads: usize) -> Self {
+    async fn start(threads: usize) -> Self {
         let (site, runtime) = (Arc::new(Site::new()), runtime("node", threads));
-        let mut config = Config { heap_writes, scrub_rate: Rate(0), ..site.config("node") };
+        let mut config = Config { scrub_rate: Rate(0), ..site.config("node") };
         config.node.memory = Some(Size::mib(256));
         let starting = runtime.spawn({
             let (site, config) = (Arc::clone(&site), config.clone());

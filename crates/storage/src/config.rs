@@ -6,8 +6,6 @@ use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
 
-use crate::HeapWrites;
-
 /// A storage node's settings.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,9 +31,6 @@ pub struct Config {
     /// so this is for those whose gateway has died.
     #[serde(default = "default_open_chunk_lifetime")]
     pub open_chunk_lifetime: Time,
-    /// Whether bulk data is written through the page cache.
-    #[serde(default)]
-    pub heap_writes: HeapWrites,
 }
 
 impl Config {
@@ -49,7 +44,6 @@ impl Config {
             scrub_rate: default_scrub_rate(),
             scrub_pause: default_scrub_pause(),
             open_chunk_lifetime: default_open_chunk_lifetime(),
-            heap_writes: HeapWrites::default(),
         }
     }
 }

@@ -31,7 +31,7 @@ use tokio::task::spawn_blocking;
 pub use crate::config::Config;
 use crate::disk::{FolderLock, LocalDisk};
 use crate::service::{BulkThreads, StorageService};
-pub use crate::store::{HeapWrites, OpenError};
+pub use crate::store::OpenError;
 use crate::store::{Options, Store, Tuning};
 
 /// Why a storage node cannot start, or cannot go on.
@@ -186,7 +186,7 @@ fn open_store(config: &Config) -> Result<(FolderLock, Store), OpenError> {
         cluster_id: &config.node.cluster_id,
         node_name: &config.node.name,
         capacity_bytes: config.capacity.map_or(u64::MAX, |capacity| capacity.0),
-        tuning: Tuning { heap_writes: config.heap_writes, ..Tuning::default() },
+        tuning: Tuning::default(),
     };
     let store = Store::open(Arc::new(LocalDisk::new(&config.data_dir)?), &options)?;
     let status = store.status();

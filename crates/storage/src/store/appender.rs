@@ -5,6 +5,9 @@
 //! pages are free at once. The thread is woken only by a full run or by a seal, so a thousand slow
 //! uploads cost the same few large writes as one fast one. Only a seal promises durability, so
 //! only a seal hears of a write that failed.
+//!
+//! The writes go past the page cache: filling fresh pages cost more than all else that a node does
+//! with a byte, and two of a chunk's three copies are seldom read.
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,7 +25,7 @@ use super::files::Kind;
 use super::heap::{self, SLOT_BYTES, Slot};
 use super::open::{Draft, Piece};
 use super::run::Run;
-use super::{Core, Error, HeapWrites};
+use super::{Core, Error};
 use crate::disk::{File, Mode};
 
 /// How many blocks may be waiting for the disk. Beyond that, appends wait and credit is withheld.
@@ -259,13 +262,8 @@ impl Writer {
             Some(_) => self.sync(),
             None => {}
         }
-        let core = &self.appender.core;
-        let mode = match core.tuning.heap_writes {
-            HeapWrites::Buffered => Mode::Create,
-            HeapWrites::Direct => Mode::CreateDirect,
-        };
         self.tail = None;
-        let file = core.files.create(heap::file_id(number), mode)?;
+        let file = self.appender.core.files.create(heap::file_id(number), Mode::CreateDirect)?;
         self.tail = Some((number, Arc::clone(&file)));
         Ok(file)
     }

@@ -86,7 +86,6 @@ pub(crate) struct Options<'a> {
 /// Choices that do not affect the format. Tests shrink the sizes, to reach every boundary soon.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Tuning {
-    pub(crate) heap_writes: HeapWrites,
     pub(crate) heap_file_slots: u32,
     pub(crate) first_segment_bytes: u64,
     pub(crate) max_segment_bytes: u64,
@@ -97,24 +96,12 @@ pub(crate) struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            heap_writes: HeapWrites::default(),
             heap_file_slots: heap::FILE_SLOTS,
             first_segment_bytes: 1 << 20,
             max_segment_bytes: 32 << 20,
             garbage_slack_bytes: 24 << 20,
         }
     }
-}
-
-/// How the blocks of large chunks get to the disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum HeapWrites {
-    /// Through the page cache, which then serves reads of what was written lately.
-    Buffered,
-    /// Past the page cache.
-    #[default]
-    Direct,
 }
 
 /// One node's chunks.

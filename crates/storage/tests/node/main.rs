@@ -20,7 +20,7 @@ use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::Open;
 use keelhaul_node::{Role, Shutdown};
-use keelhaul_storage::{Config, Error, HeapWrites, OpenError, Storage};
+use keelhaul_storage::{Config, Error, OpenError, Storage};
 
 use crate::harness::{Caller, Running, Sample, Site, kind};
 
@@ -69,28 +69,26 @@ async fn fetch(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_g_chunks_of_every_size_read_back_after_a_restart() {
-    for heap_writes in [HeapWrites::Buffered, HeapWrites::Direct] {
-        let site = Site::new();
-        let config = Config { heap_writes, ..site.config("a") };
-        let node = site.start(config.clone()).await;
-        let gateway = site.call_in_bulk(&node).await;
-        let edges = [1, 16 * KIB, 256 * KIB, 1024 * KIB];
-        let sizes = edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]).chain([32 << 20]);
-        let samples: Vec<_> = sizes.zip(0..).map(|(size, n)| Sample::new(n, size)).collect();
-        try_join_all(samples.iter().map(|sample| gateway.put(sample))).await.unwrap();
-        let before = site.call(Role::Keeper, &node).await.status().await;
-        node.stop().await;
+    let site = Site::new();
+    let config = site.config("a");
+    let node = site.start(config.clone()).await;
+    let gateway = site.call_in_bulk(&node).await;
+    let edges = [1, 16 * KIB, 256 * KIB, 1024 * KIB];
+    let sizes = edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]).chain([32 << 20]);
+    let samples: Vec<_> = sizes.zip(0..).map(|(size, n)| Sample::new(n, size)).collect();
+    try_join_all(samples.iter().map(|sample| gateway.put(sample))).await.unwrap();
+    let before = site.call(Role::Keeper, &node).await.status().await;
+    node.stop().await;
 
-        let node = site.start(config).await;
-        let gateway = site.call(Role::Gateway, &node).await;
-        try_join_all(samples.iter().map(|sample| gateway.get(sample))).await.unwrap();
-        gateway.read(&samples[12], 2040..2060).await.unwrap();
-        assert_eq!(gateway.read(&samples[12], 2048..2049).await, Err(ErrorKind::BadRange));
-        let after = site.call(Role::Keeper, &node).await.status().await;
-        assert_eq!((after.disk_id, after.chunks), (before.disk_id, 13));
-        assert_eq!(after.digests, before.digests);
-        assert_ne!(after.incarnation, before.incarnation);
-    }
+    let node = site.start(config).await;
+    let gateway = site.call(Role::Gateway, &node).await;
+    try_join_all(samples.iter().map(|sample| gateway.get(sample))).await.unwrap();
+    gateway.read(&samples[12], 2040..2060).await.unwrap();
+    assert_eq!(gateway.read(&samples[12], 2048..2049).await, Err(ErrorKind::BadRange));
+    let after = site.call(Role::Keeper, &node).await.status().await;
+    assert_eq!((after.disk_id, after.chunks), (before.disk_id, 13));
+    assert_eq!(after.digests, before.digests);
+    assert_ne!(after.incarnation, before.incarnation);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,7 +22,6 @@ const KIB: usize = 1024;
 const SMALL: usize = SMALL_BYTES as usize;
 
 const TINY_FILES: Tuning = Tuning {
-    heap_writes: HeapWrites::Buffered,
     heap_file_slots: 96,
     first_segment_bytes: 32 << 10,
     max_segment_bytes: 512 << 10,
