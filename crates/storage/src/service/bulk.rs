@@ -1,16 +1,12 @@
 //! The threads that serve bulk links.
 //!
 //! A runtime takes its tasks in turn, so beside bulk a small request waits at every step for a
-//! round of everyone's encrypting and copying. With bulk on threads of its own, and those at a lower
-//! priority, the kernel lets a small request interrupt it instead.
+//! round of everyone's encrypting and copying. With bulk on threads of its own, a small request
+//! gets another core, or at worst the kernel's next turn.
 
 use std::io;
 
-use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
-
-/// When cores are short, a bulk thread gets a third of the share of any other.
-const NICENESS: i32 = 5;
 
 pub(crate) struct BulkThreads {
     handle: Handle,
@@ -20,12 +16,9 @@ pub(crate) struct BulkThreads {
 impl BulkThreads {
     /// As many as the caller's runtime has.
     pub(crate) fn start() -> io::Result<Self> {
-        let niceness = getpriority_process(None)? + NICENESS;
         let runtime = Builder::new_multi_thread()
             .worker_threads(Handle::current().metrics().num_workers())
             .thread_name("bulk")
-            // On Linux this sets the calling thread's alone. Only latency depends on it.
-            .on_thread_start(move || _ = setpriority_process(None, niceness))
             .enable_all()
             .build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
