@@ -4,6 +4,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use keelhaul_wire::{Code, StreamId};
+use tokio::time::Instant;
 
 use super::entry::{Entry, Interest};
 use super::window::Window;
@@ -223,7 +224,7 @@ impl State {
     pub(crate) fn gather(&mut self, id: StreamId, blocks: Vec<Block>) -> Result<(), Error> {
         let entry = self.entry(id);
         entry.check_open()?;
-        if entry.gathered.add(blocks) {
+        if entry.gathered.add(blocks, Instant::now()) {
             self.send_gathered(id);
         }
         Ok(())

@@ -171,7 +171,7 @@ impl State {
         let was_pinging = self.wire.is_pinging();
         let mut overdue = Vec::new();
         for (&id, entry) in &mut self.streams {
-            overdue.extend(entry.gathered.sweep(shortage).then_some(id));
+            overdue.extend(entry.gathered.is_overdue(now, shortage).then_some(id));
             if entry.window.as_mut().is_some_and(|window| window.sweep(shortage.patience())) {
                 self.wire.reclaim(id);
             }
