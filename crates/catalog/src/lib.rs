@@ -64,6 +64,8 @@ struct Shared {
     follower: map::Follower,
     buckets: buckets::Cache,
     lanes: lanes::Lanes,
+    /// Of all the callers that find a move stranded, one finishes it.
+    handing_over: tokio::sync::Mutex<()>,
 }
 
 /// How a [`Catalog`] behaves.
@@ -102,6 +104,7 @@ impl Catalog {
             follower: map::Follower::default(),
             buckets: buckets::Cache::default(),
             lanes: lanes::Lanes::default(),
+            handing_over: Default::default(),
         }))
     }
 }

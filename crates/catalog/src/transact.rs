@@ -165,6 +165,7 @@ impl Catalog {
         patience: &mut Patience,
         query: impl Fn(&Range) -> Query,
     ) -> Result<(Arc<Range>, Answer)> {
+        let mut refused_since = None;
         loop {
             let range = self.locate(place, patience).await?;
             let mut query = query(&range);
@@ -182,6 +183,9 @@ impl Catalog {
             }
             patience.retry("a key range is not where the cluster map says").await?;
             self.load_map(patience).await?;
+            if refused_since.get_or_insert_with(Instant::now).elapsed() >= log::FREEZE_ALLOWANCE {
+                let _ = timeout_at(patience.deadline, self.finish_hand_over(&range)).await;
+            }
         }
     }
 

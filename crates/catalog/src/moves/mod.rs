@@ -20,12 +20,14 @@ mod plan;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
 use self::carry::{Cargo, Side};
 use crate::engine::{Answer, Query};
 use crate::keys::Space;
 use crate::records::{self, Arrival, Departure, Guard, Leftovers};
+use crate::routes::Range;
 use crate::{Catalog, Error, Result};
 
 /// A log this short is carried with the range frozen.
@@ -65,6 +67,32 @@ impl Catalog {
             Err(Error::Conflict) => self.refresh_map().await.map(|_| Some(Step::Overtaken)),
             step => step.map(Some),
         }
+    }
+
+    /// For a caller whom `range`'s guard keeps refusing. If a mover has given the range up and then
+    /// died, this takes the steps that are left before it can be served, so that no request ever
+    /// depends on a keeper. It is boxed because those steps read the catalog in their turn.
+    pub(crate) fn finish_hand_over<'a>(&'a self, range: &'a Range) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let Ok(_turn) = self.0.handing_over.try_lock() else { return };
+            let map = self.map().await;
+            let is_of_range = |plan: &&RangeMove| {
+                plan.source
+                    .as_ref()
+                    .is_some_and(|it| it.start == range.start && it.epoch == range.epoch)
+            };
+            let Some(plan) = map.range_move.as_ref().filter(is_of_range) else { return };
+            if let Ok(mover) = Mover::new(self, &map, plan)
+                && !is_published(&map, plan)
+            {
+                while let Ok(step @ (Step::Activated | Step::Published)) = mover.carry().await {
+                    tracing::warn!(?step, "took a step of a range move for its mover");
+                    if step == Step::Published {
+                        return;
+                    }
+                }
+            }
+        })
     }
 }
 

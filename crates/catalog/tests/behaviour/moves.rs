@@ -144,10 +144,8 @@ async fn p3_e_a_mover_may_sleep_before_any_commit_and_wake_at_any_time() {
         drop(written);
         pause.reached().await;
 
-        // Between the release and the new map, writers can only wait.
-        if !(6..=7).contains(&commits) {
-            overwrite().await;
-        }
+        // Writers lift its freeze, or finish its hand-over.
+        overwrite().await;
         if wake_early && commits < 6 {
             advance_to(&keeper, Step::Frozen).await;
         }
