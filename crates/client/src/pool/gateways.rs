@@ -150,6 +150,10 @@ impl Gateways {
         Some(chosen)
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.known.len()
+    }
+
     pub(super) fn home(&self, place: usize) -> Option<Address> {
         self.places[place].home.clone()
     }

@@ -32,7 +32,7 @@ const RETURN_EVERY: Duration = Duration::from_secs(2);
 /// gateways that have joined.
 const RENEW_AFTER: Duration = Duration::from_secs(600);
 
-/// How long a new client waits to learn its homes, and to reach the first, before it makes do.
+/// How long a new client waits to learn its homes, before it makes do.
 const DEAL_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A connection that ends sooner than this counts as a failed dial.
@@ -89,7 +89,10 @@ impl Keeper<'_> {
     async fn connect_first(self) -> Link {
         let Pool { directory, dealt, .. } = self.pool;
         if directory.discover && self.index > 0 {
-            let _ = timeout(DEAL_PATIENCE, dealt.wait()).await;
+            // With one gateway to ask, there is nowhere better to be than behind the first place.
+            while timeout(DEAL_PATIENCE, dealt.wait()).await.is_err()
+                && directory.gateways.lock().count() == 1
+            {}
         }
         let link = self.connect(None).await;
         if !directory.discover || self.index > 0 {
@@ -98,7 +101,7 @@ impl Keeper<'_> {
         let _ = dealt.set(());
         let home = directory.gateways.lock().home(self.index);
         let Some(home) = home.filter(|home| *home != link.address) else { return link };
-        match timeout(DEAL_PATIENCE, directory.dial(self.index, home)).await {
+        match timeout(HEDGE_AFTER, directory.dial(self.index, home)).await {
             Ok(Ok(at_home)) => at_home,
             _ => link,
         }
