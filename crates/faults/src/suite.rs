@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
+use std::process::Stdio;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
@@ -18,6 +19,9 @@ use crate::watch::Watch;
 use crate::{Fault, Kind};
 
 const WORKLOADS: [&str; 2] = ["contention", "mixed"];
+
+const CHANGE_POLL: Duration = Duration::from_millis(200);
+const LONGEST_CHANGE: Duration = Duration::from_secs(300);
 
 /// How the suite is run.
 #[derive(Clone, Debug)]
@@ -143,6 +147,36 @@ impl<'a> Suite<'a> {
         if !faults.is_empty() {
             self.note(format!("  back after {:.1?}", ended.elapsed()));
         }
+    }
+
+    /// Grows, shrinks or restarts the cluster under load, by `keelhaul cluster VERB DIR REST...`.
+    /// Keepers may die meanwhile, and are started again.
+    pub fn change(&mut self, words: &[&str]) {
+        self.keep_loaded_for(Duration::from_secs(3));
+        self.note(format!("cluster {}", words.join(" ")));
+        let (lab, began) = (self.lab, Instant::now());
+        let mut command = lab.command();
+        command.args(["cluster", words[0]]).arg(lab.dir()).args(&words[1..]);
+        let mut child = command.stdout(Stdio::null()).spawn().expect("keelhaul cluster");
+        // A rolling restart starts them itself.
+        let keepers = if words[0] == "restart" { Vec::new() } else { lab.names("keeper") };
+        let attend = move || loop {
+            match child.try_wait().expect("keelhaul cluster") {
+                Some(status) => return status.success(),
+                None if began.elapsed() > LONGEST_CHANGE => drop(child.kill()),
+                None => keepers.iter().for_each(|keeper| lab.revive(keeper)),
+            }
+            thread::sleep(CHANGE_POLL);
+        };
+        thread::scope(|scope| {
+            let attendant = scope.spawn(attend);
+            while !attendant.is_finished() {
+                self.keep_loaded_for(2 * CHANGE_POLL);
+                thread::sleep(CHANGE_POLL);
+            }
+            assert!(attendant.join().is_ok_and(|succeeded| succeeded), "{command:?} failed");
+        });
+        self.note(format!("  done after {:.1?}", began.elapsed()));
     }
 
     /// Makes sure that the load is running, and will be for so long.

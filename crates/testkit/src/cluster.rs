@@ -212,6 +212,13 @@ impl Cluster {
         self.starter(name).output().is_ok_and(|output| output.status.success())
     }
 
+    /// [`try_start_node`](Self::try_start_node), if it is down.
+    pub fn revive(&self, name: &str) {
+        if self.node(name).pid.is_none() {
+            self.try_start_node(name);
+        }
+    }
+
     fn starter(&self, name: &str) -> Command {
         let launch = self.launches.lock().get(name).cloned().unwrap_or_default();
         let mut command = Command::new(keelhaul());

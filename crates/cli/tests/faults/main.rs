@@ -1,6 +1,7 @@
 //! Real clusters under load, with faults of processes, power, disks, links and clocks. This is the
 //! short run of the fault suite; `make soak` is the long one.
 
+mod growth;
 mod tools;
 
 use std::time::Duration;
