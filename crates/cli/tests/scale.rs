@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use keelhaul_client::{Client, Config, Observer};
 use keelhaul_testkit::{Cluster, wait_until};
+use parking_lot::Mutex;
 
 #[test]
 fn a_gateway_serves_more_storage_nodes_than_its_memory_has_links_for() {
@@ -28,7 +29,7 @@ struct Whereabouts(Mutex<String>);
 
 impl Observer for Whereabouts {
     fn connected(&self, _connection: usize, gateway: &str) {
-        gateway.clone_into(&mut self.0.lock().unwrap());
+        gateway.clone_into(&mut self.0.lock());
     }
 }
 
@@ -46,7 +47,7 @@ async fn clients_that_know_one_gateway_and_nothing_of_each_other_spread_exactly(
     wait_until("each gateway has eight clients", || {
         let mut counts = BTreeMap::<_, usize>::new();
         for (_, at) in &clients {
-            *counts.entry(at.0.lock().unwrap().clone()).or_default() += 1;
+            *counts.entry(at.0.lock().clone()).or_default() += 1;
         }
         counts.into_values().eq([8; 5])
     });
