@@ -11,7 +11,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import faults, limit, sizes, tables
+from . import drills, faults, limit, sizes, tables
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
 from .processes import Failed, run
@@ -73,6 +73,13 @@ def endure(options: argparse.Namespace, rig: Rig) -> int:
             print(f"{scenario} failure: {failure}", flush=True)
             is_bad = True
     return int(is_bad)
+
+
+def drill(options: argparse.Namespace, rig: Rig) -> int:
+    """8 GB through pipes, or a reconnect storm that lands on one gateway."""
+    figures = drills.DRILLS[options.name](rig)
+    print(faults.line(options.name, figures))
+    return 1 if figures["wrong"] else 0
 
 
 def alone(_: argparse.Namespace, rig: Rig) -> int:
@@ -144,6 +151,7 @@ def parser() -> argparse.ArgumentParser:
     many.add_argument("workloads", nargs="*", default=list(PLANS))
     many.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     many.add_argument("--rounds", type=int, default=3)
+    command(drill).add_argument("name", choices=drills.DRILLS)
     command(endure).add_argument("--only", nargs="+", choices=faults.SCENARIOS)
     command(alone)
     command(draw, page)
