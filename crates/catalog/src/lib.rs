@@ -60,6 +60,7 @@ pub struct Catalog(Arc<Shared>);
 
 struct Shared {
     options: Options,
+    timings: Arc<engine::Timings>,
     router: routes::Router,
     follower: map::Follower,
     buckets: buckets::Cache,
@@ -98,14 +99,22 @@ impl Catalog {
 
     /// A catalog on any engine.
     pub fn new(cluster: Arc<dyn engine::Cluster>, options: Options) -> Self {
+        let timings = Arc::<engine::Timings>::default();
+        let cluster = Arc::new(engine::Timed(cluster, timings.clone()));
         Self(Arc::new(Shared {
             options,
+            timings,
             router: routes::Router::new(cluster),
             follower: map::Follower::default(),
             buckets: buckets::Cache::default(),
             lanes: lanes::Lanes::default(),
             handing_over: Default::default(),
         }))
+    }
+
+    /// Exports how long the engine takes, and how often it does not answer.
+    pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
+        self.0.timings.register(registry);
     }
 }
 

@@ -93,6 +93,7 @@ impl Operation {
             Err(error) => return Err(self.give_up(error)),
         };
 
+        tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
         let key = self.key_for(&link, started);
         let mut exchange = Exchange::new(stream, &link);
         if let Some(observer) = self.client.observer.clone() {
@@ -150,7 +151,7 @@ impl Operation {
     /// Ends a failed attempt. Returns when it is time for the next, or with the operation's error.
     pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
         let gateway = exchange.gateway.clone();
-        tracing::debug!(request = self.id, %gateway, ?fault, "an attempt failed");
+        tracing::debug!(request = format_args!("{:016x}", self.id), %gateway, ?fault, "an attempt failed");
         if exchange.fail(&fault) {
             self.retry.doubt();
         }

@@ -170,6 +170,15 @@ impl Client {
         Operation::read(self).call_with(request, Reply::Body, parse).await
     }
 
+    /// What the streams of one gateway hold and wait for, as a JSON object that lists those in
+    /// which `text` occurs. It takes an admin token. To choose the gateway, name only that one in
+    /// the config, and turn `discover` off.
+    pub async fn admin_view(&self, text: &str) -> Result<Bytes> {
+        let request = |_| Request::AdminView(object::AdminView { text: text.into() });
+        let keep = |json: Bytes, _: &mut Exchange| Ok(json);
+        Operation::read(self).call_with(request, Reply::Body, keep).await
+    }
+
     /// Tells the cluster which nodes it is to have. `roster` is the JSON that `keelhaul generate`
     /// writes. It takes an admin token, and may safely be repeated.
     pub async fn admin_apply(&self, cluster_id: &str, roster: &[u8]) -> Result<()> {

@@ -1,23 +1,24 @@
-//! Operators' requests. A gateway knows too little to judge them, so it relays them to a keeper.
+//! Operators' requests. A gateway answers those about itself, and relays the rest to a keeper.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::cluster::Keeper;
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
-use keelhaul_model::object::AdminApply;
+use keelhaul_model::object::{AdminApply, AdminView};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Credit, Open};
 use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Node, Role};
 use tokio::time::timeout;
 
-use crate::body;
 use crate::service::{Answer, Call, gone};
+use crate::{body, observe};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORT_BYTES: usize = 2 << 20;
+const VIEW_WORKING_BYTES: u64 = 512 << 10;
 
 const NO_KEEPER: &str =
     r#"{"healthy":false,"under_replicated_chunks":0,"problems":["no keeper answers"]}"#;
@@ -26,6 +27,17 @@ pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
     body::make_and_send(call, MAX_REPORT_BYTES as u64, async {
         Ok(ask_any_keeper(call, &[]).await.unwrap_or_else(|_| NO_KEEPER.into()))
+    })
+    .await
+}
+
+pub(crate) async fn view(call: Call<'_>, request: AdminView) -> Answer {
+    check_token(call)?;
+    let gateway = call.gateway.clone();
+    let look = move || serde_json::to_vec(&observe::view(&gateway, &request.text));
+    body::make_and_send(call, VIEW_WORKING_BYTES, async {
+        let json = tokio::task::spawn_blocking(look).await.ok().and_then(Result::ok);
+        json.ok_or_else(|| Error::new(ErrorKind::Internal, "the view could not be made"))
     })
     .await
 }

@@ -97,7 +97,8 @@ impl<'a> Checkpoints<'a> {
                 if error.outcome() == Outcome::Failed || error.kind == ErrorKind::Superseded {
                     return Err(error);
                 }
-                tracing::debug!(request = self.call.id, %error, "could not record a checkpoint");
+                let request = format_args!("{:016x}", self.call.id);
+                tracing::debug!(%request, %error, "could not record a checkpoint");
                 *due = Instant::now() + RETRY_AFTER;
             }
         }

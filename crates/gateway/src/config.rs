@@ -27,6 +27,10 @@ pub struct Config {
     /// How long open streams get to end after a request to shut down.
     #[serde(default = "drain_timeout")]
     pub drain_timeout: Time,
+    /// How long a client may leave a stream unmoved before operators are shown it as stalled.
+    /// Nothing is done to the stream.
+    #[serde(default = "stall_after")]
+    pub stall_after: Time,
 }
 
 impl Config {
@@ -40,10 +44,12 @@ impl Config {
             replica_lag: replica_lag(),
             max_chunk_age: max_chunk_age(),
             drain_timeout: drain_timeout(),
+            stall_after: stall_after(),
         }
     }
 
-    pub(crate) fn check(&self) -> Result<(), &'static str> {
+    /// Says what is wrong with it, if anything.
+    pub fn check(&self) -> Result<(), &'static str> {
         if self.token_keys.is_empty() {
             return Err("token_keys is empty, so no client could connect");
         }
@@ -84,4 +90,8 @@ fn max_chunk_age() -> Time {
 
 fn drain_timeout() -> Time {
     Time::secs(10)
+}
+
+fn stall_after() -> Time {
+    Time::secs(60)
 }

@@ -74,6 +74,7 @@ impl<'a> Download<'a> {
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
         let (replicas, is_small) = (&call.gateway.replicas, end - start <= SMALL_BYTES);
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
+        call.activity.located(account);
         let reader = Reader::new(replicas, layout, start..end, account, call.id).await?;
         let first = reader.position();
         let head = GetStart {
@@ -151,6 +152,7 @@ impl<'a> Download<'a> {
         self.send_head();
         let bytes = blocks.iter().map(|block| block.len() as u64).sum();
         self.call.gateway.metrics.downloaded.inc_by(bytes);
+        self.call.activity.moved(bytes);
         self.call.stream.send_all(blocks).map_err(gone)
     }
 

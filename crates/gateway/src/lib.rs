@@ -16,10 +16,12 @@ mod get;
 mod metrics;
 mod multipart;
 mod names;
+mod observe;
 mod put;
 mod service;
 mod session;
 mod validate;
+pub mod view;
 
 use std::sync::Arc;
 
@@ -32,6 +34,7 @@ use keelhaul_replicas::Replicas;
 pub use config::Config;
 
 use metrics::Metrics;
+use observe::{Gauges, Observer};
 use service::Gateway;
 
 /// Why a gateway could not start.
@@ -90,11 +93,16 @@ async fn serve(
     node.register(|registry| {
         metrics.register(registry);
         replicas.register(registry);
+        catalog.register(registry);
     });
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let dealt = u64::from(rand::random::<u32>()).into();
-    let gateway = Arc::new(Gateway { node, verifier, catalog, maps, replicas, metrics, dealt });
+    let observer = Observer::new(config.stall_after.0);
+    let gateway =
+        Arc::new(Gateway { node, observer, verifier, catalog, maps, replicas, metrics, dealt });
+    let gauges = Gauges(Arc::downgrade(&gateway));
+    gateway.node.register(|registry| registry.register_collector(Box::new(gauges)));
 
     gateway.node.set_ready(true);
     tracing::info!(address = %config.node.listen, "the gateway is serving");
@@ -104,6 +112,7 @@ async fn serve(
     };
     tokio::select! {
         _ = server.serve(listener, gateway.clone(), stop) => {}
+        () = gateway.metrics.history.keep(&gateway.metrics) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
     Ok(())

@@ -1,13 +1,17 @@
 //! What the gateway counts. Each series is looked up once, so a request only touches atomics.
 
-use std::time::Instant;
-
 use keelhaul_model::Outcome;
+use keelhaul_model::object::request::Operation;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
+
+use crate::observe::{Activity, History};
+
+/// Transfers of up to this size are the ones whose latency matters most.
+const SMALL_BYTES: u64 = 256 << 10;
 
 /// The values of the `operation` label.
 #[derive(Clone, Copy)]
@@ -30,6 +34,28 @@ const KINDS: [&str; 10] =
 const OUTCOMES: [&str; 4] = ["done", "refused", "failed", "unknown"];
 
 impl Kind {
+    pub(crate) fn of(operation: &Operation) -> Self {
+        match operation {
+            Operation::Put(_) => Self::Put,
+            Operation::Get(_) => Self::Get,
+            Operation::Copy(_) => Self::Copy,
+            Operation::Head(_) => Self::Head,
+            Operation::Delete(_) => Self::Delete,
+            Operation::List(_) => Self::List,
+            Operation::CreateBucket(_) | Operation::DeleteBucket(_) | Operation::ListBuckets(_) => {
+                Self::Bucket
+            }
+            Operation::CreateMultipart(_)
+            | Operation::CompleteMultipart(_)
+            | Operation::AbortMultipart(_)
+            | Operation::ListParts(_)
+            | Operation::ListMultiparts(_) => Self::Multipart,
+            Operation::AdminStatus(_) | Operation::AdminApply(_) | Operation::AdminView(_) => {
+                Self::Admin
+            }
+        }
+    }
+
     pub(crate) fn name(self) -> &'static str {
         KINDS[self as usize]
     }
@@ -42,9 +68,13 @@ pub(crate) struct Metrics {
     pub(crate) downloaded: Counter,
     pub(crate) dropped_read_ahead: Counter,
     pub(crate) checkpoints: Counter,
+    /// Requests that failed through no fault of their client's.
+    pub(crate) failures: Counter,
+    pub(crate) history: History,
     requests: Family<Labels<2>, Counter>,
     open: Family<Labels<1>, Gauge>,
     durations: Family<Labels<1>, Histogram, fn() -> Histogram>,
+    small_durations: Family<Labels<1>, Histogram, fn() -> Histogram>,
     by_kind: [Series; KINDS.len()],
 }
 
@@ -52,10 +82,12 @@ struct Series {
     requests: [Counter; OUTCOMES.len()],
     open: Gauge,
     duration: Histogram,
+    /// Only for uploads and downloads.
+    small_duration: Option<Histogram>,
 }
 
 /// A request that is counted as open.
-pub(crate) struct InFlight<'a>(&'a Series);
+pub(crate) struct InFlight<'a>(&'a Series, &'a History);
 
 impl Default for Metrics {
     fn default() -> Self {
@@ -64,6 +96,7 @@ impl Default for Metrics {
         // From 250 microseconds to over two minutes.
         let histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(250e-6, 2.0, 20));
         let durations = Family::new_with_constructor(histogram);
+        let small_durations = Family::new_with_constructor(histogram);
         let by_kind = KINDS.map(|kind| {
             let operation = ("operation", kind);
             Series {
@@ -71,6 +104,8 @@ impl Default for Metrics {
                     .map(|o| requests.get_or_create_owned(&[operation, ("outcome", o)])),
                 open: open.get_or_create_owned(&[operation]),
                 duration: durations.get_or_create_owned(&[operation]),
+                small_duration: matches!(kind, "put" | "get")
+                    .then(|| small_durations.get_or_create_owned(&[operation])),
             }
         });
         Self {
@@ -81,6 +116,9 @@ impl Default for Metrics {
             requests,
             open,
             durations,
+            small_durations,
+            failures: Counter::default(),
+            history: History::default(),
             by_kind,
         }
     }
@@ -89,6 +127,11 @@ impl Default for Metrics {
 impl Metrics {
     pub(crate) fn register(&self, registry: &mut Registry) {
         registry.register("requests", "Requests that have ended", self.requests.clone());
+        registry.register(
+            "request_failures",
+            "Those that the cluster failed",
+            self.failures.clone(),
+        );
         registry.register("open_requests", "Requests being served", self.open.clone());
         registry.register("checkpoints", "Checkpoints of uploads", self.checkpoints.clone());
         let help = "From a request's opening to its success, the client's own pace included";
@@ -98,6 +141,8 @@ impl Metrics {
             Unit::Seconds,
             self.durations.clone(),
         );
+        let help = "The same, for transfers of up to 256 KiB";
+        registry.register("small_request_duration_seconds", help, self.small_durations.clone());
         for (name, help, counter) in [
             ("uploaded", "Verified bytes taken from clients", &self.uploaded),
             ("downloaded", "Verified bytes queued for clients", &self.downloaded),
@@ -114,15 +159,29 @@ impl Metrics {
     pub(crate) fn begin(&self, kind: Kind) -> InFlight<'_> {
         let series = &self.by_kind[kind as usize];
         series.open.inc();
-        InFlight(series)
+        InFlight(series, &self.history)
+    }
+
+    /// Bytes up, bytes down, clients' requests that have ended, and those that the cluster failed.
+    pub(crate) fn totals(&self) -> [u64; 4] {
+        let clients = &self.by_kind[..Kind::Admin as usize];
+        let requests = clients.iter().flat_map(|series| &series.requests).map(Counter::get).sum();
+        [self.uploaded.get(), self.downloaded.get(), requests, self.failures.get()]
     }
 }
 
 impl InFlight<'_> {
-    pub(crate) fn end(self, outcome: Outcome, started: Instant) {
+    pub(crate) fn end(self, outcome: Outcome, activity: &Activity) {
         self.0.requests[outcome as usize].inc();
         if outcome == Outcome::Done {
-            self.0.duration.observe(started.elapsed().as_secs_f64());
+            let took = activity.started.elapsed();
+            self.0.duration.observe(took.as_secs_f64());
+            if let Some(small) = &self.0.small_duration
+                && activity.moved_bytes() <= SMALL_BYTES
+            {
+                small.observe(took.as_secs_f64());
+                self.1.count_small(matches!(activity.kind(), Kind::Put), took);
+            }
         }
     }
 }

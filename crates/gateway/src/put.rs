@@ -199,6 +199,7 @@ impl Intake<'_> {
             self.next.offset = end;
         }
         self.call.gateway.metrics.uploaded.inc_by(self.next.offset - start);
+        self.call.activity.moved(self.next.offset - start);
         validate::object_size(self.next.offset)
     }
 

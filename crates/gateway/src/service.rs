@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -12,7 +12,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome};
-use keelhaul_mux::{Admitted, Code, Hello, Service, Stream};
+use keelhaul_mux::{Admitted, Code, Hello, Probe, Service, Stream};
 use keelhaul_node::Node;
 use keelhaul_node::token::Verifier;
 use keelhaul_replicas::Replicas;
@@ -20,6 +20,7 @@ use prost::Message;
 use tokio::sync::watch;
 
 use crate::metrics::{Kind, Metrics};
+use crate::observe::{Activity, Observer};
 use crate::session::Session;
 use crate::{admin, copy, get, multipart, names, put, validate};
 
@@ -40,6 +41,7 @@ pub(crate) struct Gateway {
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) replicas: Replicas,
     pub(crate) metrics: Metrics,
+    pub(crate) observer: Observer,
     /// How far round the list of gateways this one has dealt.
     pub(crate) dealt: AtomicU64,
 }
@@ -47,9 +49,10 @@ pub(crate) struct Gateway {
 /// One request that is being served.
 #[derive(Clone, Copy)]
 pub(crate) struct Call<'a> {
-    pub(crate) gateway: &'a Gateway,
+    pub(crate) gateway: &'a Arc<Gateway>,
     pub(crate) session: &'a Session,
     pub(crate) stream: &'a Stream,
+    pub(crate) activity: &'a Activity,
     /// The client's name for it, for logs.
     pub(crate) id: u64,
 }
@@ -61,33 +64,40 @@ impl Service for Gateway {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
-        let session = Session::authenticate(&hello.payload, &self.verifier).map_err(|error| {
-            tracing::debug!(address = %hello.address, %error, "refused a connection");
-            error.encode()
-        })?;
+        let session = Session::authenticate(&hello.payload, hello.address, &self.verifier)
+            .map_err(|error| {
+                tracing::debug!(address = %hello.address, %error, "refused a connection");
+                error.encode()
+            })?;
         let welcome = self.welcome(session.homes);
         Ok(Admitted { tenant: session.claims.tenant.clone(), session, welcome })
     }
 
+    fn connected(&self, session: &Session, probe: Probe) {
+        self.observer.add(session.client(), probe);
+    }
+
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
-        let started = Instant::now();
-        let (id, (kind, work)) = match decode(request, &session) {
-            Ok((id, operation)) => (
-                id,
-                dispatch(
-                    Call { gateway: &self, session: &session, stream: &stream, id },
-                    operation,
-                ),
-            ),
-            Err(error) => (0, (Kind::Rejected, ready(Err(error)).boxed())),
+        let (id, operation) = decode(request, &session);
+        let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
+        stream.set_label(activity.clone());
+        let kind = activity.kind();
+        let call =
+            Call { gateway: &self, session: &session, stream: &stream, activity: &activity, id };
+        let work = match operation {
+            Ok(operation) => dispatch(call, operation),
+            Err(error) => ready(Err(error)).boxed(),
         };
         let in_flight = self.metrics.begin(kind);
-        let answer = work.await;
-        in_flight.end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), started);
+        let answer = activity.waits.record(work).await;
+        in_flight.end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
         let (code, payload) = match answer {
-            Ok(payload) => (Code::OK, payload),
+            Ok(payload) => {
+                log_success(id, &activity);
+                (Code::OK, payload)
+            }
             Err(error) => {
-                log_failure(id, kind, &error);
+                note_failure(&self.metrics, id, kind, &error);
                 error.encode()
             }
         };
@@ -126,51 +136,59 @@ impl Gateway {
     }
 }
 
-fn decode(request: Bytes, session: &Session) -> Result<(u64, Operation), Error> {
-    session.check_expiry()?;
-    let Request { id, operation } = Request::decode(request).map_err(validate::undecodable)?;
+/// The request's id, or 0 if there is none to be had, and its operation.
+fn decode(request: Bytes, session: &Session) -> (u64, Result<Operation, Error>) {
     let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know the operation");
-    Ok((id, operation.ok_or_else(unknown)?))
+    let (id, operation) = match Request::decode(request) {
+        Ok(Request { id, operation }) => (id, operation.ok_or_else(unknown)),
+        Err(error) => (0, Err(validate::undecodable(error))),
+    };
+    (id, session.check_expiry().and(operation))
 }
 
 /// Each operation's future is boxed, so that a parked stream pays only for its own.
-fn dispatch(call: Call<'_>, operation: Operation) -> (Kind, BoxFuture<'_, Answer>) {
+fn dispatch(call: Call<'_>, operation: Operation) -> BoxFuture<'_, Answer> {
     match operation {
-        Operation::Put(put) => (Kind::Put, put::put(call, put).boxed()),
-        Operation::Get(get) => (Kind::Get, get::get(call, get).boxed()),
-        Operation::Copy(copy) => (Kind::Copy, copy::copy(call, copy).boxed()),
-        Operation::Head(head) => (Kind::Head, names::head(call, head).boxed()),
-        Operation::Delete(delete) => (Kind::Delete, names::delete(call, delete).boxed()),
-        Operation::List(list) => (Kind::List, names::list(call, list).boxed()),
-        Operation::CreateBucket(create) => {
-            (Kind::Bucket, names::create_bucket(call, create).boxed())
-        }
-        Operation::DeleteBucket(delete) => {
-            (Kind::Bucket, names::delete_bucket(call, delete).boxed())
-        }
-        Operation::ListBuckets(list) => (Kind::Bucket, names::list_buckets(call, list).boxed()),
-        Operation::CreateMultipart(it) => (Kind::Multipart, multipart::create(call, it).boxed()),
-        Operation::CompleteMultipart(it) => {
-            (Kind::Multipart, multipart::complete(call, it).boxed())
-        }
-        Operation::AbortMultipart(it) => (Kind::Multipart, multipart::abort(call, it).boxed()),
-        Operation::ListParts(it) => (Kind::Multipart, multipart::list_parts(call, it).boxed()),
-        Operation::ListMultiparts(it) => (Kind::Multipart, multipart::list(call, it).boxed()),
-        Operation::AdminStatus(_) => (Kind::Admin, admin::status(call).boxed()),
-        Operation::AdminApply(apply) => (Kind::Admin, admin::apply(call, apply).boxed()),
+        Operation::Put(put) => put::put(call, put).boxed(),
+        Operation::Get(get) => get::get(call, get).boxed(),
+        Operation::Copy(copy) => copy::copy(call, copy).boxed(),
+        Operation::Head(head) => names::head(call, head).boxed(),
+        Operation::Delete(delete) => names::delete(call, delete).boxed(),
+        Operation::List(list) => names::list(call, list).boxed(),
+        Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
+        Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
+        Operation::ListBuckets(list) => names::list_buckets(call, list).boxed(),
+        Operation::CreateMultipart(it) => multipart::create(call, it).boxed(),
+        Operation::CompleteMultipart(it) => multipart::complete(call, it).boxed(),
+        Operation::AbortMultipart(it) => multipart::abort(call, it).boxed(),
+        Operation::ListParts(it) => multipart::list_parts(call, it).boxed(),
+        Operation::ListMultiparts(it) => multipart::list(call, it).boxed(),
+        Operation::AdminStatus(_) => admin::status(call).boxed(),
+        Operation::AdminView(view) => admin::view(call, view).boxed(),
+        Operation::AdminApply(apply) => admin::apply(call, apply).boxed(),
     }
+}
+
+fn log_success(id: u64, activity: &Activity) {
+    tracing::debug!(
+        request = format_args!("{id:016x}"),
+        operation = activity.kind().name(),
+        bytes = activity.moved_bytes(),
+        took = ?activity.started.elapsed(),
+        "served a request"
+    );
 }
 
 /// The cluster's own failures are an operator's business; a client's mistakes are not. An outage
 /// fails thousands of requests a second, so only a sample gets a warning.
-fn log_failure(id: u64, kind: Kind, error: &Error) {
+fn note_failure(metrics: &Metrics, id: u64, kind: Kind, error: &Error) {
     use ErrorKind::{Internal, OutcomeUnknown, StorageFull, Unavailable};
     static WARNED_IN: AtomicU64 = AtomicU64::new(0);
     let period = now_ms() / WARNING_SPACING_MS;
     let request = format_args!("{id:016x}");
-    if matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable)
-        && WARNED_IN.swap(period, Ordering::Relaxed) != period
-    {
+    let is_ours = matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
+    metrics.failures.inc_by(is_ours.into());
+    if is_ours && WARNED_IN.swap(period, Ordering::Relaxed) != period {
         tracing::warn!(%request, operation = kind.name(), %error, "a request failed");
     } else {
         tracing::debug!(%request, operation = kind.name(), %error, "a request failed");

@@ -1,29 +1,46 @@
 //! Who is at the other end of a connection, and what they may do.
 
+use std::net::SocketAddr;
+
 use keelhaul_catalog::{BucketName, WriteKey};
 use keelhaul_model::object::{Hello, IdempotencyKey};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::{Claims, Rejected, Verb, Verifier};
 use prost::Message;
 
-use crate::validate;
+use crate::{validate, view};
 
 const MAX_LABEL_BYTES: usize = 256;
 
 pub(crate) struct Session {
     pub(crate) claims: Claims,
     label: String,
+    address: SocketAddr,
     /// How many gateways the client asked to be dealt.
     pub(crate) homes: u32,
 }
 
 impl Session {
     /// Checks the payload of HELLO (O-1).
-    pub(crate) fn authenticate(hello: &[u8], verifier: &Verifier) -> Result<Self, Error> {
+    pub(crate) fn authenticate(
+        hello: &[u8],
+        address: SocketAddr,
+        verifier: &Verifier,
+    ) -> Result<Self, Error> {
         let Hello { token, label, homes } = Hello::decode(hello).map_err(validate::undecodable)?;
         let claims = verifier.verify(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
-        Ok(Self { claims, label, homes })
+        Ok(Self { claims, address, label, homes })
+    }
+
+    /// How operators are shown it.
+    pub(crate) fn client(&self) -> view::Client {
+        view::Client {
+            tenant: self.claims.tenant.clone(),
+            subject: self.claims.subject.clone(),
+            label: self.label.clone(),
+            address: self.address.to_string(),
+        }
     }
 
     /// A connection can outlive its token (O-3).

@@ -93,6 +93,7 @@ async fn serve(
     };
     let maps = maps?;
     let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
+    node.register(|registry| catalog.register(registry));
     let (deleting, map_turn) = Default::default();
     let moved = Default::default();
     let keeper =

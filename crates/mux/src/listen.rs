@@ -25,7 +25,7 @@ use crate::driver::{Driver, LINGER};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
 use crate::tcp::Tcp;
-use crate::{Config, Loss, Stream};
+use crate::{Config, Loss, Probe, Stream};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
@@ -59,6 +59,9 @@ pub trait Service: Send + Sync + 'static {
     fn runtime(&self, _session: &Self::Session) -> Option<&Handle> {
         None
     }
+
+    /// A connection that was admitted is about to be served.
+    fn connected(&self, _session: &Self::Session, _probe: Probe) {}
 
     /// The payload that goes with [`Code::BUSY`] when there is no memory for another connection.
     fn busy(&self) -> Bytes {
@@ -250,6 +253,7 @@ impl Connections {
             Shared::new(Side::Server, &server.budget, &new.admitted.tenant, server.config.clone());
         let driver = Driver::new(shared.clone(), new.socket, new.charge);
         let state = Arc::downgrade(&shared);
+        service.connected(&new.admitted.session, Probe(state.clone()));
         let (service, session) = (service.clone(), Arc::new(new.admitted.session));
         let task = self.drivers.spawn(driver.run(move |id, request| {
             let (service, session) = (service.clone(), session.clone());

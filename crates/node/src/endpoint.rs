@@ -1,8 +1,6 @@
 //! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz` and `/readyz`.
 
-use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +11,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -29,7 +28,8 @@ const TEXT: &str = "text/plain; charset=utf-8";
 #[derive(Default)]
 pub(crate) struct Exhibit {
     pub(crate) registry: Mutex<Registry>,
-    pub(crate) ready: AtomicBool,
+    /// 1 or 0.
+    pub(crate) ready: Gauge,
 }
 
 /// Serves until it is dropped.
@@ -49,7 +49,9 @@ pub(crate) async fn serve(listener: TcpListener, exhibit: Arc<Exhibit>) {
 
 async fn answer(socket: TcpStream, exhibit: Arc<Exhibit>) {
     let service = service_fn(|request: Request<_>| {
-        std::future::ready(Ok::<_, Infallible>(exhibit.page(request.uri().path())))
+        // Some metrics are worked out when they are asked for, which must not hold up any stream.
+        let (exhibit, uri) = (exhibit.clone(), request.uri().clone());
+        tokio::task::spawn_blocking(move || exhibit.page(uri.path()))
     });
     let connection = http1::Builder::new()
         .keep_alive(false)
@@ -71,9 +73,7 @@ impl Exhibit {
                 }
             }
             "/healthz" => response(StatusCode::OK, TEXT, "alive\n"),
-            "/readyz" if self.ready.load(Ordering::Relaxed) => {
-                response(StatusCode::OK, TEXT, "ready\n")
-            }
+            "/readyz" if self.ready.get() == 1 => response(StatusCode::OK, TEXT, "ready\n"),
             "/readyz" => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
             _ => response(StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n"),
         }

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use keelhaul_model::units::Size;
 use keelhaul_mux::{Budget, Dialer, tls};
@@ -63,6 +62,7 @@ impl Node {
         let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
         let exhibit = Arc::new(Exhibit::default());
         exhibit.registry.lock().register("keelhaul_node", "Which node this is", info);
+        exhibit.registry.lock().register("keelhaul_ready", "1 if it serves", exhibit.ready.clone());
         exhibit.registry.lock().register_collector(Box::new(Basics::new(budget.clone())));
         let endpoint = config.metrics.map(listen).transpose()?.map(|listener| {
             AbortOnDropHandle::new(tokio::spawn(endpoint::serve(listener, exhibit.clone())))
@@ -122,7 +122,7 @@ impl Node {
 
     /// Tells `/readyz`, and systemd, whether the node serves.
     pub fn set_ready(&self, ready: bool) {
-        let was_ready = self.0.exhibit.ready.swap(ready, Ordering::Relaxed);
+        let was_ready = self.0.exhibit.ready.set(ready.into()) == 1;
         if ready && !was_ready {
             tracing::info!(name = self.name(), "ready");
             sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();

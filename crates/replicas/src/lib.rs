@@ -19,6 +19,7 @@ mod read;
 mod reader;
 mod room;
 mod topology;
+mod waits;
 mod writer;
 
 use std::sync::Arc;
@@ -39,6 +40,7 @@ pub use health::Health;
 pub use joiner::Joiner;
 pub use link::Lane;
 pub use reader::Reader;
+pub use waits::Waits;
 pub use writer::{Saved, Upload, Writer};
 
 use hedge::Hedging;

@@ -110,7 +110,8 @@ impl Replicas {
                     return Ok(blocks);
                 }
                 Ok(Some((_, _, Err(error)))) => {
-                    tracing::debug!(request = wanted.request_id, %error, "a replica failed a read");
+                    let request = format_args!("{:016x}", wanted.request_id);
+                    tracing::debug!(%request, %error, "a replica failed a read");
                     self.0.metrics.failed_reads.inc();
                     if failure.as_ref().is_none_or(|worst| worst.kind != ErrorKind::ChunkDamaged) {
                         failure = Some(Box::new(error));
@@ -164,6 +165,7 @@ impl Wanted<'_> {
             credit: Credit::Exactly(lease),
             ..Open::new(request.encode_to_vec())
         };
+        let _timer = node.read_latency.time(node.id);
         let stream = node.open(lane, open).await?;
         stream.answer().await.map_err(|error| node.error(error))?;
         let mut blocks = Vec::with_capacity(count as usize);

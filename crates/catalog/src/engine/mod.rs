@@ -6,6 +6,7 @@
 mod checked;
 mod embedded;
 mod etcd;
+mod timed;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ pub use embedded::Embedded;
 pub use etcd::Etcd;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
+pub(crate) use timed::{Timed, Timings};
 
 /// A set of shards.
 pub trait Cluster: Send + Sync + 'static {

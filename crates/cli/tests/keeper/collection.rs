@@ -27,7 +27,7 @@ fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free()
     // A new leader begins with a pass.
     let (leader, _) = cluster.keepers();
     cluster.terminate(leader);
-    wait_until("it has", || cluster.keeper_metric(r#"passes_total{job="collect"}"#) > 0.0);
+    wait_until("it has", || cluster.keeper_metric(r#"passes_total{task="collect"}"#) > 0.0);
     assert!(pinned().unwrap() == first);
 
     cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));

@@ -48,7 +48,7 @@ fn it_is_not_healthy_when_the_nodes_agree_only_because_every_copy_is_gone() {
     cluster.fill("lost", 20);
     cluster.wait_healthy();
     wait_until("the disks are known", || {
-        cluster.keeper_metric(r#"passes_total{job="audit"}"#) > 2.0
+        cluster.keeper_metric(r#"passes_total{task="audit"}"#) > 2.0
     });
     let chunks = cluster.admin_status()["chunks"].clone();
     cluster.names("storage").iter().for_each(|node| cluster.wipe(node));

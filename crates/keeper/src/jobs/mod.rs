@@ -48,7 +48,8 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
 }
 
 async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {
-    let label = [("job", J::NAME)];
+    // Prometheus keeps the name `job` for itself.
+    let label = [("task", J::NAME)];
     let passes = keeper.metrics.passes.get_or_create_owned(&label);
     let failures = keeper.metrics.failures.get_or_create_owned(&label);
     let took = keeper.metrics.last_pass_seconds.get_or_create_owned(&label);

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::gather::Gathered;
 use super::window::Window;
-use crate::Error;
 use crate::budget::Charge;
+use crate::{Error, Label};
 
 /// What a task can wait for. The end of the stream wakes all of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,7 @@ pub(super) struct Entry {
     /// How the stream ended; a successful answer is `Closed` with the code OK.
     pub(super) ending: Option<Error>,
     pub(super) end_sent: bool,
+    pub(super) label: Option<Label>,
 
     pub(super) gathered: Gathered,
     /// Writers are woken when no more than this many blocks are queued.
@@ -57,6 +58,7 @@ impl Entry {
             trailer: None,
             ending: None,
             end_sent: false,
+            label: None,
             gathered: Gathered::default(),
             low_water: 0,
             waiters: Vec::new(),

@@ -8,6 +8,7 @@ mod calls;
 mod entry;
 mod gather;
 mod liveness;
+mod look;
 mod turn;
 mod window;
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::request::Operation;
@@ -11,6 +12,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::store::Store;
@@ -22,13 +24,27 @@ pub(super) struct Metrics {
     other_requests: Counter,
     failures: Family<[(&'static str, String); 1], Counter>,
     load: Gauge,
+    read_duration: Durations,
+    append_duration: Durations,
     pub(super) received_bytes: Counter,
     pub(super) sent_bytes: Counter,
     pub(super) fetched_bytes: Counter,
 }
 
-/// Counts a request as load until it is dropped.
-pub(super) struct UnderWay<'a>(&'a Gauge);
+struct Durations(Histogram);
+
+impl Default for Durations {
+    fn default() -> Self {
+        Self(Histogram::new(exponential_buckets(0.0001, 2.0, 18)))
+    }
+}
+
+/// Counts a request as load until it is dropped, and times it.
+pub(super) struct UnderWay<'a> {
+    load: &'a Gauge,
+    duration: Option<&'a Durations>,
+    started: Instant,
+}
 
 impl Metrics {
     pub(super) fn register(registry: &mut Registry, store: &Arc<Store>) -> Self {
@@ -46,21 +62,27 @@ impl Metrics {
         }
         registry.register("failures", "Requests that failed", metrics.failures.clone());
         registry.register("load", "Appends, reads and fetches under way", metrics.load.clone());
+        for (name, help, Durations(histogram)) in [
+            ("read_duration_seconds", "Reads, from request to answer", &metrics.read_duration),
+            ("append_duration_seconds", "Appends, with any seal's sync", &metrics.append_duration),
+        ] {
+            registry.register(name, help, histogram.clone());
+        }
         registry.register_collector(Box::new(Holdings(Arc::downgrade(store))));
         store.metrics().register(registry);
         metrics
     }
 
     pub(super) fn begin(&self, operation: &Operation) -> Option<UnderWay<'_>> {
-        let (counter, is_load) = match operation {
-            Operation::Append(_) => (&self.appends, true),
-            Operation::Read(_) => (&self.reads, true),
-            other => (&self.other_requests, matches!(other, Operation::Fetch(_))),
+        let (counter, is_load, duration) = match operation {
+            Operation::Append(_) => (&self.appends, true, Some(&self.append_duration)),
+            Operation::Read(_) => (&self.reads, true, Some(&self.read_duration)),
+            other => (&self.other_requests, matches!(other, Operation::Fetch(_)), None),
         };
         counter.inc();
         is_load.then(|| {
             self.load.inc();
-            UnderWay(&self.load)
+            UnderWay { load: &self.load, duration, started: Instant::now() }
         })
     }
 
@@ -75,7 +97,10 @@ impl Metrics {
 
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
-        self.0.dec();
+        self.load.dec();
+        if let Some(Durations(histogram)) = self.duration {
+            histogram.observe(self.started.elapsed().as_secs_f64());
+        }
     }
 }
 

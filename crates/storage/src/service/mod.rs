@@ -134,7 +134,10 @@ impl Service for StorageService {
             Err(error) => (0, Err(Error::new(ErrorKind::Invalid, error.to_string()))),
         };
         match outcome {
-            Ok(()) => stream.finish(Code::OK, Bytes::new()),
+            Ok(()) => {
+                tracing::debug!(request = format_args!("{id:016x}"), "served a request");
+                stream.finish(Code::OK, Bytes::new());
+            }
             Err(error) => {
                 tracing::debug!(request = format_args!("{id:016x}"), %error, "request failed");
                 self.metrics.count_failure(error.kind);

@@ -1,0 +1,143 @@
+//! The little that a request records about itself, and what follows from it.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use keelhaul_model::object::request::Operation;
+use keelhaul_mux::{Account, StreamLook};
+use keelhaul_replicas::Waits;
+
+use crate::metrics::Kind;
+use crate::view::Wait;
+
+/// Names can be long, and this copy is not charged to the budget.
+const MAX_SHOWN_NAME_BYTES: usize = 96;
+
+/// Only the request's own task writes to it.
+pub(crate) struct Activity {
+    pub(super) id: u64,
+    pub(super) kind: Kind,
+    pub(super) object: String,
+    pub(crate) started: Instant,
+    pub(crate) waits: Waits,
+    /// A download's, from when the catalog has said where its bytes are.
+    account: OnceLock<Account>,
+    moved_bytes: AtomicU64,
+    /// Since `started`.
+    moved_at_ms: AtomicU64,
+}
+
+impl Activity {
+    pub(crate) fn new(id: u64, operation: Option<&Operation>) -> Self {
+        let object = |bucket: &str, name: &str| [shorten(bucket), "/", shorten(name)].concat();
+        Self {
+            id,
+            kind: operation.map_or(Kind::Rejected, Kind::of),
+            object: match operation {
+                Some(Operation::Put(put)) => object(&put.bucket, &put.name),
+                Some(Operation::Get(get)) => object(&get.bucket, &get.name),
+                Some(Operation::Head(head)) => object(&head.bucket, &head.name),
+                Some(Operation::Delete(delete)) => object(&delete.bucket, &delete.name),
+                _ => String::new(),
+            },
+            started: Instant::now(),
+            waits: Waits::default(),
+            account: OnceLock::new(),
+            moved_bytes: AtomicU64::new(0),
+            moved_at_ms: AtomicU64::new(0),
+        }
+    }
+
+    pub(crate) fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// A download has found its object, and will read it into pages of `account`.
+    pub(crate) fn located(&self, account: &Account) {
+        self.account.get_or_init(|| account.clone());
+    }
+
+    /// So many more bytes have come from the client, or been queued for it.
+    pub(crate) fn moved(&self, bytes: u64) {
+        self.moved_bytes.store(self.moved_bytes() + bytes, Relaxed);
+        self.moved_at_ms.store(self.started.elapsed().as_millis() as u64, Relaxed);
+    }
+
+    pub(crate) fn moved_bytes(&self) -> u64 {
+        self.moved_bytes.load(Relaxed)
+    }
+
+    pub(super) fn moved_at(&self) -> Instant {
+        self.started + Duration::from_millis(self.moved_at_ms.load(Relaxed))
+    }
+
+    pub(super) fn sending_pages(&self) -> u32 {
+        self.account.get().map_or(0, Account::held)
+    }
+
+    /// What the stream is waiting for, given that it is not a storage node.
+    pub(super) fn wait(&self, stream: &StreamLook, memory_is_short: bool) -> Wait {
+        let is_download = self.account.get().is_some();
+        let takes_blocks =
+            matches!(self.kind, Kind::Put) && !stream.peer_has_ended && stream.unread == 0;
+        if takes_blocks {
+            if stream.peer_lacks_credit { Wait::Credit } else { Wait::Client }
+        } else if stream.queued > 0 && stream.credit > 0 {
+            Wait::Network
+        } else if stream.queued > 0 || is_download && stream.credit == 0 {
+            Wait::Client
+        } else if is_download {
+            if memory_is_short { Wait::Credit } else { Wait::Cpu }
+        } else {
+            // All that is left: a lookup, a commit, or an operation that moves no object.
+            Wait::Catalog
+        }
+    }
+}
+
+fn shorten(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_SHOWN_NAME_BYTES)]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use keelhaul_mux::Budget;
+
+    use super::*;
+
+    fn wait(activity: &Activity, change: fn(&mut StreamLook)) -> Wait {
+        let mut stream = StreamLook {
+            label: Arc::new(()),
+            receiving_pages: 0,
+            unread: 0,
+            peer_lacks_credit: false,
+            peer_has_ended: false,
+            credit: 0,
+            queued: 0,
+        };
+        change(&mut stream);
+        activity.wait(&stream, true)
+    }
+
+    #[test]
+    fn an_upload_blames_its_client_only_if_that_could_send() {
+        let put = Activity::new(1, Some(&Operation::Put(Default::default())));
+        assert_eq!(wait(&put, |_| {}), Wait::Client);
+        assert_eq!(wait(&put, |stream| stream.peer_lacks_credit = true), Wait::Credit);
+        assert_eq!(wait(&put, |stream| stream.peer_has_ended = true), Wait::Catalog);
+    }
+
+    #[test]
+    fn a_download_blames_its_client_only_if_that_gives_no_credit() {
+        let get = Activity::new(1, Some(&Operation::Get(Default::default())));
+        assert_eq!(wait(&get, |_| {}), Wait::Catalog);
+        get.located(&Budget::new(1 << 20).account("farm"));
+        assert_eq!(wait(&get, |_| {}), Wait::Client);
+        assert_eq!(wait(&get, |stream| stream.credit = 4), Wait::Credit);
+        assert_eq!(wait(&get, |stream| (stream.credit, stream.queued) = (4, 2)), Wait::Network);
+    }
+}

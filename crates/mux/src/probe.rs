@@ -1,0 +1,65 @@
+//! Looking into a served connection, for operators. Nothing is kept up for the purpose: a look
+//! reads the state that the connection runs on, so it costs nothing while nobody looks.
+
+use std::any::Any;
+use std::sync::{Arc, Weak};
+
+use crate::Stream;
+use crate::state::Shared;
+
+/// What a service knows about a stream, and wants back when it looks.
+pub type Label = Arc<dyn Any + Send + Sync>;
+
+/// A way to look into a connection, which does not keep it alive.
+#[derive(Clone, Debug)]
+pub struct Probe(pub(crate) Weak<Shared>);
+
+/// A connection at one instant.
+#[derive(Debug)]
+pub struct ConnectionLook {
+    /// The pages of its streams and of its opening allowance.
+    pub pages: u32,
+    /// Those of its open streams that have a label.
+    pub streams: Vec<StreamLook>,
+}
+
+/// A stream at one instant. Counts are of blocks.
+#[derive(Debug)]
+pub struct StreamLook {
+    /// From [`Stream::set_label`].
+    pub label: Label,
+    /// The pages behind the peer's credit, and behind its blocks until they are dropped.
+    pub receiving_pages: u32,
+    /// Arrived, and not taken.
+    pub unread: u32,
+    /// The peer has asked for credit, and has none.
+    pub peer_lacks_credit: bool,
+    /// The peer's end mark has come.
+    pub peer_has_ended: bool,
+    /// What the peer has allowed us to send.
+    pub credit: u64,
+    /// Waiting for that credit, or for the socket.
+    pub queued: u32,
+}
+
+impl Probe {
+    /// `None` once the connection has ended. It holds the connection's lock for one pass over
+    /// its streams.
+    pub fn look(&self) -> Option<ConnectionLook> {
+        let shared = self.0.upgrade()?;
+        let streams = shared.with(|state| state.look())?;
+        Some(ConnectionLook { pages: shared.account.held(), streams })
+    }
+
+    /// Whether the connection and all its streams are gone.
+    pub fn is_dead(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
+impl Stream {
+    /// Makes the stream visible to its connection's [`Probe`].
+    pub fn set_label(&self, label: Label) {
+        self.shared.with(|state| state.set_label(self.id, label));
+    }
+}

@@ -1,0 +1,32 @@
+//! What a [`Probe`](crate::Probe) sees.
+
+use keelhaul_wire::StreamId;
+
+use super::State;
+use super::entry::Entry;
+use crate::probe::{Label, StreamLook};
+
+impl State {
+    pub(crate) fn set_label(&mut self, id: StreamId, label: Label) {
+        if let Some(entry) = self.streams.get_mut(&id) {
+            entry.label = Some(label);
+        }
+    }
+
+    pub(crate) fn look(&self) -> Option<Vec<StreamLook>> {
+        let look = |(&id, entry): (&StreamId, &Entry)| {
+            let window = entry.window.as_ref();
+            Some(StreamLook {
+                label: entry.label.clone()?,
+                receiving_pages: window.map_or(0, |window| window.account().held()),
+                unread: entry.unread(),
+                peer_lacks_credit: window.is_some_and(|window| window.wanted > 0)
+                    && self.wire.promised(id) == 0,
+                peer_has_ended: entry.trailer.is_some(),
+                credit: self.wire.credit(id),
+                queued: self.wire.queued(id),
+            })
+        };
+        self.loss.is_none().then(|| self.streams.iter().filter_map(look).collect())
+    }
+}
