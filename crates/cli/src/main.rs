@@ -7,6 +7,7 @@ mod exit;
 mod local;
 mod remote;
 mod runtime;
+mod watch;
 
 use std::process::ExitCode;
 

@@ -16,7 +16,9 @@ mod s3;
 mod serve;
 mod server;
 mod stat;
+mod status_page;
 mod token;
+mod top;
 
 use clap::Subcommand;
 use tracing::Level;
@@ -48,6 +50,10 @@ pub(crate) enum Command {
     Presign(presign::Args),
     /// Look after a cluster
     Admin(admin::Args),
+    /// Watch the cluster: where its memory has gone, and what its streams wait for
+    Top(top::Args),
+    /// Serve the same as a web page, and print its link
+    StatusPage(status_page::Args),
     /// Run a workload, check every byte, and report
     Bench(bench::Args),
     /// Run a whole store in one process, with one copy of each object
@@ -82,6 +88,8 @@ impl Command {
             Self::S3(args) => runtime::block_on(None, s3::run(args)),
             Self::Presign(args) => presign::run(&args),
             Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),
+            Self::Top(args) => runtime::block_on(Some(1), top::run(args)),
+            Self::StatusPage(args) => runtime::block_on(Some(1), status_page::run(args)),
             Self::Bench(args) => bench::run(args),
             Self::Serve(args) => serve::run(&args),
             Self::Cluster(command) => cluster::run(command),

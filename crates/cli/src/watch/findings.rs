@@ -1,0 +1,143 @@
+//! Says in words what an operator would otherwise have to read out of the tables.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use keelhaul_gateway::view::{Tally, Wait};
+use serde::Serialize;
+
+use super::picture::{On, Picture};
+use super::words::{self, bytes, count, time};
+
+/// The most findings of one kind. In an outage, the first few say it all.
+const MOST: usize = 3;
+
+/// A disk is slow if it takes this long, and this many times as long as the typical one.
+const SLOW_MS: f64 = 100.0;
+const SLOW_FACTOR: f64 = 5.0;
+
+/// A wait for the cluster that is worth a mention.
+const LONG_WAIT_MS: u64 = 1000;
+
+#[derive(Serialize)]
+pub(super) struct Finding {
+    pub(super) kind: &'static str,
+    /// A node's name or a client's, if it is down to one.
+    pub(super) culprit: Option<String>,
+    pub(super) text: String,
+}
+
+/// The cluster's own troubles come before its clients'.
+pub(super) fn draw(picture: &Picture) -> Vec<Finding> {
+    let kinds = [unhealthy, silent_gateways, slow_disks, long_waits, short_memory, stalled_clients];
+    kinds.into_iter().flat_map(|kind| kind(picture).into_iter().take(MOST)).collect()
+}
+
+fn finding(kind: &'static str, culprit: Option<&str>, text: String) -> Finding {
+    Finding { kind, culprit: culprit.map(str::to_owned), text }
+}
+
+fn unhealthy(picture: &Picture) -> Vec<Finding> {
+    let problems = picture.cluster.problems.iter();
+    problems.map(|problem| finding("unhealthy", None, problem.clone())).collect()
+}
+
+fn silent_gateways(picture: &Picture) -> Vec<Finding> {
+    let silent = picture.gateways.iter().filter_map(|it| Some((&it.name, it.problem.as_ref()?)));
+    let tell = |(name, problem): (&String, _)| {
+        finding("silent gateway", Some(name), format!("is missing from these figures: {problem}"))
+    };
+    silent.map(tell).collect()
+}
+
+fn slow_disks(picture: &Picture) -> Vec<Finding> {
+    let (typical, mut findings) = (picture.typical_disk_ms, Vec::new());
+    for disk in &picture.disks {
+        if disk.latency_ms() >= SLOW_MS.max(SLOW_FACTOR * typical) {
+            let call = if disk.write_ms >= disk.read_ms { "write" } else { "read" };
+            let (took, typical) = (time(disk.latency_ms()), time(typical));
+            let mut text = format!("takes {took} over a {call}; the typical node takes {typical}");
+            if disk.waiting > 0 {
+                text += &format!(". It holds up {}", count(disk.waiting, "stream"));
+            }
+            findings.push(finding("slow disk", Some(&disk.name), text));
+        }
+    }
+    if typical >= 2.5 * SLOW_MS {
+        let text = format!("even the typical storage node takes {} over a call", time(typical));
+        findings.push(finding("slow storage", None, text));
+    }
+    findings
+}
+
+fn long_waits(picture: &Picture) -> Vec<Finding> {
+    // A list, or the joining of many parts, may rightly take long.
+    let lookups = picture.streams.iter().filter(|On { it, .. }| {
+        it.waiting_for == Wait::Catalog && !it.object.is_empty() && it.waited_ms >= LONG_WAIT_MS
+    });
+    let tell = |longest: u64| {
+        let streams = count(picture.total.waiting_for(Wait::Catalog), "stream");
+        let text = format!("holds up {streams}, for up to {}", time(longest as f64));
+        finding("slow catalog", None, text)
+    };
+    lookups.map(|on| on.it.waited_ms).max().map(tell).into_iter().collect()
+}
+
+fn short_memory(picture: &Picture) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    for gateway in picture.gateways.iter().filter(|gateway| gateway.memory.waiters > 0) {
+        let mut text = format!("has {} in line for memory", gateway.memory.waiters);
+        if let Some(tenant) = gateway.tenants.first() {
+            let held = bytes(tenant.tally.memory_bytes as f64);
+            text += &format!("; tenant {} holds the most, {held}", tenant.name);
+        }
+        findings.push(finding("short of memory", Some(&gateway.name), text));
+    }
+    findings
+}
+
+/// A client has several connections, to several gateways, from one host.
+fn stalled_clients(picture: &Picture) -> Vec<Finding> {
+    let mut clients = BTreeMap::<_, Tally>::new();
+    for On { it, .. } in picture.connections.iter().filter(|on| on.it.tally.stalled > 0) {
+        let host = it.client.address.rsplit_once(':').map_or("", |(host, _)| host);
+        clients.entry((words::client(&it.client), host)).or_default().add(&it.tally);
+    }
+    let mut clients: Vec<_> = clients.into_iter().collect();
+    clients.sort_by_key(|(_, tally)| Reverse(tally.stalled));
+    let tell = |((name, host), tally): ((String, _), Tally)| {
+        let (streams, held) = (count(tally.streams, "stream"), bytes(tally.memory_bytes as f64));
+        let text = format!(
+            "at {host} has stopped moving {} of {streams}, and holds {held}",
+            tally.stalled
+        );
+        finding("stalled client", Some(&name), text)
+    };
+    clients.into_iter().map(tell).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_gateway::view::{Disk, View};
+
+    use super::super::picture::Report;
+    use super::*;
+
+    /// The culprits when three gateways find that one disk takes so long, and the rest `typical`.
+    fn culprits(latencies: [f64; 3], typical_disk_ms: f64) -> Vec<Option<String>> {
+        let view = |ms| {
+            let disks = vec![Disk { name: "one".into(), write_ms: Some(ms), ..Disk::default() }];
+            (String::new(), Ok(View { disks, typical_disk_ms, ..View::default() }))
+        };
+        let picture = Picture::new(Report::default(), latencies.map(view).into());
+        picture.findings.into_iter().map(|finding| finding.culprit).collect()
+    }
+
+    #[test]
+    fn a_disk_is_blamed_only_if_it_alone_is_slow_and_for_most_gateways() {
+        assert_eq!(culprits([900.0, 800.0, 3.0], 4.0), [Some("one".to_owned())]);
+        assert_eq!(culprits([900.0, 3.0, 3.0], 4.0), []);
+        assert_eq!(culprits([30.0; 3], 1.0), []);
+        assert_eq!(culprits([900.0; 3], 700.0), [None]);
+    }
+}

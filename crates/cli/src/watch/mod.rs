@@ -1,0 +1,115 @@
+//! What `keelhaul top` and the status page share: asking the cluster, and making sense of it.
+//!
+//! Whoever watches asks each gateway itself. So no node works for a watcher who has left, and the
+//! gateways can still be seen when the keepers or the catalog are the trouble.
+
+mod findings;
+pub(crate) mod page;
+mod picture;
+pub(crate) mod screen;
+pub(crate) mod terminal;
+mod words;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::{FutureExt, StreamExt};
+use keelhaul_client::{Client, Config, ErrorKind};
+use keelhaul_gateway::view::View;
+use tokio_util::task::AbortOnDropHandle;
+
+pub(crate) use self::picture::Picture;
+use self::picture::Report;
+
+/// A keeper's report asks something of every node, so it is fetched less often than the views.
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// A gateway that is silent for this long is shown as such, and holds up the others no longer.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(5);
+const PARALLEL_VIEWS: usize = 64;
+
+pub(crate) struct Watcher {
+    config: Config,
+    any_gateway: Client,
+    /// By address.
+    gateways: BTreeMap<String, Client>,
+    report: Report,
+    reported_at: Instant,
+    next_report: Option<AbortOnDropHandle<Report>>,
+}
+
+impl Watcher {
+    /// Fails unless the cluster answers, and takes the token for an admin's.
+    pub(crate) async fn start(config: Config) -> anyhow::Result<Self> {
+        let config = Config { connections: 1, ..config };
+        let any_gateway = Client::new(config.clone())?;
+        let report = fetch_report(&any_gateway).await?;
+        let (gateways, reported_at) = (BTreeMap::new(), Instant::now());
+        Ok(Self { config, any_gateway, gateways, report, reported_at, next_report: None })
+    }
+
+    /// The cluster now. It lists only the connections and streams in which `text` occurs.
+    pub(crate) async fn look(&mut self, text: &str) -> anyhow::Result<Picture> {
+        self.refresh_report().await;
+        self.follow_gateways()?;
+        let ask = |(address, client): (String, Client)| {
+            let text = text.to_owned();
+            async move { (address, fetch_view(&client, &text).await) }
+        };
+        let views = futures::stream::iter(self.gateways.clone()).map(ask);
+        let views = views.buffer_unordered(PARALLEL_VIEWS).collect().await;
+        Ok(Picture::new(self.report.clone(), views))
+    }
+
+    /// A report can take many seconds when a node is in trouble, so the last one serves meanwhile,
+    /// unless it is left over from a watcher who went away.
+    async fn refresh_report(&mut self) {
+        let age = self.reported_at.elapsed();
+        if age < REPORT_EVERY {
+            return;
+        }
+        if age > 6 * REPORT_EVERY {
+            self.next_report = None;
+        }
+        let client = self.any_gateway.clone();
+        let fetch = async move { fetch_report(&client).await.unwrap_or_else(Report::missing) };
+        let next =
+            self.next_report.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(fetch)));
+        let fetched = if age > 6 * REPORT_EVERY { Some(next.await) } else { next.now_or_never() };
+        if let Some(report) = fetched {
+            self.report = report.unwrap_or_else(|error| Report::missing(error.into()));
+            (self.reported_at, self.next_report) = (Instant::now(), None);
+        }
+    }
+
+    /// The keeper says which gateways there are. Without one, they are those known before, or
+    /// else those of the config.
+    fn follow_gateways(&mut self) -> anyhow::Result<()> {
+        let listed = self.report.nodes.iter().filter(|node| node.role == "gateway");
+        let mut addresses: Vec<_> = listed.map(|node| node.address.clone()).collect();
+        if addresses.is_empty() && self.gateways.is_empty() {
+            addresses.clone_from(&self.config.gateways);
+        }
+        if !addresses.is_empty() {
+            self.gateways.retain(|address, _| addresses.contains(address));
+        }
+        for address in addresses {
+            if !self.gateways.contains_key(&address) {
+                let (gateways, config) = (vec![address.clone()], self.config.clone());
+                let client = Client::new(Config { gateways, discover: false, ..config })?;
+                self.gateways.insert(address, client);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn fetch_report(client: &Client) -> anyhow::Result<Report> {
+    serde_json::from_str(&client.admin_status().await?).context("the status is not understood")
+}
+
+async fn fetch_view(client: &Client, text: &str) -> anyhow::Result<View> {
+    let json = tokio::time::timeout(VIEW_TIMEOUT, client.admin_view(text)).await;
+    let json = json.map_err(|_| ErrorKind::TimedOut)??;
+    serde_json::from_slice(&json).context("its view is not understood")
+}

@@ -1,0 +1,238 @@
+//! A [`Picture`] as lines of text.
+
+use keelhaul_gateway::view::{Tally, Wait};
+
+use super::picture::{On, Picture, Rates};
+use super::words::{self, bytes, time};
+use crate::remote::output::printable;
+
+/// Clients choose their own names, and must not push the columns after them off the screen.
+const MAX_CELL_CHARS: usize = 40;
+const SPARK_SECONDS: usize = 60;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tone {
+    Plain,
+    Heading,
+    Good,
+    Bad,
+}
+
+pub(crate) type Line = (Tone, String);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Section {
+    Gateways,
+    Disks,
+    Tenants,
+    Connections,
+    Streams,
+    Nodes,
+}
+
+impl Section {
+    /// The nodes are too many, and too dull while they are up, to share a screen.
+    pub(crate) const OVERVIEW: [Self; 5] =
+        [Self::Gateways, Self::Disks, Self::Tenants, Self::Connections, Self::Streams];
+}
+
+/// The summary, and then `sections`, which share what is left of `height` lines.
+pub(crate) fn draw(picture: &Picture, sections: &[Section], height: usize) -> Vec<Line> {
+    let mut lines = summary(picture);
+    let tables: Vec<_> = sections.iter().map(|section| table(picture, *section)).collect();
+    let room = height.saturating_sub(lines.len());
+    let needs = |rows: usize| tables.iter().map(|it| 1 + it.len().min(1 + rows)).sum::<usize>();
+    let longest = tables.iter().map(Vec::len).max().unwrap_or(0);
+    let rows = (1..longest).take_while(|rows| needs(*rows) <= room).last().unwrap_or(1);
+    for table in &tables {
+        lines.push((Tone::Plain, String::new()));
+        lines.extend(align(&table[..table.len().min(1 + rows)]));
+    }
+    lines.truncate(height);
+    lines
+}
+
+fn summary(picture: &Picture) -> Vec<Line> {
+    let Picture { cluster, total, now, .. } = picture;
+    let up = cluster.nodes.iter().filter(|node| node.up).count();
+    let used: u64 = cluster.nodes.iter().map(|node| node.used_bytes).sum();
+    let capacity: u64 = cluster.nodes.iter().map(|node| node.capacity_bytes).sum();
+    let (tone, verdict) =
+        if cluster.healthy { (Tone::Good, "healthy") } else { (Tone::Bad, "NOT HEALTHY") };
+    let state = format!(
+        "{verdict}   {up} of {} nodes up   {} of {} used   {} chunks to repair   {} groups moving",
+        cluster.nodes.len(),
+        bytes(used as f64),
+        bytes(capacity as f64),
+        cluster.under_replicated_chunks,
+        cluster.moving_groups,
+    );
+    let trend = |name: &str, figure: String, value: fn(&Rates) -> f64| {
+        (Tone::Plain, format!("{name:<14}{figure:>10}  {}", spark(&picture.history, value)))
+    };
+    let load = format!(
+        "{:.0} requests/s, {:.0} failing   {} connections   {} streams, waiting for: {}",
+        now.requests,
+        now.failures,
+        total.connections,
+        total.streams,
+        waits(total),
+    );
+    let mut lines = vec![
+        (tone, state),
+        (Tone::Plain, load),
+        trend("downloads", rate(now.downloaded_bytes), |it| it.downloaded_bytes),
+        trend("uploads", rate(now.uploaded_bytes), |it| it.uploaded_bytes),
+        trend("small get p99", latency(now.get_p99_ms), |it| it.get_p99_ms.unwrap_or(0.0)),
+        trend("small put p99", latency(now.put_p99_ms), |it| it.put_p99_ms.unwrap_or(0.0)),
+    ];
+    if !picture.findings.is_empty() {
+        lines.push((Tone::Plain, String::new()));
+    }
+    lines.extend(picture.findings.iter().map(|finding| {
+        let culprit = finding.culprit.as_ref().map_or(String::new(), |name| format!("{name} "));
+        let text = format!("! {}: {culprit}{}", finding.kind, finding.text);
+        (Tone::Bad, printable(&text).into_owned())
+    }));
+    lines
+}
+
+type Row = (Tone, Vec<String>);
+
+fn row(is_bad: bool, cells: &[&dyn ToString]) -> Row {
+    (if is_bad { Tone::Bad } else { Tone::Plain }, cells.iter().map(|it| it.to_string()).collect())
+}
+
+/// A heading and its rows. A column whose title begins with `>` is set flush right.
+fn table(picture: &Picture, section: Section) -> Vec<Row> {
+    let (titles, rows) = match section {
+        Section::Gateways => gateways(picture),
+        Section::Disks => disks(picture),
+        Section::Tenants => tenants(picture),
+        Section::Connections => connections(picture),
+        Section::Streams => streams(picture),
+        Section::Nodes => nodes(picture),
+    };
+    [vec![(Tone::Heading, titles.split('|').map(str::to_owned).collect())], rows].concat()
+}
+
+type Table = (&'static str, Vec<Row>);
+
+fn gateways(picture: &Picture) -> Table {
+    let rows = picture.gateways.iter().map(|gateway| {
+        let (memory, now) = (gateway.memory, &gateway.now);
+        let [data, credit, overhead, limit] =
+            [memory.data_bytes, memory.credit_bytes, memory.overhead_bytes, memory.limit_bytes]
+                .map(size);
+        let (down, up) = (rate(now.downloaded_bytes), rate(now.uploaded_bytes));
+        let state = gateway.problem.clone().unwrap_or_else(|| waits(&gateway.tally));
+        let (name, streams) = (&gateway.name, gateway.tally.streams);
+        let is_bad = gateway.problem.is_some() || memory.waiters > 0;
+        row(is_bad, &[name, &data, &credit, &overhead, &limit, &down, &up, &streams, &state])
+    });
+    ("GATEWAY|>DATA|>CREDIT|>OVERHEAD|>BUDGET|>DOWN|>UP|>STREAMS|WAITING FOR", rows.collect())
+}
+
+fn disks(picture: &Picture) -> Table {
+    let rows = picture.disks.iter().map(|disk| {
+        let is_blamed = picture.findings.iter().any(|it| it.culprit.as_ref() == Some(&disk.name));
+        row(
+            is_blamed,
+            &[&disk.name, &latency(disk.read_ms), &latency(disk.write_ms), &disk.waiting],
+        )
+    });
+    ("DISK|>READ|>WRITE|>HOLDS UP", rows.collect())
+}
+
+fn tenants(picture: &Picture) -> Table {
+    let rows = picture.tenants.iter().map(|tenant| {
+        let Tally { connections, streams, stalled, memory_bytes, .. } = &tenant.tally;
+        let (memory, waits) = (size(*memory_bytes), waits(&tenant.tally));
+        row(false, &[&tenant.name, &memory, connections, streams, stalled, &waits])
+    });
+    ("TENANT|>MEMORY|>CONNECTIONS|>STREAMS|>STALLED|WAITING FOR", rows.collect())
+}
+
+fn connections(picture: &Picture) -> Table {
+    let rows = picture.connections.iter().map(|On { gateway, it }| {
+        let Tally { streams, stalled, memory_bytes, .. } = &it.tally;
+        let (name, from) = (words::client(&it.client), &it.client.address);
+        let (memory, waits) = (size(*memory_bytes), waits(&it.tally));
+        row(*stalled > 0, &[&name, from, gateway, &memory, streams, stalled, &waits])
+    });
+    ("CONNECTION|FROM|TO|>MEMORY|>STREAMS|>STALLED|WAITING FOR", rows.collect())
+}
+
+fn streams(picture: &Picture) -> Table {
+    let rows = picture.streams.iter().map(|On { it, .. }| {
+        let what = format!("{} {}", it.operation, it.object);
+        let wait = match &it.disk {
+            Some(disk) => format!("disk {disk}"),
+            None => it.waiting_for.name().to_owned(),
+        };
+        let (memory, moved) = (size(it.memory_bytes), size(it.moved_bytes));
+        let (client, waited) = (words::client(&it.client), time(it.waited_ms as f64));
+        row(it.stalled, &[&what, &client, &memory, &moved, &wait, &waited, &it.request])
+    });
+    ("STREAM|CLIENT|>MEMORY|>MOVED|WAITING FOR|>SINCE|REQUEST", rows.collect())
+}
+
+fn nodes(picture: &Picture) -> Table {
+    let rows = picture.cluster.nodes.iter().map(|node| {
+        let [used, capacity] = [node.used_bytes, node.capacity_bytes]
+            .map(|amount| if node.capacity_bytes > 0 { size(amount) } else { String::new() });
+        let state = node.problem.as_deref().unwrap_or("up");
+        row(
+            node.problem.is_some(),
+            &[&node.name, &node.role, &node.address, &used, &capacity, &state],
+        )
+    });
+    ("NODE|ROLE|ADDRESS|>USED|>CAPACITY|STATE", rows.collect())
+}
+
+fn align(rows: &[Row]) -> Vec<Line> {
+    let titles = &rows[0].1;
+    let cell = |(tone, cells): &Row, column: usize| {
+        let text = &cells[column];
+        printable(if *tone == Tone::Heading { text.trim_start_matches('>') } else { text })
+            .into_owned()
+    };
+    let mut lines: Vec<_> = rows.iter().map(|(tone, _)| (*tone, String::new())).collect();
+    for (column, title) in titles.iter().enumerate() {
+        let widest = rows.iter().map(|row| cell(row, column).chars().count()).max().unwrap_or(0);
+        let width = if column + 1 < titles.len() { widest.min(MAX_CELL_CHARS) } else { widest };
+        for (row, (_, line)) in rows.iter().zip(&mut lines) {
+            let text = cell(row, column);
+            *line += &match title.starts_with('>') {
+                true => format!("{text:>width$}  "),
+                false => format!("{text:<width$.width$}  "),
+            };
+        }
+    }
+    lines
+}
+
+fn waits(tally: &Tally) -> String {
+    let wait = |(wait, count): (&Wait, &u64)| format!("{} {count}", wait.name());
+    let waits: Vec<_> = tally.waiting.iter().map(wait).collect();
+    if waits.is_empty() { "-".to_owned() } else { waits.join(", ") }
+}
+
+fn spark(history: &[Rates], value: fn(&Rates) -> f64) -> String {
+    const BARS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
+    let values = history[history.len().saturating_sub(SPARK_SECONDS)..].iter().map(value);
+    let highest = values.clone().fold(f64::MIN_POSITIVE, f64::max);
+    values.map(|value| BARS[((value / highest * 8.0).ceil() as usize).min(8)]).collect()
+}
+
+fn size(amount: u64) -> String {
+    bytes(amount as f64)
+}
+
+fn rate(bytes_a_second: f64) -> String {
+    format!("{}/s", bytes(bytes_a_second))
+}
+
+fn latency(milliseconds: Option<f64>) -> String {
+    milliseconds.map_or_else(|| "-".to_owned(), time)
+}
