@@ -10,7 +10,7 @@ use keelhaul_model::{Error, ErrorKind};
 use tokio::time::{Instant, timeout_at};
 
 use crate::node::Node;
-use crate::{REQUEST_TIMEOUT, Replicas};
+use crate::{REQUEST_TIMEOUT, Replicas, waits};
 
 /// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds.
 const MIN_MARGIN: Duration = Duration::from_millis(2);
@@ -66,7 +66,10 @@ impl Replicas {
             return Err(failure.map_or_else(too_few, |error| *error));
         }
 
-        waiting.iter().for_each(|node| node.writes.was_late());
+        for node in &waiting {
+            node.writes.was_late();
+            waits::excuse(node.id);
+        }
         let mut expected = synced;
         if !waiting.is_empty() && !terms.late_patience.is_zero() {
             expected += waiting.len();

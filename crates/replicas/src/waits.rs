@@ -34,6 +34,11 @@ impl Waits {
     }
 }
 
+/// The running request goes on without this node's answers, although its calls may stay open.
+pub(crate) fn excuse(node: u32) {
+    let _ = CURRENT.try_with(|waits| waits.0.lock().retain(|(_, called)| *called != node));
+}
+
 /// A moving average of how long a node's calls take. A race only loses a sample.
 #[derive(Default)]
 pub(crate) struct Latency {

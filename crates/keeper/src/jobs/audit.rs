@@ -40,6 +40,7 @@ impl Job for Audit {
         let survey = &self.observations.next().await.survey;
         let disk =
             |node: &StorageNode| survey.status(node.id).map_or(node.disk_id, |it| it.disk_id);
+        keeper.metrics.lost_chunks.set(survey.map.lost_chunks as i64);
         let (nodes, mut lost) = (&survey.map.storage_nodes, survey.map.lost_chunks);
         if lost == 0 && nodes.iter().all(|node| disk(node) == node.disk_id) {
             return Ok(Duration::ZERO);
