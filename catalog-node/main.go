@@ -17,6 +17,7 @@ import (
 	"keelhaul/catalog-node/internal/config"
 	"keelhaul/catalog-node/internal/datadir"
 	"keelhaul/catalog-node/internal/member"
+	"keelhaul/catalog-node/internal/trust"
 )
 
 // A second thread keeps heartbeats and reads from queueing behind a long apply.
@@ -27,27 +28,36 @@ const defaultThreads = 2
 func main() {
 	path := flag.String("config", "", "the member's TOML `file`")
 	create := flag.Bool("create", false, "format data_dir for a shard that has never run, and exit")
+	check := flag.Bool("check", false, "check the config and the keys that it names, and exit")
 	flag.Parse()
 	if *path == "" || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
-	if err := run(*path, *create); err != nil {
+	if err := run(*path, *create, *check); err != nil {
 		fmt.Fprintln(os.Stderr, "keelhaul-catalog:", err)
 		os.Exit(1)
 	}
 }
 
-func run(path string, create bool) error {
+func run(path string, create, check bool) error {
 	cfg, err := config.Load(path)
 	if err != nil {
+		return err
+	}
+	if check {
+		_, err := trust.Load(cfg)
 		return err
 	}
 	if create {
 		return datadir.Create(cfg.DataDir, member.Owner(cfg))
 	}
 
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", cfg.Name))
+	var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+	if os.Getenv("KEELHAUL_LOG_FORMAT") == "json" {
+		logs = slog.NewJSONHandler(os.Stderr, nil)
+	}
+	slog.SetDefault(slog.New(logs).With("member", cfg.Name))
 	runtime.GOMAXPROCS(cmp.Or(cfg.Threads, min(defaultThreads, runtime.GOMAXPROCS(0))))
 	// etcd's dialer would send the shard's own traffic through a web proxy.
 	os.Unsetenv("HTTPS_PROXY")

@@ -23,6 +23,14 @@ pub(crate) fn build_catalog() {
     });
 }
 
+/// `keelhaul-catalog`, brought up to date.
+pub fn catalog_member() -> &'static Path {
+    static PATH: LazyLock<PathBuf> =
+        LazyLock::new(|| keelhaul().with_file_name("keelhaul-catalog"));
+    build_catalog();
+    &PATH
+}
+
 /// `keelhaul-check`, brought up to date.
 pub fn checker() -> &'static Path {
     static PATH: LazyLock<PathBuf> = LazyLock::new(|| {

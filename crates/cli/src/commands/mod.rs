@@ -105,6 +105,9 @@ impl Command {
     /// Servers tell what they do. Other commands keep standard error for what went wrong.
     pub(crate) fn log_level(&self) -> Level {
         match self {
+            Self::Gateway(args) | Self::Storage(args) | Self::Keeper(args) if args.check => {
+                Level::WARN
+            }
             Self::Serve(_) | Self::Gateway(_) | Self::Storage(_) | Self::Keeper(_) => Level::INFO,
             _ => Level::WARN,
         }

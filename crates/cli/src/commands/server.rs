@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use keelhaul_node::Shutdown;
+use anyhow::ensure;
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
-use serde::de::DeserializeOwned;
+use keelhaul_node::token::Verifier;
+use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown};
 
 use crate::runtime;
 
@@ -17,34 +18,47 @@ pub(crate) struct Args {
     /// Override one of its fields, such as `node.memory=2GiB`; may be repeated
     #[arg(long, value_name = "FIELD=VALUE")]
     set: Vec<Override>,
-    /// Check the config, and do not start
+    /// Check the config and the keys that it names, and do not start
     #[arg(long)]
-    check: bool,
+    pub(super) check: bool,
 }
 
 pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
-    run(args, |config: &keelhaul_gateway::Config| &config.node, keelhaul_gateway::run)
+    let config: keelhaul_gateway::Config = config::load(&args.config, &args.set)?;
+    if args.check {
+        config.check().map_err(keelhaul_gateway::Error::Config)?;
+        Verifier::load(&config.token_keys)?;
+        return check(config.node, &config.catalog, Role::Gateway);
+    }
+    run(config.node.threads, |shutdown| keelhaul_gateway::run(config, shutdown))
 }
 
 pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
-    run(args, |config: &keelhaul_storage::Config| &config.node, keelhaul_storage::run)
+    let config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
+    if args.check {
+        return check(config.node, &config.catalog, Role::Storage);
+    }
+    run(config.node.threads, |shutdown| keelhaul_storage::run(config, shutdown))
 }
 
 pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
-    run(args, |config: &keelhaul_keeper::Config| &config.node, keelhaul_keeper::run)
+    let config: keelhaul_keeper::Config = config::load(&args.config, &args.set)?;
+    if args.check {
+        return check(config.node, &config.catalog, Role::Keeper);
+    }
+    run(config.node.threads, |shutdown| keelhaul_keeper::run(config, shutdown))
 }
 
-fn run<C: DeserializeOwned, E: Into<anyhow::Error>>(
-    args: &Args,
-    node: fn(&C) -> &keelhaul_node::Config,
-    serve: impl AsyncFnOnce(C, Shutdown) -> Result<(), E>,
+/// Takes the first steps of a start, but binds no port and touches no data: the node may be running.
+fn check(node: Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<()> {
+    ensure!(!catalog.endpoints.is_empty(), "catalog.endpoints is empty");
+    let node = Config { metrics: None, ..node };
+    runtime::block_on(Some(1), async { Ok(Node::start(&node, role).await.map(drop)?) })
+}
+
+fn run<E: Into<anyhow::Error>>(
+    threads: Option<usize>,
+    serve: impl AsyncFnOnce(Shutdown) -> Result<(), E>,
 ) -> anyhow::Result<()> {
-    let config = config::load(&args.config, &args.set)?;
-    if args.check {
-        keelhaul_node::Pem::load(node(&config))?.holder()?;
-        return Ok(());
-    }
-    runtime::block_on(node(&config).threads, async {
-        serve(config, shutdown_on_signal()?).await.map_err(Into::into)
-    })
+    runtime::block_on(threads, async { serve(shutdown_on_signal()?).await.map_err(Into::into) })
 }

@@ -6,6 +6,7 @@
 //! DIR/token.pub  token.key    the authority for clients' tokens
 //! DIR/client.toml
 //! DIR/roster.json             which nodes there are, for `keelhaul admin apply`
+//! DIR/targets.json            where their metrics are, for Prometheus
 //! DIR/nodes/NAME/             all that one node needs; copy it to that node's machine
 //! ```
 
@@ -86,6 +87,7 @@ pub(crate) fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
         }
         update(&config_path(dir, &node.name), &config)?;
     }
+    update(&dir.join("targets.json"), &format!("{:#}\n", render::scrape_targets(topology)))?;
     write_client_config(topology, dir)
 }
 

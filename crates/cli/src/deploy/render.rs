@@ -112,6 +112,15 @@ pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
     roster
 }
 
+/// Every node's metrics, in the form of Prometheus's `file_sd_configs`.
+pub(super) fn scrape_targets(topology: &Topology) -> serde_json::Value {
+    let target = |node: &Node| {
+        let address = topology.machine(node).address(node.metrics_port());
+        serde_json::json!({"targets": [address], "labels": {"node": node.name, "role": node.role}})
+    };
+    topology.nodes.iter().map(target).collect()
+}
+
 fn shard_endpoints(topology: &Topology) -> Vec<Vec<String>> {
     let endpoints = |members: Vec<_>| members.into_iter().map(|m| topology.address(m)).collect();
     topology.shards().into_values().filter(|members| !members[0].drain).map(endpoints).collect()

@@ -1,0 +1,46 @@
+//! What an operator sees and deploys: `top`, the page, metrics, alerts, logs, and `deploy/`.
+
+mod browser;
+mod culprits;
+mod deploy;
+mod logs;
+mod prometheus;
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+/// A file or folder in `deploy/`.
+fn deployed(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(name)
+}
+
+/// Whether a program that `make test` installs is there. In CI, it must be.
+fn has(program: &str) -> bool {
+    let is_there = Command::new(program).arg("--version").output().is_ok();
+    if !is_there {
+        assert!(!std::env::var("CI").is_ok_and(|ci| ci == "true"), "{program} is not installed");
+        // Not `eprintln!`, which the harness hides when a test passes.
+        writeln!(io::stderr(), "LEFT OUT: the checks that need {program}").ok();
+    }
+    is_there
+}
+
+/// A process that ends with the test.
+struct Background(Child);
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+/// The body of a page at `address`, if it answers 200.
+fn http_get(address: &str, path: &str) -> Option<String> {
+    let mut socket = std::net::TcpStream::connect(address).ok()?;
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
+    let response = io::read_to_string(socket).ok()?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
+}
