@@ -1,6 +1,7 @@
 //! `keelhaul top`
 
 use std::io::{self, IsTerminal};
+use std::time::Duration;
 
 use keelhaul_model::units::Time;
 
@@ -10,6 +11,7 @@ use crate::watch::{Watcher, terminal};
 
 /// How many lines `--once` prints at most.
 const ONCE_LINES: usize = 100;
+const REPORT_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -35,6 +37,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     if !args.once && !args.json && io::stdout().is_terminal() {
         return terminal::run(watcher, &text, args.interval.0).await;
     }
+    watcher.await_report(REPORT_PATIENCE).await;
     let picture = watcher.look(&text).await?;
     if args.json {
         return Ok(output::line(serde_json::to_string(&picture)?)?);

@@ -14,9 +14,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_gateway::view::View;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::picture::Picture;
@@ -24,6 +25,8 @@ use self::picture::Report;
 
 /// A keeper's report asks something of every node, so it is fetched less often than the views.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
+const REPORT_LIFETIME: Duration = Duration::from_secs(60);
+const FIRST_REPORT_PATIENCE: Duration = Duration::from_millis(500);
 /// A gateway that is silent for this long is shown as such, and holds up the others no longer.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 const PARALLEL_VIEWS: usize = 64;
@@ -33,19 +36,32 @@ pub(crate) struct Watcher {
     any_gateway: Client,
     /// By address.
     gateways: BTreeMap<String, Client>,
-    report: Report,
-    reported_at: Instant,
-    next_report: Option<AbortOnDropHandle<Report>>,
+    /// With the time at which it came.
+    report: Option<(Report, Instant)>,
+    next_report: Option<AbortOnDropHandle<(Report, Instant)>>,
 }
 
 impl Watcher {
-    /// Fails unless the cluster answers, and takes the token for an admin's.
+    /// Fails unless a gateway answers, and takes the token for an admin's.
     pub(crate) async fn start(config: Config) -> anyhow::Result<Self> {
         let config = Config { connections: 1, ..config };
         let any_gateway = Client::new(config.clone())?;
-        let report = fetch_report(&any_gateway).await?;
-        let (gateways, reported_at) = (BTreeMap::new(), Instant::now());
-        Ok(Self { config, any_gateway, gateways, report, reported_at, next_report: None })
+        any_gateway.admin_view("").await?;
+        Ok(Self { config, any_gateway, gateways: BTreeMap::new(), report: None, next_report: None })
+    }
+
+    /// Gives the keeper's next report so long to come. It may take many seconds when a node is in
+    /// trouble, which is just when the gateways' views are wanted.
+    pub(crate) async fn await_report(&mut self, patience: Duration) {
+        let client = self.any_gateway.clone();
+        let fetch = async move {
+            (fetch_report(&client).await.unwrap_or_else(Report::missing), Instant::now())
+        };
+        let next =
+            self.next_report.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(fetch)));
+        if let Ok(fetched) = timeout(patience, next).await {
+            (self.report, self.next_report) = (fetched.ok(), None);
+        }
     }
 
     /// The cluster now. It lists only the connections and streams in which `text` occurs.
@@ -58,34 +74,26 @@ impl Watcher {
         };
         let views = futures::stream::iter(self.gateways.clone()).map(ask);
         let views = views.buffer_unordered(PARALLEL_VIEWS).collect().await;
-        Ok(Picture::new(self.report.clone(), views))
+        let report = self.report.clone().map_or_else(Report::awaited, |(report, _)| report);
+        Ok(Picture::new(report, views))
     }
 
-    /// A report can take many seconds when a node is in trouble, so the last one serves meanwhile,
-    /// unless it is left over from a watcher who went away.
     async fn refresh_report(&mut self) {
-        let age = self.reported_at.elapsed();
-        if age < REPORT_EVERY {
-            return;
+        if self.report.as_ref().is_some_and(|(_, at)| at.elapsed() >= REPORT_EVERY) {
+            self.await_report(Duration::ZERO).await;
         }
-        if age > 6 * REPORT_EVERY {
-            self.next_report = None;
-        }
-        let client = self.any_gateway.clone();
-        let fetch = async move { fetch_report(&client).await.unwrap_or_else(Report::missing) };
-        let next =
-            self.next_report.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(fetch)));
-        let fetched = if age > 6 * REPORT_EVERY { Some(next.await) } else { next.now_or_never() };
-        if let Some(report) = fetched {
-            self.report = report.unwrap_or_else(|error| Report::missing(error.into()));
-            (self.reported_at, self.next_report) = (Instant::now(), None);
+        // The page asks nothing while nobody looks, and must not greet the next with old news.
+        self.report.take_if(|(_, at)| at.elapsed() >= REPORT_LIFETIME);
+        if self.report.is_none() {
+            self.await_report(FIRST_REPORT_PATIENCE).await;
         }
     }
 
     /// The keeper says which gateways there are. Without one, they are those known before, or
     /// else those of the config.
     fn follow_gateways(&mut self) -> anyhow::Result<()> {
-        let listed = self.report.nodes.iter().filter(|node| node.role == "gateway");
+        let nodes = self.report.iter().flat_map(|(report, _)| &report.nodes);
+        let listed = nodes.filter(|node| node.role == "gateway");
         let mut addresses: Vec<_> = listed.map(|node| node.address.clone()).collect();
         if addresses.is_empty() && self.gateways.is_empty() {
             addresses.clone_from(&self.config.gateways);
@@ -109,7 +117,7 @@ async fn fetch_report(client: &Client) -> anyhow::Result<Report> {
 }
 
 async fn fetch_view(client: &Client, text: &str) -> anyhow::Result<View> {
-    let json = tokio::time::timeout(VIEW_TIMEOUT, client.admin_view(text)).await;
+    let json = timeout(VIEW_TIMEOUT, client.admin_view(text)).await;
     let json = json.map_err(|_| ErrorKind::TimedOut)??;
     serde_json::from_slice(&json).context("its view is not understood")
 }

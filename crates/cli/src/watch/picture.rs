@@ -36,6 +36,8 @@ pub(crate) struct Picture {
 #[derive(Clone, Default, Deserialize, Serialize)]
 #[serde(default)]
 pub(super) struct Report {
+    /// No keeper has answered yet, so the rest says nothing.
+    pub(super) awaited: bool,
     pub(super) healthy: bool,
     pub(super) problems: Vec<String>,
     pub(super) under_replicated_chunks: u64,
@@ -90,6 +92,10 @@ pub(super) struct Rates {
 }
 
 impl Report {
+    pub(super) fn awaited() -> Self {
+        Self { awaited: true, ..Self::default() }
+    }
+
     pub(super) fn missing(error: anyhow::Error) -> Self {
         Self { problems: vec![format!("there is no report: {error:#}")], ..Self::default() }
     }
@@ -200,10 +206,10 @@ impl Picture {
         self.gateways.sort_by_cached_key(|it| (it.problem.is_none(), by_name(&it.name)));
         self.tenants.sort_by_key(|tenant| Reverse(tenant.tally.memory_bytes));
         self.disks.sort_by(|a, b| b.latency_ms().total_cmp(&a.latency_ms()));
-        deal(&mut self.connections, |on| {
-            let tally = &on.it.tally;
-            (tally.stalled > 0, Reverse((tally.stalled, tally.memory_bytes)))
-        });
+        // A stalled connection holds little, so the worst are put ahead of those that hold the most.
+        self.connections.sort_by_key(|on| Reverse(on.it.tally.stalled));
+        let worst = self.connections.iter().take(4).filter(|on| on.it.tally.stalled > 0).count();
+        self.connections[worst..].sort_by_key(|on| Reverse(on.it.tally.memory_bytes));
 
         // The largest holders of memory are one kind, and each kind of wait is another.
         self.streams.sort_by_key(|on| Reverse(on.it.memory_bytes));

@@ -79,7 +79,7 @@ fn summary(picture: &Picture) -> Vec<Line> {
         waits(total),
     );
     let mut lines = vec![
-        (tone, state),
+        if cluster.awaited { (Tone::Plain, "asking a keeper...".into()) } else { (tone, state) },
         (Tone::Plain, load),
         trend("downloads", rate(now.downloaded_bytes), |it| it.downloaded_bytes),
         trend("uploads", rate(now.uploaded_bytes), |it| it.uploaded_bytes),

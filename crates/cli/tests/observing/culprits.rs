@@ -44,11 +44,23 @@ fn a_stalled_client_and_a_slow_disk_are_both_named() {
             prometheus::check_names(&lab.get(node, "/metrics").unwrap());
         }
 
-        lab.disk(SLOW_DISK).set_delay(Duration::ZERO);
-        lab.names("catalog").iter().for_each(|member| lab.pause(member));
-        wait_until("top blames the catalog", || {
-            list(&top(lab, "")["findings"]).any(|finding| finding["kind"] == "slow catalog")
-        });
+        other_waits_are_told_apart(lab);
+    });
+}
+
+fn other_waits_are_told_apart(lab: &Lab) {
+    // Uploads go on without one slow disk, but must wait for one of two.
+    lab.disk("storage-2").set_delay(Duration::from_millis(1500));
+    wait_until("the uploads wait for the slow disks", || {
+        let picture = top(lab, "host-4");
+        let disks: Vec<_> =
+            list(&picture["streams"]).filter_map(|it| it["disk"].as_str()).collect();
+        disks.len() >= 4 && !disks.contains(&"storage-0")
+    });
+    lab.names("storage").iter().for_each(|node| lab.disk(node).set_delay(Duration::ZERO));
+    lab.names("catalog").iter().for_each(|member| lab.pause(member));
+    wait_until("top blames the catalog", || {
+        list(&top(lab, "")["findings"]).any(|finding| finding["kind"] == "slow catalog")
     });
 }
 
@@ -57,17 +69,14 @@ fn top_names_them(lab: &Lab) {
         format!("slow disk: {SLOW_DISK}"),
         format!("stalled client: {STALLED_CLIENT}"),
     ]);
-    wait_until("top names both, and a stream that waits for the disk", || {
-        let picture = top(lab, "");
-        culprits(&picture) == expected
-            && list(&picture["streams"]).any(|it| it["disk"] == SLOW_DISK)
-    });
-    wait_until("top lists each stalled stream", || {
+    wait_until("top names both, and lists each stalled stream", || {
         let picture = top(lab, "host-17");
         let describe = |it: &Value| json!([it["operation"], it["waiting_for"], it["stalled"]]);
         let mut streams: Vec<_> = list(&picture["streams"]).map(describe).collect();
         streams.sort_by_key(Value::to_string);
-        streams == ["get", "get", "get", "put"].map(|operation| json!([operation, "client", true]))
+        culprits(&picture) == expected
+            && streams
+                == ["get", "get", "get", "put"].map(|operation| json!([operation, "client", true]))
     });
     wait_until("its screen says the same", || {
         let screen = lab.run(&["top", "--once"]);

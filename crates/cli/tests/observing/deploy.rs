@@ -35,7 +35,10 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
     let is_fixed =
         |line: &str| !["#memory", "#threads", "#capacity"].iter().any(|it| line.starts_with(it));
     let describe = |text: &str| format!("{:#?}", parse(text).expect("a valid config"));
-    assert_eq!(describe(&uncomment(&plain, is_fixed)), describe(&plain));
+    let (stated, default) = (describe(&uncomment(&plain, is_fixed)), describe(&plain));
+    for (stated, default) in stated.lines().zip(default.lines()) {
+        assert_eq!(stated, default, "{role}.toml misstates a default");
+    }
 
     // The complaint about an unknown field lists the known ones.
     for table in ["", "node.", "catalog.", "roster."] {

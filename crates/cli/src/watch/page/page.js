@@ -97,16 +97,16 @@ function chart(picture, format, series) {
 // The page, from top to bottom
 
 function drawSummary({ cluster, total, findings }) {
-  setVerdict(cluster.healthy, cluster.healthy ? "All nodes and copies in place" : "Not healthy");
-  const { nodes } = cluster;
-  const facts = {
+  const { nodes, awaited, healthy } = cluster;
+  if (awaited) setVerdict("", "Asking a keeper…");
+  else setVerdict(healthy ? "good" : "bad", healthy ? "All nodes and copies in place" : "Not healthy");
+  const reported = {
     "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
     "Capacity used": `${bytes(sum(nodes, (node) => node.used_bytes))} of ${bytes(sum(nodes, (node) => node.capacity_bytes))}`,
     "Chunks to repair": whole(cluster.under_replicated_chunks),
     "Groups moving": whole(cluster.moving_groups),
-    Connections: whole(total.connections),
-    Streams: whole(total.streams),
   };
+  const facts = { ...(awaited ? {} : reported), Connections: whole(total.connections), Streams: whole(total.streams) };
   show("facts", Object.entries(facts).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))));
   const tell = ({ kind, culprit, text }) =>
     html("li", {}, html("em", {}, kind), " ", culprit ? [html("strong", {}, culprit), " "] : [], text);
@@ -191,8 +191,8 @@ function drawNodes({ cluster }) {
   show("nodes", cluster.nodes.map(tile));
 }
 
-function setVerdict(isGood, words) {
-  document.getElementById("verdict").classList.toggle("good", isGood);
+function setVerdict(tone, words) {
+  document.getElementById("verdict").className = `pill ${tone}`;
   show("verdict", words);
 }
 
@@ -206,7 +206,7 @@ async function refresh() {
     document.body.classList.remove("stale");
   } catch (error) {
     document.body.classList.add("stale");
-    setVerdict(false, `No news: ${error.message}`);
+    setVerdict("bad", `No news: ${error.message}`);
   }
 }
 
