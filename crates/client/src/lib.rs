@@ -42,9 +42,12 @@ mod observer;
 mod operation;
 mod options;
 mod pool;
+mod profile;
 mod requests;
 mod retry;
 mod source;
+#[cfg(feature = "object_store")]
+pub mod store;
 mod upload;
 
 pub use client::{Builder, Client};

@@ -1,0 +1,194 @@
+//! A bucket as an [`ObjectStore`], for DataFusion, delta-rs and their kin.
+//!
+//! An object's ETag here is its version. Tags are ignored, and names that cannot be a [`Path`],
+//! such as `a//b` or `a/`, are left out of lists.
+
+mod convert;
+mod multipart;
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt, future};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{
+    CopyMode, CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    RenameOptions, RenameTargetMode, Result,
+};
+
+use self::convert::{Payload, error, write_error};
+use crate::{Client, Condition, DeleteOptions, ErrorKind, ListOptions};
+
+/// Enough to hide a commit's latency, and few enough to leave slots for other work.
+const DELETES_AT_ONCE: usize = 64;
+
+/// One bucket. Cloning it is cheap, and any number of stores can share a [`Client`].
+#[derive(Clone, Debug)]
+pub struct Store {
+    client: Client,
+    bucket: Arc<str>,
+}
+
+impl Store {
+    /// A store on `bucket`, which must exist.
+    pub fn new(client: Client, bucket: &str) -> Self {
+        Self { client, bucket: bucket.into() }
+    }
+
+    fn objects(
+        &self,
+        prefix: Option<&Path>,
+        after: &str,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let options = ListOptions { start_after: after.to_owned(), ..convert::folder(prefix) };
+        let prefix = options.prefix.clone();
+        let entries = self.client.list(&self.bucket, options).map_err(move |e| error(e, &prefix));
+        entries.try_filter_map(|entry| future::ok(convert::listed(entry))).boxed()
+    }
+}
+
+impl fmt::Display for Store {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "kh://{}", self.bucket)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Store {
+    async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
+        let condition = match how.mode {
+            PutMode::Overwrite => None,
+            PutMode::Create => Some(Condition::Absent),
+            PutMode::Update(old) => Some(Condition::Version(convert::version(&old, path)?)),
+        };
+        let metadata = convert::metadata(&how.attributes)?;
+        let options = crate::PutOptions { condition, metadata, ..Default::default() };
+        let put =
+            self.client.put_parallel(&self.bucket, path.as_ref(), Payload::new(body), options);
+        put.await.map(convert::put_result).map_err(|e| write_error(e, path, condition))
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        Ok(Box::new(multipart::Upload::new(self.begin(path, &how).await?, path.clone())))
+    }
+
+    async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
+        if how.version.is_some() {
+            let source = "old versions are not kept; use `if_match`".into();
+            return Err(object_store::Error::NotSupported { source });
+        }
+        let (name, failed) = (path.as_ref(), |e| error(e, path));
+        let (object, range, body) = if how.head {
+            let object = self.client.head(&self.bucket, name, None).await.map_err(failed)?;
+            let range = 0..object.size;
+            (object, range, stream::empty().boxed())
+        } else {
+            let range = how.range.clone().map(convert::range);
+            let options = crate::GetOptions { range, ..Default::default() };
+            let download = self.client.get(&self.bucket, name, options).await.map_err(failed)?;
+            let (object, range, path) = (download.info().clone(), download.range(), path.clone());
+            (object, range, download.into_stream().map_err(move |e| error(e, &path)).boxed())
+        };
+        // The description and the bytes are of one version, so checking here is as exact as
+        // checking in the gateway, and it covers dates and lists of ETags too.
+        let meta = convert::meta(path.clone(), &object);
+        how.check_preconditions(&meta)?;
+        let attributes = convert::attributes(object.metadata.unwrap_or_default());
+        let payload = GetResultPayload::Stream(body);
+        Ok(GetResult { payload, meta, range, attributes, extensions: Default::default() })
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let store = self.clone();
+        let deletes = paths.map(move |path| {
+            let Self { client, bucket } = store.clone();
+            async move {
+                let path = path?;
+                let deleted = client.delete(&bucket, path.as_ref(), Default::default()).await;
+                deleted.map_err(|e| error(e, &path))?;
+                Ok(path)
+            }
+        });
+        deletes.buffered(DELETES_AT_ONCE).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects(prefix, "")
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects(prefix, offset.as_ref())
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let options = ListOptions { delimiter: "/".to_owned(), ..convert::folder(prefix) };
+        let prefix = options.prefix.clone();
+        let entries = self.client.list(&self.bucket, options).try_collect().await;
+        entries.map(convert::list_result).map_err(|e| error(e, prefix))
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        let condition = (how.mode == CopyMode::Create).then_some(Condition::Absent);
+        let options = crate::CopyOptions { condition, ..Default::default() };
+        let copy =
+            self.client.copy(&self.bucket, from.as_ref(), &self.bucket, to.as_ref(), options);
+        copy.await.map(drop).map_err(|e| match e.kind() {
+            ErrorKind::NotFound => error(e, from),
+            _ => write_error(e, to, condition),
+        })
+    }
+
+    /// A copy and then a delete. What is written to `from` in between is not deleted.
+    async fn rename_opts(&self, from: &Path, to: &Path, how: RenameOptions) -> Result<()> {
+        let Self { client, bucket } = self;
+        let mode = match how.target_mode {
+            RenameTargetMode::Overwrite => CopyMode::Overwrite,
+            RenameTargetMode::Create => CopyMode::Create,
+        };
+        let old = client.head(bucket, from.as_ref(), None).await.map_err(|e| error(e, from))?;
+        self.copy_opts(from, to, CopyOptions::new().with_mode(mode)).await?;
+        let condition = Some(Condition::Version(old.version));
+        match client.delete(bucket, from.as_ref(), DeleteOptions { key: None, condition }).await {
+            Err(e) if e.kind() != ErrorKind::ConditionFailed => Err(error(e, from)),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[async_trait]
+impl PaginatedListStore for Store {
+    async fn list_paginated(
+        &self,
+        prefix: Option<&str>,
+        how: PaginatedListOptions,
+    ) -> Result<PaginatedListResult> {
+        let prefix = prefix.unwrap_or_default();
+        let limit = how.max_keys.map_or(0, |keys| u32::try_from(keys).unwrap_or(u32::MAX));
+        let options = ListOptions {
+            prefix: prefix.to_owned(),
+            delimiter: how.delimiter.unwrap_or_default().into_owned(),
+            start_after: how.offset.unwrap_or_default(),
+            limit,
+            cursor: convert::cursor(&how.page_token.unwrap_or_default())?,
+        };
+        let page = self.client.list_page(&self.bucket, &options).await;
+        let page = page.map_err(|e| error(e, prefix))?;
+        let page_token = convert::page_token(page.next.into());
+        Ok(PaginatedListResult { result: convert::list_result(page.entries), page_token })
+    }
+}
