@@ -17,9 +17,11 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(version)]
 struct Cli {
-    // Lets `--config` come before the command's name too. Commands that use it declare it again.
+    // Lets these come before the command's name too. Commands that use them declare them again.
     #[arg(long, global = true, hide = true)]
     config: Option<std::path::PathBuf>,
+    #[arg(long, global = true, hide = true)]
+    profile: Option<String>,
     #[command(subcommand)]
     command: commands::Command,
 }

@@ -5,11 +5,14 @@ mod bench;
 mod cat;
 mod certificate;
 mod cluster;
+mod completion;
 mod cp;
+mod du;
 mod generate;
 mod ls;
 mod mb;
 mod presign;
+mod profile;
 mod rb;
 mod rm;
 mod s3;
@@ -17,6 +20,7 @@ mod serve;
 mod server;
 mod stat;
 mod status_page;
+mod sync;
 mod token;
 mod top;
 
@@ -36,18 +40,27 @@ pub(crate) enum Command {
     Rb(rb::Args),
     /// Copy files and objects: up, down or across
     Cp(cp::Args),
+    /// Make one folder like another, copying only what differs
+    Sync(sync::Args),
     /// Write an object to standard output
     Cat(cat::Args),
     /// Describe an object
     Stat(stat::Args),
     /// List objects, or buckets
     Ls(ls::Args),
+    /// Add up the objects under a folder
+    Du(du::Args),
     /// Remove objects
     Rm(rm::Args),
     /// Serve the S3 API, over a few connections to the cluster
     S3(s3::Args),
     /// Print a URL with which any HTTP client can reach one object through the S3 front
     Presign(presign::Args),
+    /// Give clusters names
+    #[command(subcommand)]
+    Profile(profile::Command),
+    /// Print a script that completes these commands in a shell
+    Completion(completion::Args),
     /// Look after a cluster
     Admin(admin::Args),
     /// Watch the cluster: where its memory has gone, and what its streams wait for
@@ -81,12 +94,16 @@ impl Command {
             Self::Mb(args) => runtime::block_on(Some(1), mb::run(args)),
             Self::Rb(args) => runtime::block_on(Some(1), rb::run(args)),
             Self::Cp(args) => runtime::block_on(Some(CLIENT_THREADS), cp::run(args)),
+            Self::Sync(args) => runtime::block_on(Some(CLIENT_THREADS), sync::run(args)),
             Self::Cat(args) => runtime::block_on(Some(1), cat::run(args)),
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
+            Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
             Self::S3(args) => runtime::block_on(None, s3::run(args)),
             Self::Presign(args) => presign::run(&args),
+            Self::Profile(command) => profile::run(command),
+            Self::Completion(args) => completion::run(&args),
             Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),
             Self::Top(args) => runtime::block_on(Some(1), top::run(args)),
             Self::StatusPage(args) => runtime::block_on(Some(1), status_page::run(args)),

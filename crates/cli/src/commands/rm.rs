@@ -1,11 +1,11 @@
 //! `keelhaul rm`: removes an object, or a folder of them.
 
 use anyhow::Context;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, Key};
 
-use crate::remote::{Cluster, Url, batch};
+use crate::remote::{Cluster, Patterns, Url, batch, output};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -23,18 +23,24 @@ pub(crate) struct Args {
     /// Only if the object has this version
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
     if_version: Option<u64>,
+    /// With -r, print what would be removed, and remove nothing
+    #[arg(short = 'n', long, requires = "recursive")]
+    dry_run: bool,
+    #[command(flatten)]
+    patterns: Patterns,
     #[command(flatten)]
     cluster: Cluster,
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    let (client, url) = (args.cluster.connect()?, args.url);
+    args.patterns.expect_folder(args.recursive)?;
+    let (client, url) = (args.cluster.connect()?, args.url.clone());
     let options = DeleteOptions {
-        key: args.idempotency_key.map(Key::new),
+        key: args.idempotency_key.clone().map(Key::new),
         condition: args.if_version.map(Condition::Version),
     };
     if args.recursive {
-        return remove_folder(&client, &url, &options).await;
+        return remove_folder(&client, &args, &options).await;
     }
     url.expect_object()?;
     match client.delete(&url.bucket, &url.name, options).await.with_context(|| url.clone())? {
@@ -43,13 +49,27 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-async fn remove_folder(client: &Client, url: &Url, options: &DeleteOptions) -> anyhow::Result<()> {
-    let inside = client.list(&url.bucket, url.folder().as_prefix());
+async fn remove_folder(
+    client: &Client,
+    args: &Args,
+    options: &DeleteOptions,
+) -> anyhow::Result<()> {
+    let (url, folder, patterns) = (&args.url, args.url.folder(), &args.patterns);
+    let inside = client.list(&url.bucket, folder.as_prefix()).try_filter(|entry| {
+        future::ready(entry.name.strip_prefix(&folder.name).is_some_and(|it| patterns.admit(it)))
+    });
     let inside = inside.map(|entry| Ok(entry.with_context(|| url.clone())?.name));
     // The name may be an object's as well as a folder's. A token for the folder cannot see that.
-    let is_object = !url.is_folder() && client.head(&url.bucket, &url.name, None).await.is_ok();
+    let is_object = !url.is_folder()
+        && patterns.admit(url.base_name())
+        && client.head(&url.bucket, &url.name, None).await.is_ok();
     let itself = stream::iter(is_object.then(|| Ok(url.name.clone())));
-    let jobs = inside.chain(itself).map_ok(|name| {
+    let names = inside.chain(itself);
+    if args.dry_run {
+        let print = |name| future::ready(output::line(url.with_name(name)).map_err(Into::into));
+        return names.try_for_each(print).await;
+    }
+    let jobs = names.map_ok(|name| {
         let (client, url, options) = (client.clone(), url.with_name(name), options.clone());
         async move { client.delete(&url.bucket, &url.name, options).await.map(drop).context(url) }
     });

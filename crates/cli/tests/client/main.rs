@@ -4,8 +4,12 @@
 
 mod bad_input;
 mod commands;
+mod guides;
 mod memory;
 mod multipart;
 mod operations;
 mod recovery;
+mod shell;
+mod store;
 mod support;
+mod sync;

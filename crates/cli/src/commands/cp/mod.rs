@@ -18,9 +18,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
-use self::transfer::Copier;
+pub(super) use self::plan::Pair;
+pub(super) use self::transfer::Copier;
 use crate::exit::Interrupted;
-use crate::remote::{Cluster, Location, batch};
+use crate::remote::{Cluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -61,6 +62,8 @@ pub(crate) struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    patterns: Patterns,
+    #[command(flatten)]
     cluster: Cluster,
 }
 
@@ -68,6 +71,7 @@ pub(crate) struct Args {
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
+    args.patterns.expect_folder(args.recursive)?;
     let has_metadata = args.content_type.is_some() || !args.attributes.is_empty();
     let is_download = !matches!(args.dest, Location::Remote(_));
     ensure!(!(is_download && has_metadata), "a download has no content type or attributes to set");
@@ -89,28 +93,30 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     // An upload leaves the signals alone. Dying at once is its cleanest abort, since Ctrl-C also
     // kills a pipe's writer, and the end of file that follows must never pass for the body's end.
     let makes_files = matches!(args.dest, Location::Local(_));
-    let work = copy(copier.clone(), args.source, args.dest, args.recursive.then_some(args.jobs));
+    let tree = args.recursive.then_some((args.jobs, args.patterns));
+    let work = copy(copier.clone(), args.source, args.dest, tree);
     let result =
         if makes_files { until_interrupted(work, &copier.tasks).await } else { work.await };
     copier.bar.finish_and_clear();
     result
 }
 
-/// Copies one thing, or with `jobs`, everything under a folder.
+/// Copies one thing, or what the patterns admit under a folder, so many at a time.
 async fn copy(
     copier: Arc<Copier>,
     source: Location,
     dest: Location,
-    jobs: Option<u16>,
+    tree: Option<(u16, Patterns)>,
 ) -> anyhow::Result<()> {
-    let Some(jobs) = jobs else { return copier.copy(plan::one(source, dest)?).await };
-    let pairs = plan::tree(&copier.client, &source, &dest).await?;
+    let Some((jobs, patterns)) = tree else { return copier.copy(plan::one(source, dest)?).await };
+    let wants_all = patterns.is_empty();
+    let pairs = plan::tree(&copier.client, &source, &dest, patterns).await?;
     let copies = pairs.map_ok(|pair| {
         let (tasks, copier) = (&copier.tasks, copier.clone());
         tasks.track_future(async move { copier.copy(pair?).await })
     });
     match (batch::run(copies, jobs, &copier.bar).await?, source) {
-        (0, Location::Remote(url)) if !url.name.is_empty() => {
+        (0, Location::Remote(url)) if wants_all && !url.name.is_empty() => {
             Err(keelhaul_model::Error::from(ErrorKind::NotFound)).context(url)
         }
         _ => Ok(()),
@@ -118,7 +124,7 @@ async fn copy(
 }
 
 /// Runs `work`, or on SIGINT or SIGTERM, drops it. Either way its `tasks` get to clean up.
-async fn until_interrupted(
+pub(super) async fn until_interrupted(
     work: impl Future<Output = anyhow::Result<()>> + Send + 'static,
     tasks: &TaskTracker,
 ) -> anyhow::Result<()> {
@@ -138,7 +144,7 @@ async fn until_interrupted(
 }
 
 /// It shows only if standard error is a terminal.
-fn progress_bar(has_known_end: bool) -> anyhow::Result<ProgressBar> {
+pub(super) fn progress_bar(has_known_end: bool) -> anyhow::Result<ProgressBar> {
     let template = if has_known_end {
         "{wide_bar} {bytes} of {total_bytes} at {bytes_per_sec}, {eta} left"
     } else {

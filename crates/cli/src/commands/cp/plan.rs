@@ -10,12 +10,12 @@ use tokio::sync::mpsc;
 use walkdir::WalkDir;
 
 use crate::remote::Location::{self, Local, Remote, Standard};
-use crate::remote::Url;
+use crate::remote::{Patterns, Url};
 
 /// One source, and exactly where its copy goes.
-pub(super) struct Pair {
-    pub(super) source: Location,
-    pub(super) dest: Location,
+pub(crate) struct Pair {
+    pub(crate) source: Location,
+    pub(crate) dest: Location,
 }
 
 /// The outer error ends the whole copy. The inner one is about a single file or object.
@@ -50,18 +50,22 @@ pub(super) fn one(source: Location, dest: Location) -> anyhow::Result<Pair> {
     Ok(Pair { source, dest })
 }
 
-/// Copies of everything under `source`, found while the first are being made.
+/// Copies of what `patterns` admit under `source`, found while the first are being made.
 pub(super) async fn tree(
     client: &Client,
     source: &Location,
     dest: &Location,
+    patterns: Patterns,
 ) -> anyhow::Result<Pairs> {
     match (source, dest) {
-        (Local(folder), Remote(url)) if folder.is_dir() => Ok(walk(folder.clone(), url.folder())),
+        (Local(folder), Remote(url)) if folder.is_dir() => {
+            Ok(walk(folder.clone(), url.folder(), patterns))
+        }
         (Remote(url), Local(_) | Remote(_)) if !is_lone_object(client, url).await? => {
-            list(client, url.folder(), dest.clone())
+            list(client, url.folder(), dest.clone(), patterns)
         }
         (Remote(_), Standard) => bail!("a folder cannot be copied to standard output"),
+        _ if !patterns.is_empty() => bail!("{source} is not a folder, so patterns do not apply"),
         _ => Ok(stream::iter([Ok(Ok(one(source.clone(), dest.clone())?))]).boxed()),
     }
 }
@@ -75,12 +79,15 @@ async fn is_lone_object(client: &Client, url: &Url) -> anyhow::Result<bool> {
     Ok(inside.try_next().await.with_context(|| url.clone())?.is_none())
 }
 
-fn walk(folder: PathBuf, dest: Url) -> Pairs {
+fn walk(folder: PathBuf, dest: Url, patterns: Patterns) -> Pairs {
     let (sender, mut pairs) = mpsc::channel(WALK_AHEAD);
     tokio::task::spawn_blocking(move || {
         let entries = WalkDir::new(&folder).follow_links(true).into_iter();
-        let mut files =
-            entries.filter(|entry| !entry.as_ref().is_ok_and(|e| e.file_type().is_dir()));
+        let is_unwanted = |entry: &walkdir::DirEntry| {
+            let name = entry.path().strip_prefix(&folder).unwrap_or(entry.path());
+            entry.file_type().is_dir() || !patterns.admit(&name.to_string_lossy())
+        };
+        let mut files = entries.filter(|entry| !entry.as_ref().is_ok_and(is_unwanted));
         // It ends early only if nobody wants the rest.
         _ = files.try_for_each(|entry| {
             let pair =
@@ -99,7 +106,7 @@ fn upload_of(entry: &walkdir::DirEntry, folder: &Path, dest: &Url) -> anyhow::Re
     Ok(Pair { dest: Remote(dest.join(name)), source })
 }
 
-fn list(client: &Client, folder: Url, dest: Location) -> anyhow::Result<Pairs> {
+fn list(client: &Client, folder: Url, dest: Location, patterns: Patterns) -> anyhow::Result<Pairs> {
     if let Remote(dest) = &dest {
         // The list would meet the copies, and never end.
         let is_inside =
@@ -107,10 +114,11 @@ fn list(client: &Client, folder: Url, dest: Location) -> anyhow::Result<Pairs> {
         ensure!(!is_inside, "cannot copy {folder} into itself");
     }
     // Other tools mark a folder with an empty object. On a disk, its files will make it.
-    let is_download = matches!(dest, Local(_));
+    let (is_download, prefix) = (matches!(dest, Local(_)), folder.name.clone());
     let is_wanted = move |Entry { name, object }: &Entry| {
         let is_marker = name.ends_with('/') && object.as_ref().is_some_and(|o| o.size == 0);
-        future::ready(!(is_download && is_marker))
+        let is_admitted = patterns.admit(name.strip_prefix(&prefix).unwrap_or(name));
+        future::ready(is_admitted && !(is_download && is_marker))
     };
     let entries = client.list(&folder.bucket, folder.as_prefix()).try_filter(is_wanted);
     let pairs = entries.map(move |entry| {

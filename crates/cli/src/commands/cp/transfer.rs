@@ -21,19 +21,25 @@ use crate::remote::{Url, output};
 const WORTH_RESUMING: u64 = 1 << 20;
 
 /// What the copies of one command share.
-pub(super) struct Copier {
-    pub(super) client: Client,
+pub(crate) struct Copier {
+    pub(crate) client: Client,
     pub(super) key: Option<Key>,
     pub(super) condition: Option<Condition>,
     pub(super) metadata: Option<Metadata>,
     pub(super) size: Option<u64>,
     pub(super) json: bool,
-    pub(super) bar: ProgressBar,
-    pub(super) tasks: TaskTracker,
+    pub(crate) bar: ProgressBar,
+    pub(crate) tasks: TaskTracker,
 }
 
 impl Copier {
-    pub(super) async fn copy(&self, Pair { source, dest }: Pair) -> anyhow::Result<()> {
+    /// One that sets no key, condition or metadata, and prints nothing.
+    pub(crate) fn plain(client: Client, bar: ProgressBar) -> Self {
+        let (key, condition, metadata, size) = (None, None, None, None);
+        Self { client, key, condition, metadata, size, json: false, bar, tasks: TaskTracker::new() }
+    }
+
+    pub(crate) async fn copy(&self, Pair { source, dest }: Pair) -> anyhow::Result<()> {
         let (url, object) = match (&source, &dest) {
             (Remote(from), Remote(to)) => (to, self.copy_object(from, to).await),
             (Remote(url), _) => (url, self.download(url, &dest).await),

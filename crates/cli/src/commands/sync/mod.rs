@@ -1,0 +1,179 @@
+//! `keelhaul sync`: makes one folder like another, and copies only what differs.
+
+mod side;
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use futures::stream;
+use keelhaul_client::ErrorKind;
+use serde_json::json;
+
+use self::side::{Inventory, Item, Side};
+use super::cp::{self, Copier, Pair};
+use crate::remote::{Cluster, Location, Patterns, batch, output};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A folder, or kh://BUCKET/FOLDER
+    #[arg(value_parser = Location::parser())]
+    source: Location,
+    /// A folder, or kh://BUCKET/FOLDER
+    #[arg(value_parser = Location::parser())]
+    dest: Location,
+    /// Remove from DEST what SOURCE lacks, once every copy has succeeded. What the patterns leave
+    /// out is never removed
+    #[arg(long)]
+    delete: bool,
+    /// Say what would be done, and change nothing
+    #[arg(short = 'n', long)]
+    dry_run: bool,
+    /// Take equal sizes to mean equal bytes, rather than read each file for its checksum
+    #[arg(long)]
+    size_only: bool,
+    /// How many to compare and copy at a time
+    #[arg(short, long, value_name = "N", default_value_t = batch::DEFAULT_JOBS)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    jobs: u16,
+    /// Print each line as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    patterns: Patterns,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.cluster.connect()?;
+    let (source, dest) = (Side::new(&args.source)?, Side::new(&args.dest)?);
+    match (&source, &dest) {
+        (Side::Disk(_), Side::Disk(_)) => {
+            bail!("one of SOURCE and DEST must be kh://BUCKET/FOLDER")
+        }
+        (Side::Store(a), Side::Store(b)) if a.bucket == b.bucket => {
+            let overlap = a.name.starts_with(&b.name) || b.name.starts_with(&a.name);
+            ensure!(!overlap, "{a} and {b} overlap");
+        }
+        _ => {}
+    }
+    let copier = Copier::plain(client, cp::progress_bar(false)?);
+    let sync = Arc::new(Synchronizer { copier, source, dest, args });
+    let (work, Copier { tasks, bar, .. }) = (sync.clone().run(), &sync.copier);
+    let result = match sync.dest {
+        Side::Disk(_) => cp::until_interrupted(work, tasks).await,
+        Side::Store(_) => work.await,
+    };
+    bar.finish_and_clear();
+    result
+}
+
+struct Synchronizer {
+    copier: Copier,
+    source: Side,
+    dest: Side,
+    args: Args,
+}
+
+impl Synchronizer {
+    async fn run(self: Arc<Self>) -> anyhow::Result<()> {
+        let (wanted, found) = self.take_stock().await?;
+        let (mut blockers, mut extras) = (Vec::new(), Vec::new());
+        for (name, item) in found.iter().filter(|_| self.args.delete) {
+            if matches!(self.dest, Side::Disk(_)) && is_in_the_way(name, item, &wanted) {
+                blockers.push(name.clone());
+            } else if !wanted.contains_key(name) {
+                extras.push(name.clone());
+            }
+        }
+        let pairs = wanted.into_iter().map(move |(name, item)| {
+            let old = found.get(&name).copied();
+            (name, item, old)
+        });
+        self.each(blockers, Self::remove).await?;
+        self.each(pairs, Self::update).await?;
+        self.each(extras, Self::remove).await
+    }
+
+    /// Lists both sides in full first, so that a list that fails cannot pass for a short one.
+    async fn take_stock(&self) -> anyhow::Result<(Inventory, Inventory)> {
+        let client = &self.copier.client;
+        let (mut wanted, mut found) =
+            tokio::try_join!(self.source.list_source(client), self.dest.list_dest(client))?;
+        // A mistyped folder must not empty the other side.
+        if let Side::Store(url) = &self.source
+            && wanted.is_empty()
+            && !url.name.is_empty()
+        {
+            return Err(keelhaul_model::Error::from(ErrorKind::NotFound)).context(url.clone());
+        }
+        // Other tools mark a folder with an empty object. On a disk, files make their folders.
+        let has_disk = [&self.source, &self.dest].iter().any(|it| matches!(it, Side::Disk(_)));
+        for inventory in [&mut wanted, &mut found] {
+            inventory.retain(|name, item| {
+                self.args.patterns.admit(name) && !(has_disk && item.is_marker(name))
+            });
+        }
+        Ok((wanted, found))
+    }
+
+    async fn each<T, Job>(
+        self: &Arc<Self>,
+        items: impl IntoIterator<Item = T>,
+        job: impl Fn(Arc<Self>, T) -> Job,
+    ) -> anyhow::Result<()>
+    where
+        Job: Future<Output = anyhow::Result<()>> + Send + 'static,
+    {
+        let tracked = |item| Ok(self.copier.tasks.track_future(job(self.clone(), item)));
+        let jobs = stream::iter(items.into_iter().map(tracked));
+        batch::run(jobs, self.args.jobs, &self.copier.bar).await.map(drop)
+    }
+
+    async fn update(
+        self: Arc<Self>,
+        (name, new, old): (String, Item, Option<Item>),
+    ) -> anyhow::Result<()> {
+        let source = self.source.locate(&name)?;
+        let dest = self.dest.locate(&name).with_context(|| source.to_string())?;
+        ensure!(new.size().is_some(), "{source} is not a regular file");
+        if let Some(old) = old.filter(|old| old.size() == new.size())
+            && (self.args.size_only || new.checksum(&source).await? == old.checksum(&dest).await?)
+        {
+            return Ok(());
+        }
+        if !self.args.dry_run {
+            self.dest.expect_no_detour(&name).with_context(|| source.to_string())?;
+            self.copier.copy(Pair { source, dest }).await?;
+        }
+        self.report("copy", &name)
+    }
+
+    async fn remove(self: Arc<Self>, name: String) -> anyhow::Result<()> {
+        if !self.args.dry_run {
+            let removed = self.dest.remove(&self.copier.client, &name).await;
+            removed.with_context(|| format!("removing {}", output::printable(&name)))?;
+        }
+        self.report("delete", &name)
+    }
+
+    fn report(&self, action: &str, name: &str) -> anyhow::Result<()> {
+        let line = match self.args.json {
+            true => json!({ "action": action, "name": name }).to_string(),
+            false => format!("{action} {}", output::printable(name)),
+        };
+        Ok(self.copier.bar.suspend(|| output::line(line))?)
+    }
+}
+
+/// Whether `name`, on a disk, has to go before the `wanted` files can be written: it is where a
+/// folder must be, in a folder that is where a file must be, or a link in a file's place.
+fn is_in_the_way(name: &str, item: &Item, wanted: &Inventory) -> bool {
+    if wanted.contains_key(name) {
+        return item.size().is_none();
+    }
+    let folder = format!("{name}/");
+    let next = wanted.range(folder.clone()..).next();
+    next.is_some_and(|(next, _)| next.starts_with(&folder))
+        || name.match_indices('/').any(|(end, _)| wanted.contains_key(&name[..end]))
+}

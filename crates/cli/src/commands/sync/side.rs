@@ -1,0 +1,165 @@
+//! One side of a sync: a folder on a disk, or in a bucket.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use futures::{TryStreamExt, future};
+use keelhaul_client::{Client, DeleteOptions, Entry};
+use keelhaul_model::checksum::BodySum;
+use tokio::task::{block_in_place, spawn_blocking};
+use walkdir::WalkDir;
+
+use crate::remote::{Location, Url};
+
+const READ_BYTES: usize = 128 << 10;
+
+pub(super) enum Side {
+    Disk(PathBuf),
+    Store(Url),
+}
+
+/// All that a side holds, by name within it.
+pub(super) type Inventory = BTreeMap<String, Item>;
+
+#[derive(Clone, Copy)]
+pub(super) enum Item {
+    File {
+        size: u64,
+    },
+    Object {
+        size: u64,
+        checksum: u64,
+    },
+    /// A link that is not followed, a pipe or a device.
+    Special,
+}
+
+impl Side {
+    pub(super) fn new(location: &Location) -> anyhow::Result<Self> {
+        match location {
+            Location::Local(path) => Ok(Self::Disk(path.clone())),
+            Location::Remote(url) => Ok(Self::Store(url.folder())),
+            Location::Standard => bail!("- is not a folder"),
+        }
+    }
+
+    /// Links are followed, as by `cp -r`.
+    pub(super) async fn list_source(&self, client: &Client) -> anyhow::Result<Inventory> {
+        match self {
+            Self::Disk(root) => walk(root.clone(), true).await,
+            Self::Store(folder) => list(client, folder).await,
+        }
+    }
+
+    /// Links are not followed, so all that it finds is really inside.
+    pub(super) async fn list_dest(&self, client: &Client) -> anyhow::Result<Inventory> {
+        match self {
+            Self::Disk(root) if !root.try_exists()? => Ok(Inventory::new()),
+            Self::Disk(root) => walk(root.clone(), false).await,
+            Self::Store(folder) => list(client, folder).await,
+        }
+    }
+
+    pub(super) fn locate(&self, name: &str) -> anyhow::Result<Location> {
+        match self {
+            Self::Disk(root) => Location::under(root, name),
+            Self::Store(folder) => Ok(Location::Remote(folder.join(name))),
+        }
+    }
+
+    /// Fails if writing `name` would go through a link, which may lead anywhere, or to a device.
+    pub(super) fn expect_no_detour(&self, name: &str) -> anyhow::Result<()> {
+        let Self::Disk(root) = self else { return Ok(()) };
+        let mut path = root.clone();
+        for part in name.split('/') {
+            path.push(part);
+            let Ok(found) = fs::symlink_metadata(&path) else { break };
+            let is_plain = found.is_dir() || found.is_file();
+            ensure!(is_plain, "{} is a link or a special file", Location::Local(path));
+        }
+        Ok(())
+    }
+
+    /// Removes `name`, and on a disk, the folders that this leaves empty.
+    pub(super) async fn remove(&self, client: &Client, name: &str) -> anyhow::Result<()> {
+        match self {
+            Self::Disk(root) => block_in_place(|| {
+                fs::remove_file(root.join(name))?;
+                let mut folders = name.rmatch_indices('/').map(|(end, _)| root.join(&name[..end]));
+                _ = folders.try_for_each(fs::remove_dir);
+                Ok(())
+            }),
+            Self::Store(folder) => {
+                let Url { bucket, name } = folder.join(name);
+                Ok(client.delete(&bucket, &name, DeleteOptions::default()).await.map(drop)?)
+            }
+        }
+    }
+}
+
+impl Item {
+    pub(super) fn size(&self) -> Option<u64> {
+        match *self {
+            Self::File { size } | Self::Object { size, .. } => Some(size),
+            Self::Special => None,
+        }
+    }
+
+    pub(super) fn is_marker(&self, name: &str) -> bool {
+        (name.is_empty() || name.ends_with('/')) && self.size() == Some(0)
+    }
+
+    /// An object's came with the list. A file is read for it.
+    pub(super) async fn checksum(&self, at: &Location) -> anyhow::Result<u64> {
+        match (*self, at.clone()) {
+            (Self::Object { checksum, .. }, _) => Ok(checksum),
+            (Self::File { .. }, Location::Local(path)) => {
+                spawn_blocking(move || sum(&path)).await?.with_context(|| at.to_string())
+            }
+            _ => bail!("{at} is not a regular file"),
+        }
+    }
+}
+
+fn sum(path: &Path) -> io::Result<u64> {
+    let mut file = BufReader::with_capacity(READ_BYTES, File::open(path)?);
+    let mut sum = BodySum::default();
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        sum.update(bytes);
+        let read = bytes.len();
+        file.consume(read);
+    }
+    Ok(sum.checksum)
+}
+
+async fn list(client: &Client, folder: &Url) -> anyhow::Result<Inventory> {
+    let item = |Entry { name, object }| {
+        let item = object.map(|it| Item::Object { size: it.size, checksum: it.checksum });
+        future::ok(name.strip_prefix(&folder.name).map(str::to_owned).zip(item))
+    };
+    let entries = client.list(&folder.bucket, folder.as_prefix());
+    entries.try_filter_map(item).try_collect().await.with_context(|| folder.clone())
+}
+
+async fn walk(root: PathBuf, follow_links: bool) -> anyhow::Result<Inventory> {
+    let walk = move || {
+        ensure!(root.is_dir(), "{} is not a folder", Location::Local(root));
+        let mut inventory = Inventory::new();
+        for entry in WalkDir::new(&root).follow_links(follow_links).min_depth(1) {
+            let entry = entry?;
+            let item = match entry.file_type() {
+                kind if kind.is_dir() => continue,
+                kind if kind.is_file() => Item::File { size: entry.metadata()?.len() },
+                _ => Item::Special,
+            };
+            let name = entry.path().strip_prefix(&root)?.to_str();
+            let name = name.with_context(|| format!("{:?} is not UTF-8", entry.path()))?;
+            inventory.insert(name.to_owned(), item);
+        }
+        Ok(inventory)
+    };
+    spawn_blocking(walk).await?
+}

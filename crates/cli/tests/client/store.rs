@@ -1,0 +1,76 @@
+//! The `object_store` adapter, held to that crate's own suite.
+
+use futures::TryStreamExt;
+use keelhaul_client::store::Store;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload, integration};
+
+use crate::support::{BUCKET, Farm, random_bytes};
+
+/// Every function of the suite, with every option on. Each gets a bucket of its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_integration_suite_passes() {
+    let farm = Farm::replicated(|_| {}).await;
+    let mut cases = tokio::task::JoinSet::new();
+    macro_rules! run {
+        ($($case:ident($store:ident $(, $more:expr)?);)*) => {$(
+            let bucket = stringify!($case).replace('_', "-");
+            farm.client.create_bucket(&bucket).await.unwrap();
+            let $store = Store::new(farm.client.clone(), &bucket);
+            cases.spawn_local(async move { integration::$case(&$store $(, $more)?).await });
+        )*};
+    }
+    let all = async {
+        run! {
+            put_get_delete_list(store);
+            put_get_attributes(store);
+            get_opts(store);
+            put_opts(store, true);
+            stream_get(store);
+            list_uses_directories_correctly(store);
+            list_with_delimiter(store);
+            list_with_offset_exclusivity(store);
+            list_paginated(store, &store);
+            rename_and_copy(store);
+            copy_if_not_exists(store);
+            copy_rename_nonexistent_object(store);
+            multipart(store, &store);
+            multipart_with_opts(store, &store);
+            multipart_put_part_out_of_order(store, &store);
+            multipart_race_condition(store, true);
+            multipart_out_of_order(store);
+        }
+        cases.join_all().await;
+    };
+    tokio::task::LocalSet::new().run_until(all).await;
+    let store = Store::new(farm.client.clone(), BUCKET);
+    let missing = integration::get_nonexistent_object(&store, None).await;
+    assert!(matches!(missing, Err(object_store::Error::NotFound { .. })));
+}
+
+#[tokio::test]
+async fn what_the_suite_leaves_out() {
+    let farm = Farm::single().await;
+    let (store, path) = (Store::new(farm.client.clone(), BUCKET), Path::from("a"));
+
+    // Pieces that straddle blocks, and empty ones.
+    let body = random_bytes(1, 100_000);
+    let cuts = [0, 0, 1, 16_383, 16_383, 50_000, 100_000, 100_000];
+    let pieces: PutPayload = cuts.windows(2).map(|cut| body.slice(cut[0]..cut[1])).collect();
+    store.put(&path, pieces).await.unwrap();
+    store.rename(&path, &path).await.unwrap();
+    farm.assert_holds("a", &body).await;
+
+    // P2: an upload with a part missing saves nothing.
+    let mut upload = store.put_multipart(&path).await.unwrap();
+    drop(upload.put_part("lost".into()));
+    upload.put_part("saved".into()).await.unwrap();
+    assert!(upload.complete().await.is_err());
+    farm.assert_holds("a", &body).await;
+
+    for name in ["/a", "a/", "b//c"] {
+        farm.put(name, &body).await;
+    }
+    let listed: Vec<_> = store.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
+    assert_eq!(listed, [path]);
+}
