@@ -34,6 +34,7 @@ test: setup
 	$(CARGO) test --locked --workspace --no-fail-fast
 	python3 -m unittest bench.test_bench
 	interop/run $(TARGET)
+	sdk/python/run-tests $(TARGET)
 	@set -e; for module in $(GO_MODULES); do echo "go test in $$module"; go -C $$module test -count=1 ./...; done
 
 ## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3

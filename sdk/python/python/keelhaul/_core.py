@@ -1,0 +1,180 @@
+"""What the blocking and the asyncio client share."""
+
+import io
+import os
+import secrets
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, Self, TypeAlias, TypedDict
+
+from . import _native
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer as Buffer
+else:
+    Buffer = bytes | bytearray | memoryview
+
+__all__ = ["Buffer"]
+
+StrPath: TypeAlias = str | os.PathLike[str]
+RawWritten: TypeAlias = tuple[int, int, int, int]
+RawInfo: TypeAlias = tuple[int, int, int, int, str, dict[str, str]]
+
+PIECE_BYTES = 1 << 20
+"""How much to ask for at a time, when all is wanted."""
+
+_GATHER_BYTES = 64 << 10
+_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+@dataclass(frozen=True, slots=True)
+class Written:
+    """An object that is saved. A replay of its write gives an equal one."""
+
+    version: int
+    """Rises with every write to the name."""
+    size: int
+    checksum: int
+    """The CRC-64/NVME of its bytes."""
+    modified: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class ObjectInfo(Written):
+    """One version of an object. In a list, the content type and attributes are empty."""
+
+    content_type: str
+    attributes: dict[str, str]
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """An object in a list or, if `info` is None, a prefix that several names share."""
+
+    name: str
+    info: ObjectInfo | None
+
+
+def written(raw: RawWritten) -> Written:
+    return Written(*raw[:3], _EPOCH + timedelta(milliseconds=raw[3]))
+
+
+def object_info(raw: RawInfo) -> ObjectInfo:
+    return ObjectInfo(*raw[:3], _EPOCH + timedelta(milliseconds=raw[3]), *raw[4:])
+
+
+def entries(page: list[tuple[str, RawInfo | None]]) -> Iterator[Entry]:
+    return (Entry(name, object_info(raw) if raw else None) for name, raw in page)
+
+
+class WriteOptions(TypedDict, total=False):
+    """The keywords that every write of an object takes."""
+
+    idempotency_key: str | None
+    """The write takes effect at most once, however often it is sent with this key."""
+    if_absent: bool
+    """Only if there is no such object."""
+    if_version: int | None
+    """Only if the object has this version."""
+    content_type: str | None
+    attributes: Mapping[str, str] | None
+
+
+@dataclass(slots=True)
+class Options:
+    """`WriteOptions`, checked."""
+
+    idempotency_key: str | None = None
+    if_absent: bool = False
+    if_version: int | None = None
+    content_type: str | None = None
+    attributes: Mapping[str, str] | None = None
+
+    def __post_init__(self) -> None:
+        if self.if_absent and self.if_version is not None:
+            raise ValueError("if_absent and if_version cannot both hold")
+        if self.attributes is not None:
+            self.attributes = dict(self.attributes)
+
+
+@dataclass(slots=True)
+class Settings:
+    config: StrPath | None
+    profile: str | None
+    label: str | None
+    connections: int | None
+    memory: int | None
+    timeout: float | None
+
+
+class BaseClient:
+    def __init__(
+        self,
+        config: StrPath | None = None,
+        *,
+        profile: str | None = None,
+        label: str | None = None,
+        connections: int | None = None,
+        memory: int | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Starts to connect, in the background, to the cluster of a client.toml or a profile.
+
+        With neither, it tries KEELHAUL_CONFIG, KEELHAUL_PROFILE and the profile "default". The
+        other arguments take the place of the file's: `memory` is the bytes to hold for all
+        streams together, and `timeout` the seconds that an operation may go without progress.
+        """
+        self._pool = _native.Client(Settings(config, profile, label, connections, memory, timeout))
+
+    def close(self) -> None:
+        """Closes the connections, once the streams that are open have ended."""
+        self._pool.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def frozen(data: Buffer) -> bytes:
+    """Bytes that other threads can read with no GIL: `data` itself, or a copy if it may change."""
+    return data if isinstance(data, bytes) else memoryview(data).tobytes()
+
+
+class Gatherer:
+    """Joins small writes, since each piece that is sent wakes another thread."""
+
+    def __init__(self) -> None:
+        self._held = io.BytesIO()
+
+    def add(self, data: bytes) -> bytes:
+        """Returns what to send now, which may be nothing."""
+        if len(data) >= _GATHER_BYTES and not self._held.tell():
+            return data
+        self._held.write(data)
+        return self.take() if self._held.tell() >= _GATHER_BYTES else b""
+
+    def take(self) -> bytes:
+        held, self._held = self._held, io.BytesIO()
+        return held.getvalue()
+
+
+@contextmanager
+def staged(path: StrPath) -> Iterator[Path]:
+    """An empty file that takes the place of `path` if the block succeeds, and else is removed."""
+    path = Path(path).resolve()
+    if path.exists() and not path.is_file():
+        raise ValueError(f"{path} is not a regular file")
+    part = path.with_name(f".keelhaul-{secrets.token_hex(8)}.part")
+    try:
+        part.touch(0o600 if path.exists() else 0o666, exist_ok=False)
+        yield part
+        if path.exists():
+            part.chmod(path.stat().st_mode)
+        part.replace(path)
+    finally:
+        part.unlink(missing_ok=True)

@@ -1,0 +1,45 @@
+"""Drives native calls from an event loop."""
+
+import asyncio
+import itertools
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from . import _native
+
+_T = TypeVar("_T")
+
+
+class _Porter:
+    """Answers one event loop's bell, and wakes the tasks that it rang for."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop):
+        self.bell = _native.Bell()
+        self.tokens = itertools.count()
+        self.waiting: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self.bell.fileno(), self._answer)
+
+    def _answer(self) -> None:
+        for token in self.bell.answer():
+            if (waiter := self.waiting.get(token)) and not waiter.done():
+                waiter.set_result(None)
+
+
+_porters: WeakKeyDictionary[asyncio.AbstractEventLoop, _Porter] = WeakKeyDictionary()
+
+
+async def run(call: "_native.Call[_T]") -> _T:
+    """Awaits `call`. If the task is cancelled, so is the call."""
+    loop = asyncio.get_running_loop()
+    porter = _porters.get(loop) or _porters.setdefault(loop, _Porter(loop))
+    token = next(porter.tokens)
+    try:
+        # A stream that is always ready must not keep the loop to itself.
+        await asyncio.sleep(0)
+        while (result := call.poll(porter.bell, token)) is None:
+            porter.waiting[token] = loop.create_future()
+            await porter.waiting[token]
+        return result[0]
+    finally:
+        porter.waiting.pop(token, None)
+        call.cancel()

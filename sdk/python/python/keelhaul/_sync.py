@@ -1,0 +1,136 @@
+"""The blocking client."""
+
+import io
+from collections.abc import Iterator
+from contextlib import closing
+from typing import IO, Unpack
+
+from . import _core
+from ._core import PIECE_BYTES, Buffer, Entry, ObjectInfo, Options, StrPath, WriteOptions, Written
+from ._files import Reader, Writer
+
+
+class Client(_core.BaseClient):
+    """A pool of connections to one cluster, which any number of threads can share.
+
+    Calls release the GIL while they wait, and Ctrl-C cancels them.
+    """
+
+    def put(
+        self, bucket: str, name: str, data: Buffer | IO[bytes], **options: Unpack[WriteOptions]
+    ) -> Written:
+        """Saves bytes, or all that is left in a binary file."""
+        if not hasattr(data, "read"):
+            call = self._pool.put((bucket, name), _core.frozen(data), Options(**options))
+            return _core.written(call.wait())
+        with self.writer(bucket, name, **options) as writer:
+            # Not `while piece`: a file that would block gives None, and that is not its end.
+            while (piece := data.read(PIECE_BYTES)) != b"":
+                writer.write(piece)
+            return writer.commit()
+
+    def put_file(
+        self, bucket: str, name: str, path: StrPath, **options: Unpack[WriteOptions]
+    ) -> Written:
+        """Saves a regular file. With an idempotency key, it goes on from an interrupted attempt."""
+        return _core.written(self._pool.put_file((bucket, name), path, Options(**options)).wait())
+
+    def writer(
+        self, bucket: str, name: str, *, size: int | None = None, **options: Unpack[WriteOptions]
+    ) -> Writer:
+        """Starts an upload. If `size` is given, a body of any other size is not saved."""
+        return Writer(self._pool.upload((bucket, name), size, Options(**options)))
+
+    def get(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        start: int = 0,
+        end: int | None = None,
+        version: int | None = None,
+    ) -> bytes:
+        """The bytes from `start` up to `end`, or with a negative `start`, that many at the end.
+
+        A `version` stays readable for the cluster's grace time after it is replaced.
+        """
+        whole = io.BytesIO()
+        with closing(self._pool.get((bucket, name), start, end, version).wait()) as download:
+            while piece := download.read(PIECE_BYTES).wait():
+                whole.write(piece)
+        return whole.getvalue()
+
+    def get_file(
+        self, bucket: str, name: str, path: StrPath, *, version: int | None = None
+    ) -> ObjectInfo:
+        """Downloads to a file, which appears whole or not at all."""
+        with closing(self._pool.get((bucket, name), 0, None, version).wait()) as download:
+            with _core.staged(path) as part:
+                download.save(part).wait()
+            return _core.object_info(download.info)
+
+    def reader(
+        self, bucket: str, name: str, *, start: int = 0, version: int | None = None
+    ) -> Reader:
+        """Opens an object at the offset `start`."""
+        at = (bucket, name)
+        return Reader(self._pool, at, self._pool.get(at, start, None, version).wait())
+
+    def head(self, bucket: str, name: str) -> ObjectInfo:
+        """Describes an object."""
+        return _core.object_info(self._pool.head((bucket, name)).wait())
+
+    def delete(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        if_version: int | None = None,
+        idempotency_key: str | None = None,
+    ) -> int | None:
+        """Removes an object. Returns the version that it had, or None if there was none."""
+        options = Options(idempotency_key, if_version=if_version)
+        return self._pool.delete((bucket, name), options).wait()
+
+    def copy(
+        self,
+        source_bucket: str,
+        source_name: str,
+        bucket: str,
+        name: str,
+        **options: Unpack[WriteOptions],
+    ) -> Written:
+        """Copies inside the cluster. A content type or attributes replace both of the source's."""
+        call = self._pool.copy((source_bucket, source_name), (bucket, name), Options(**options))
+        return _core.written(call.wait())
+
+    def create_bucket(self, bucket: str) -> None:
+        self._pool.create_bucket(bucket).wait()
+
+    def delete_bucket(self, bucket: str) -> None:
+        """Removes a bucket, if it is empty."""
+        self._pool.delete_bucket(bucket).wait()
+
+    def list_buckets(self) -> list[str]:
+        return self._pool.list_buckets().wait()
+
+    def list(
+        self,
+        bucket: str,
+        prefix: str = "",
+        *,
+        delimiter: str = "",
+        start_after: str = "",
+        page_size: int = 1000,
+    ) -> Iterator[Entry]:
+        """The names that start with `prefix`, in byte order, fetched as they are needed.
+
+        Those with `delimiter` after the prefix are rolled up into one entry that ends with it.
+        """
+        cursor = b""
+        while True:
+            call = self._pool.list_page((bucket, prefix), delimiter, start_after, page_size, cursor)
+            page, cursor = call.wait()
+            yield from _core.entries(page)
+            if not cursor:
+                return

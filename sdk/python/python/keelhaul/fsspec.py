@@ -1,0 +1,275 @@
+"""The fsspec filesystem for kh://BUCKET/NAME, which pandas, pyarrow, dask and xarray can use.
+
+A folder exists while there are names under it. Nothing is cached, so no answer is stale.
+"""
+
+import errno
+import os
+from contextlib import aclosing
+
+from fsspec import asyn
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.spec import AbstractBufferedFile
+
+from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
+from ._core import Options
+
+
+class KeelhaulFileSystem(asyn.AsyncFileSystem):
+    """Takes the arguments of `keelhaul.Client` as its storage options."""
+
+    protocol = "kh"
+
+    def __init__(
+        self,
+        config=None,
+        *,
+        profile=None,
+        label=None,
+        connections=None,
+        memory=None,
+        timeout=None,
+        **options,
+    ):
+        # A request costs a stream and no file descriptor, so fsspec's caution is not needed.
+        super().__init__(**{"batch_size": 256} | options)
+        tuning = {"label": label, "connections": connections, "memory": memory, "timeout": timeout}
+        self.client = AsyncClient(config, profile=profile, **tuning)
+
+    @property
+    def loop(self):
+        # The base class refuses to work after a fork, which our client survives.
+        if self._pid != os.getpid() and not self.asynchronous:
+            self._pid, self._loop = os.getpid(), asyn.get_loop()
+        return self._loop
+
+    def _split(self, path):
+        bucket, _, name = self._strip_protocol(path).lstrip("/").partition("/")
+        return bucket, name
+
+    async def _info(self, path, **_):
+        bucket, name = self._split(path)
+        if name:
+            try:
+                return _describe(bucket, Entry(name, await self.client.head(bucket, name)))
+            except NotFound:
+                pass
+        if bucket and not await self._has_entries(bucket, name) and name:
+            raise _missing(path)
+        return _describe(bucket, Entry(name, None))
+
+    async def _has_entries(self, bucket, folder):
+        async with aclosing(self.client.list(bucket, _inside(folder), page_size=1)) as entries:
+            return await anext(entries, None) is not None
+
+    async def _type(self, path):
+        """Unlike the base class, this does not take a failure to ask for an absence."""
+        try:
+            return (await self._info(path))["type"]
+        except FileNotFoundError:
+            return None
+
+    async def _isdir(self, path):
+        return await self._type(path) == "directory"
+
+    async def _isfile(self, path):
+        return await self._type(path) == "file"
+
+    async def _ls(self, path, detail=True, **_):
+        bucket, name = self._split(path)
+        if bucket:
+            entries = [it async for it in self.client.list(bucket, _inside(name), delimiter="/")]
+            found = [_describe(bucket, it) for it in entries if it.name != _inside(name)]
+            if name and not entries:
+                found = [await self._info(path)]
+        else:
+            found = [_describe(it, Entry("", None)) for it in await self.client.list_buckets()]
+        return found if detail else [info["name"] for info in found]
+
+    async def _find(self, path, maxdepth=None, withdirs=False, detail=False, **options):
+        bucket, name = self._split(path)
+        if maxdepth is not None or not bucket:
+            return await super()._find(path, maxdepth, withdirs, detail=detail, **options)
+        # One flat list, in place of one for each folder.
+        found = {}
+        try:
+            async for entry in self.client.list(bucket, _inside(name)):
+                info = _describe(bucket, entry)
+                if info["type"] == "file":
+                    found[info["name"]] = info
+                folder = entry.name
+                while withdirs and len(folder) > len(name):
+                    folder = folder.rpartition("/")[0]
+                    info = _describe(bucket, Entry(folder, None))
+                    found.setdefault(info["name"], info)
+            if not found and (info := await self._info(path))["type"] == "file":
+                found[info["name"]] = info
+        except FileNotFoundError:
+            pass
+        return dict(sorted(found.items())) if detail else sorted(found)
+
+    async def _cat_file(self, path, start=None, end=None, version=None, **_):
+        bucket, name = self._split(path)
+        start = start or 0
+        if end is not None and (start < 0 or end < 0 or end <= start):
+            info = await self.client.head(bucket, name)
+            start, end, _ = slice(start, end).indices(info.size)
+            version = version or info.version
+            if end <= start:
+                return b""
+        try:
+            return await self.client.get(bucket, name, start=start, end=end, version=version)
+        except BadRange:
+            return b""
+
+    async def _pipe_file(self, path, value, mode="overwrite", **options):
+        await self.client.put(*self._split(path), value, **_writing(mode == "create", options))
+
+    async def _put_file(self, lpath, rpath, mode="overwrite", callback=DEFAULT_CALLBACK, **options):
+        if not os.path.isdir(lpath):
+            options = _writing(mode == "create", options)
+            written = await self.client.put_file(*self._split(rpath), lpath, **options)
+            callback.set_size(written.size)
+            callback.absolute_update(written.size)
+
+    async def _get_file(self, rpath, lpath, callback=DEFAULT_CALLBACK, **_):
+        bucket, name = self._split(rpath)
+        if ".." in name.split("/") and ".." in os.fspath(lpath).split("/"):
+            raise ValueError(f"the name of {rpath} is not safe to use as a path")
+        if not name:
+            return os.makedirs(lpath, exist_ok=True)
+        os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
+        try:
+            info = await self.client.get_file(bucket, name, lpath)
+        except NotFound:
+            if not await self._has_entries(bucket, name):
+                raise
+            return os.makedirs(lpath, exist_ok=True)
+        callback.set_size(info.size)
+        callback.absolute_update(info.size)
+
+    async def _cp_file(self, path1, path2, **options):
+        bucket, name = self._split(path1)
+        try:
+            if name:
+                await self.client.copy(
+                    bucket, name, *self._split(path2), **_writing(False, options)
+                )
+        except NotFound:
+            if not await self._has_entries(bucket, name):
+                raise
+
+    async def _rm_file(self, path, **_):
+        bucket, name = self._split(path)
+        if not name or await self.client.delete(bucket, name) is None:
+            raise _missing(path)
+
+    async def _rm(self, path, recursive=False, batch_size=None, maxdepth=None, **_):
+        """Removes objects. A bucket stays, until `rmdir`."""
+
+        async def remove(path):
+            bucket, name = self._split(path)
+            if name and await self.client.delete(bucket, name) is None:
+                if recursive:
+                    # Other tools mark a folder with an empty object.
+                    await self.client.delete(bucket, _inside(name))
+                elif not await self._has_entries(bucket, name):
+                    raise _missing(path)
+
+        paths = await self._expand_path(path, recursive=recursive, maxdepth=maxdepth)
+        removals = [remove(path) for path in paths]
+        await asyn._run_coros_in_chunks(removals, batch_size or self.batch_size, nofiles=True)
+
+    async def _mkdir(self, path, create_parents=True, **_):
+        """Makes a bucket. A folder needs no making."""
+        bucket, name = self._split(path)
+        if not name:
+            await self.client.create_bucket(bucket)
+
+    async def _makedirs(self, path, exist_ok=False):
+        # Looks first, since a token that may write in a bucket need not be allowed to make one.
+        if self._split(path)[1] or (exist_ok and await self._exists(path)):
+            return
+        try:
+            await self._mkdir(path)
+        except AlreadyExists:
+            if not exist_ok:
+                raise
+
+    async def _rmdir(self, path):
+        bucket, name = self._split(path)
+        if not name:
+            await self.client.delete_bucket(bucket)
+        elif await self._ls(path):
+            raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), path)
+        else:
+            await self.client.delete(bucket, _inside(name))
+
+    rmdir = asyn.sync_wrapper(_rmdir)
+
+    def modified(self, path):
+        return self.info(path)["mtime"]
+
+    def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
+        if mode == "rb":
+            return _File(self, path, mode, block_size or "default", **options)
+        if mode not in ("wb", "xb"):
+            raise NotImplementedError(f"an object cannot be opened with the mode {mode!r}")
+        # This tells early. The condition is what makes it safe.
+        if mode == "xb" and self.exists(path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        how = Options(**_writing(mode == "xb", options))
+        upload = self.client._pool.upload(self._split(path), None, how)
+        return Writer(upload) if autocommit else _DeferredWriter(upload)
+
+
+class _File(AbstractBufferedFile):
+    """Reads every range from the version that was there when it was opened."""
+
+    def __init__(self, fs, path, mode, block_size, version=None, size=None, **options):
+        if version is None:
+            self.details = fs.info(path)
+            if self.details["type"] != "file":
+                raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+            version, size = self.details["version"], self.details["size"]
+        # The base class keeps `version` among the options that a pickled file is reopened with.
+        super().__init__(fs, path, mode, block_size, version=version, size=size, **options)
+
+    def _fetch_range(self, start, end):
+        return self.fs.cat_file(self.path, start, end, version=self.kwargs["version"])
+
+
+class _DeferredWriter(Writer):
+    """In a transaction, which commits or discards it later."""
+
+    discard = Writer.abort
+    _is_complete = False
+
+    @property
+    def closed(self):
+        return self._is_complete or super().closed
+
+    def _close_cleanly(self):
+        self._is_complete = True
+
+
+def _describe(bucket, entry):
+    name, info = f"{bucket}/{entry.name}".rstrip("/"), entry.info
+    if info is None or entry.name.endswith("/"):
+        return {"name": name, "size": 0, "type": "directory"}
+    details = {"version": info.version, "checksum": info.checksum, "mtime": info.modified}
+    return {"name": name, "size": info.size, "type": "file"} | details
+
+
+def _inside(folder):
+    return f"{folder}/" if folder else ""
+
+
+def _missing(path):
+    return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+
+
+def _writing(if_absent, options):
+    """Ours, among the keywords that fsspec passes along."""
+    ours = {name: options[name] for name in Options.__slots__ if name in options}
+    return {"if_absent": if_absent} | ours

@@ -1,0 +1,202 @@
+//! The pool of connections, and the operations on it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_client::{
+    self as client, Config, CopyOptions, DeleteOptions, FileSource, GetOptions, ListOptions,
+    PutOptions, Range, Source,
+};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+
+use crate::call::Call;
+use crate::convert::{self, Failure, Options};
+use crate::process::Local;
+use crate::streams::{Opened, Upload};
+
+/// A smaller file is sent again sooner than the gateway could say how much of it is saved.
+const WORTH_RESUMING: u64 = 1 << 20;
+
+/// `keelhaul._core.Settings`
+#[derive(FromPyObject)]
+struct Settings {
+    config: Option<PathBuf>,
+    profile: Option<String>,
+    label: Option<String>,
+    connections: Option<usize>,
+    memory: Option<u64>,
+    timeout: Option<f64>,
+}
+
+/// A bucket, and a name in it.
+#[derive(FromPyObject)]
+struct At(String, String);
+
+impl At {
+    fn url(&self) -> String {
+        format!("kh://{}/{}", self.0, self.1)
+    }
+}
+
+#[pyclass(module = "keelhaul._native")]
+pub(crate) struct Client {
+    config: Config,
+    pool: Local<client::Client>,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(py: Python, settings: Settings) -> PyResult<Self> {
+        let found = Config::find(settings.config.as_deref(), settings.profile.as_deref());
+        let mut config = found.map_err(bad_config)?;
+        config.label = settings.label.unwrap_or(config.label);
+        config.connections = settings.connections.unwrap_or(config.connections);
+        config.memory = settings.memory.unwrap_or(config.memory);
+        if let Some(seconds) = settings.timeout {
+            config.timeout = Duration::try_from_secs_f64(seconds).map_err(bad_config)?;
+        }
+        // A child may connect again from another working directory.
+        config.ca = std::path::absolute(&config.ca)?;
+        Ok(Self { pool: connect(py, &config)?, config })
+    }
+
+    fn close(&mut self) {
+        self.pool.close();
+    }
+
+    fn put(&mut self, py: Python, at: At, body: PyBackedBytes, how: Options) -> PyResult<Call> {
+        let (client, body) = (self.pool(py)?, Bytes::from_owner(body));
+        Call::spawned(py, how.subject(at.url()), async move {
+            Ok(convert::written(client.put_parallel(&at.0, &at.1, body, how.for_put()).await?))
+        })
+    }
+
+    fn put_file(&mut self, py: Python, at: At, path: PathBuf, how: Options) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        Call::spawned(py, how.subject(at.url()), async move {
+            let file = FileSource::open(path).await?;
+            let resume = how.key().is_some() && file.size() >= Some(WORTH_RESUMING);
+            let options = PutOptions { resume, ..how.for_put() };
+            Ok(convert::written(client.put_parallel(&at.0, &at.1, file, options).await?))
+        })
+    }
+
+    fn upload(&mut self, py: Python, at: At, size: Option<u64>, how: Options) -> PyResult<Upload> {
+        let client = self.pool(py)?;
+        Upload::new(py, how.subject(at.url()), || client.upload(&at.0, &at.1, size, how.for_put()))
+    }
+
+    /// A negative `start` counts from the end.
+    fn get(
+        &mut self,
+        py: Python,
+        at: At,
+        start: i64,
+        end: Option<u64>,
+        version: Option<u64>,
+    ) -> PyResult<Call> {
+        let range = match (u64::try_from(start), end) {
+            (Ok(0), None) => None,
+            (Ok(start), None) => Some(Range::From(start)),
+            (Ok(start), Some(end)) => Some(Range::Bounded(start..end)),
+            (Err(_), None) => Some(Range::Suffix(start.unsigned_abs())),
+            (Err(_), Some(_)) => return Err(PyValueError::new_err("a negative start has no end")),
+        };
+        let client = self.pool(py)?;
+        Call::new(py, at.url(), async move {
+            let options = GetOptions { range, version, condition: None };
+            Ok(Opened { download: client.get(&at.0, &at.1, options).await?, url: at.url() })
+        })
+    }
+
+    fn head(&mut self, py: Python, at: At) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        Call::new(
+            py,
+            at.url(),
+            async move { Ok(convert::info(client.head(&at.0, &at.1, None).await?)) },
+        )
+    }
+
+    fn delete(&mut self, py: Python, at: At, how: Options) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        let options = DeleteOptions { key: how.key(), condition: how.condition() };
+        Call::new(py, at.url(), async move { Ok(client.delete(&at.0, &at.1, options).await?) })
+    }
+
+    fn copy(&mut self, py: Python, from: At, to: At, how: Options) -> PyResult<Call> {
+        let (client, key, condition) = (self.pool(py)?, how.key(), how.condition());
+        let subject = how.subject(format!("{} to {}", from.url(), to.url()));
+        let metadata = how.metadata();
+        let options = CopyOptions { key, condition, source_condition: None, metadata };
+        Call::new(py, subject, async move {
+            Ok(convert::written(client.copy(&from.0, &from.1, &to.0, &to.1, options).await?))
+        })
+    }
+
+    fn list_page(
+        &mut self,
+        py: Python,
+        at: At,
+        delimiter: String,
+        start_after: String,
+        limit: u32,
+        cursor: &[u8],
+    ) -> PyResult<Call> {
+        let (client, url, cursor) = (self.pool(py)?, at.url(), Bytes::copy_from_slice(cursor));
+        let options = ListOptions { prefix: at.1, delimiter, start_after, limit, cursor };
+        Call::new(py, url, async move {
+            let page = client.list_page(&at.0, &options).await?;
+            let entries =
+                page.entries.into_iter().map(|it| (it.name, it.object.map(convert::info)));
+            Ok((entries.collect::<Vec<_>>(), page.next))
+        })
+    }
+
+    fn create_bucket(&mut self, py: Python, bucket: String) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        Call::new(py, format!("kh://{bucket}"), async move {
+            Ok(client.create_bucket(&bucket).await.map(drop)?)
+        })
+    }
+
+    fn delete_bucket(&mut self, py: Python, bucket: String) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        Call::new(py, format!("kh://{bucket}"), async move {
+            client.delete_bucket(&bucket).await.map_err(Failure::from)
+        })
+    }
+
+    fn list_buckets(&mut self, py: Python) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        Call::new(py, "kh://".to_owned(), async move {
+            let buckets = client.list_buckets().await?;
+            Ok(buckets.into_iter().map(|bucket| bucket.name).collect::<Vec<_>>())
+        })
+    }
+}
+
+impl Client {
+    /// The pool, which a forked child makes afresh.
+    fn pool(&mut self, py: Python) -> PyResult<client::Client> {
+        if self.pool.is_closed() {
+            return Err(crate::process::closed());
+        }
+        if self.pool.is_inherited() {
+            self.pool = connect(py, &self.config)?;
+        }
+        self.pool.get().cloned()
+    }
+}
+
+fn connect(py: Python, config: &Config) -> PyResult<Local<client::Client>> {
+    Local::new(py, || client::Client::new(config.clone()).map_err(bad_config))
+}
+
+fn bad_config(error: impl ToString) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}

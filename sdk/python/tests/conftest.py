@@ -1,0 +1,85 @@
+"""One real cluster for all the tests, and a bucket for each."""
+
+import itertools
+import json
+import os
+import random
+import signal
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import keelhaul
+import pytest
+
+MIB = 1 << 20
+PATIENCE_S = 180
+_numbers = itertools.count()
+
+
+def noise(size: int, seed: int = 0) -> bytes:
+    return random.Random(seed).randbytes(size)
+
+
+def run(*command, **options) -> str:
+    """Runs a command that must succeed, and returns what it printed."""
+    command = [str(word) for word in command]
+    done = subprocess.run(
+        command, check=False, capture_output=True, text=True, timeout=PATIENCE_S, **options
+    )
+    assert done.returncode == 0, f"{command} exited {done.returncode}\n{done.stdout}{done.stderr}"
+    return done.stdout
+
+
+class Cluster:
+    def __init__(self, folder: Path):
+        self.folder, self.config = folder, folder / "client.toml"
+
+    def gateways(self) -> list[dict]:
+        nodes = json.loads(run("keelhaul", "cluster", "status", self.folder, "--json"))["nodes"]
+        return [node for node in nodes if node["role"] == "gateway"]
+
+    @contextmanager
+    def without(self, gateway: dict):
+        os.kill(gateway["pid"], signal.SIGKILL)
+        try:
+            yield
+        finally:
+            run("keelhaul", "cluster", "start", self.folder, gateway["name"])
+
+    @contextmanager
+    def frozen(self):
+        pids = [gateway["pid"] for gateway in self.gateways()]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("cluster") / "farm")
+    shape = ["--gateways=2", "--storage=3", "--catalog-shards=1"]
+    try:
+        run("keelhaul", "cluster", "up", cluster.folder, "--detach", *shape)
+        os.environ["KEELHAUL_CONFIG"] = str(cluster.config)
+        yield cluster
+    finally:
+        run("keelhaul", "cluster", "down", cluster.folder)
+        run("rm", "-r", cluster.folder)
+
+
+@pytest.fixture(scope="session")
+def client(cluster):
+    with keelhaul.Client(timeout=PATIENCE_S) as client:
+        yield client
+
+
+@pytest.fixture
+def bucket(client):
+    name = f"bucket-{next(_numbers)}"
+    client.create_bucket(name)
+    return name

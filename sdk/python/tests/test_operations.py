@@ -1,0 +1,134 @@
+"""Every operation, through both clients."""
+
+import array
+import asyncio
+import inspect
+import os
+import pickle
+import re
+import sys
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import keelhaul
+import pytest
+from conftest import MIB, noise, run
+
+
+class Blocking:
+    """Runs an `AsyncClient`'s methods to their end, so that one test serves both clients."""
+
+    def __init__(self, client):
+        self._client = client
+
+    def __getattr__(self, name):
+        async def call(*arguments, **options):
+            result = getattr(self._client, name)(*arguments, **options)
+            return [it async for it in result] if inspect.isasyncgen(result) else await result
+
+        return lambda *arguments, **options: asyncio.run(call(*arguments, **options))
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def either(request, client):
+    return client if request.param == "blocking" else Blocking(keelhaul.AsyncClient())
+
+
+@pytest.mark.parametrize("size", [0, 1, 16383, 16385, 3 * MIB + 1])
+def test_p1_g_bytes_and_files_come_back_exactly(either, bucket, size, tmp_path):
+    body = noise(size)
+    written = either.put(bucket, "é/ a", body)
+    assert either.get(bucket, "é/ a") == body
+    assert either.get_file(bucket, "é/ a", tmp_path / "a").version == written.version
+    assert either.put_file(bucket, "b", tmp_path / "a").checksum == written.checksum
+    assert (os.listdir(tmp_path), (tmp_path / "a").read_bytes()) == (["a"], body)
+
+
+def test_any_buffer_is_a_body_and_text_is_not(either, bucket):
+    for body in [bytearray(b"ab"), memoryview(b"xaxb")[1::2], array.array("H", [0x6161])]:
+        assert either.put(bucket, "a", body).size == 2
+    for body in ["text", 3]:
+        with pytest.raises(TypeError):
+            either.put(bucket, "a", body)
+
+
+def test_metadata_is_kept_and_copied(either, bucket):
+    written = either.put(bucket, "a", b"123456789", content_type="a/b", attributes={"k": "v"})
+    assert (written.size, written.checksum) == (9, 0xAE8B14860A799888)
+    assert abs(written.modified - datetime.now(UTC)) < timedelta(hours=1)
+    either.copy(bucket, "a", bucket, "same")
+    either.copy(bucket, "a", bucket, "other", content_type="c/d")
+    same, other = either.head(bucket, "same"), either.head(bucket, "other")
+    assert (same.content_type, same.attributes, same.size) == ("a/b", {"k": "v"}, 9)
+    assert (other.content_type, other.attributes) == ("c/d", {})
+
+
+def test_p4_e_ranges_can_be_pinned_to_a_version(either, bucket):
+    version = either.put(bucket, "a", b"0123456789").version
+    either.put(bucket, "a", b"new")
+    for limits, expected in [((2, 4), b"23"), ((8, 99), b"89"), ((-3, None), b"789")]:
+        assert either.get(bucket, "a", start=limits[0], end=limits[1], version=version) == expected
+    with pytest.raises(keelhaul.BadRange):
+        either.get(bucket, "a", start=3)
+
+
+def test_p3_a_keys_and_conditions(either, bucket):
+    first = either.put(bucket, "a", b"A", idempotency_key="k", if_absent=True)
+    second = either.put(bucket, "a", b"B", if_version=first.version)
+    assert either.put(bucket, "a", b"A", idempotency_key="k", if_absent=True) == first
+    with pytest.raises(keelhaul.KeyReused):
+        either.put(bucket, "a", b"C", idempotency_key="k", if_absent=True)
+    with pytest.raises(FileExistsError):
+        either.put(bucket, "a", b"C", if_absent=True)
+    with pytest.raises(keelhaul.ConditionFailed) as failed:
+        either.delete(bucket, "a", if_version=first.version)
+    assert not isinstance(failed.value, FileExistsError)
+    assert either.get(bucket, "a") == b"B"
+    assert [either.delete(bucket, "a"), either.delete(bucket, "a")] == [second.version, None]
+
+
+def test_lists_and_buckets(either, bucket):
+    names = ["a", "b/1", "b/2", "c"]
+    for name in names:
+        either.put(bucket, name, b"x")
+    assert [it.name for it in either.list(bucket, page_size=1)] == names
+    assert [it.name for it in either.list(bucket, "b", start_after="b/1")] == ["b/2"]
+    rolled_up = [(it.name, it.info and it.info.size) for it in either.list(bucket, delimiter="/")]
+    assert rolled_up == [("a", 1), ("b/", None), ("c", 1)]
+
+    with pytest.raises(FileExistsError):
+        either.create_bucket(bucket)
+    with pytest.raises(keelhaul.Error) as full:
+        either.delete_bucket(bucket)
+    assert full.value.kind == "BucketNotEmpty" and bucket in either.list_buckets()
+    either.create_bucket(f"{bucket}-b")
+    either.delete_bucket(f"{bucket}-b")
+    assert f"{bucket}-b" not in either.list_buckets()
+
+
+def test_errors_are_the_usual_ones(cluster, client, bucket, tmp_path):
+    with pytest.raises(FileNotFoundError) as missing:
+        client.get_file(bucket, "a", tmp_path / "a")
+    error = pickle.loads(pickle.dumps(missing.value))
+    assert (error.kind, error.filename, os.listdir(tmp_path)) == (
+        "NotFound",
+        f"kh://{bucket}/a",
+        [],
+    )
+    with pytest.raises(FileNotFoundError):
+        client.put_file(bucket, "a", tmp_path / "a")
+
+    token = run("keelhaul", "token", cluster.folder, f"--grant=read:{bucket}").strip()
+    config = cluster.config.with_name("reader.toml")
+    config.write_text(re.sub("token = .*", f"token = '{token}'", cluster.config.read_text()))
+    with keelhaul.Client(config) as reader, pytest.raises(PermissionError):
+        reader.put(bucket, "a", b"")
+    with pytest.raises(ValueError, match="closed"):
+        reader.head(bucket, "a")
+
+
+def test_the_guide_runs(cluster, tmp_path):
+    guide = (Path(__file__).parent.parent / "README.md").read_text()
+    examples = re.findall("```python\n(.*?)```", guide, re.DOTALL)
+    assert examples
+    run(sys.executable, "-W", "error", "-c", "\n".join(examples), cwd=tmp_path)

@@ -1,0 +1,143 @@
+"""Bodies as files, and every way in which an upload can be cut short."""
+
+import asyncio
+import gzip
+import io
+import signal
+import subprocess
+import sys
+
+import keelhaul
+import pytest
+from conftest import MIB, PATIENCE_S, noise
+
+
+@pytest.fixture
+def old(client, bucket):
+    """An object that the test must leave as it is."""
+    written = client.put(bucket, "old", b"old")
+    yield bucket, "old"
+    assert client.head(bucket, "old").version == written.version
+
+
+def test_p4_d_a_reader_seeks_within_one_version(client, bucket):
+    body = noise(2 * MIB + 5)
+    client.put(bucket, "a", io.BytesIO(body))
+    model = io.BytesIO(body)
+    with client.reader(bucket, "a") as reader:
+        client.put(bucket, "a", b"replaced")
+        for place, size in [((0,), 1), ((7, 1), 70_001), ((-9, 2), 99), ((9, 2), 1), ((5,), -1)]:
+            assert reader.seek(*place) == model.seek(*place)
+            assert reader.read(size) == model.read(size)
+    with client.reader(bucket, "a", start=-3) as reader:
+        assert (reader.tell(), reader.read()) == (5, b"ced")
+
+
+def test_the_standard_wrappers_work(client, bucket):
+    lines = [f"line {number}\n" for number in range(50_000)]
+    with client.writer(bucket, "a.gz") as writer, gzip.open(writer, "wt") as text:
+        text.writelines(lines)
+    with gzip.open(client.reader(bucket, "a.gz"), "rt") as text:
+        assert list(text) == lines
+
+
+def test_a_buffer_may_be_reused_as_soon_as_write_returns(client, bucket):
+    buffer = bytearray()
+    with client.writer(bucket, "a") as writer:
+        for letter, size in [(b"a", 1), (b"b", MIB), (b"c", MIB), (b"d", 1)]:
+            buffer[:] = letter * size
+            writer.write(buffer)
+    assert client.get(bucket, "a") == b"a" + b"b" * MIB + b"c" * MIB + b"d"
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, io.TextIOWrapper, io.BufferedWriter])
+def test_p2_c_an_exception_or_a_dropped_handle_aborts(client, old, wrap):
+    with pytest.raises(ZeroDivisionError), wrap(client.writer(*old)):
+        raise ZeroDivisionError
+    with pytest.warns(RuntimeWarning, match="aborted"):
+        wrap(client.writer(*old))
+
+
+def test_a_handler_can_still_save(client, bucket):
+    earlier = client.writer(bucket, "earlier")
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        earlier.commit()
+        client.writer(bucket, "report").close()
+    assert [it.name for it in client.list(bucket)] == ["earlier", "report"]
+
+
+@pytest.mark.parametrize("size", [1, 3])
+def test_p2_c_a_declared_size_is_exact(client, old, size):
+    with pytest.raises(keelhaul.Error, match="size"), client.writer(*old, size=2) as writer:
+        writer.write(b"x" * size)
+
+
+def test_p2_c_ctrl_c_aborts(old):
+    script = f"""
+import keelhaul
+with keelhaul.Client().writer(*{old}) as writer:
+    while True:
+        writer.write(bytes({MIB}))
+        print(flush=True)
+"""
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    # A shell starts background jobs with SIGINT ignored, and Python would keep it so.
+    listen = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)"
+    with subprocess.Popen([sys.executable, "-c", listen + script], **pipes) as child:
+        assert child.stdout.read(4) == b"\n" * 4
+        child.send_signal(signal.SIGINT)
+        assert b"KeyboardInterrupt" in child.communicate(timeout=PATIENCE_S)[1]
+
+
+def test_p2_c_cancelling_a_task_aborts(old):
+    async def main():
+        under_way = asyncio.Event()
+
+        async def body():
+            yield noise(MIB)
+            under_way.set()
+            await asyncio.Future()
+
+        # More than the connection has slots, so each must give its own back.
+        client = keelhaul.AsyncClient(connections=1)
+        for _ in range(130):
+            task = asyncio.create_task(client.put(*old, body()))
+            await under_way.wait()
+            under_way.clear()
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await task
+        assert await client.get(*old) == b"old"
+
+    asyncio.run(main())
+
+
+def test_a_cancelled_read_loses_nothing(bucket):
+    body = noise(4 * MIB)
+
+    async def main():
+        client = keelhaul.AsyncClient()
+        async with client.writer(bucket, "a") as writer:
+            await writer.write(body)
+        async with client.reader(bucket, "a") as reader:
+            task = asyncio.create_task(reader.read())
+            while not reader._held.tell():
+                await asyncio.sleep(0)
+            assert task.cancel()
+            assert await reader.read(3) + b"".join([it async for it in reader]) == body
+
+    asyncio.run(main())
+
+
+def test_a_thousand_tasks_share_a_client(bucket):
+    async def round_trip(client, name):
+        await client.put(bucket, name, name.encode())
+        assert await client.get(bucket, name) == name.encode()
+
+    async def main():
+        async with keelhaul.AsyncClient(timeout=PATIENCE_S) as client:
+            await asyncio.gather(*(round_trip(client, str(number)) for number in range(1000)))
+
+    asyncio.run(main())
