@@ -71,6 +71,9 @@ async fn main() {
     if wanted("hot") {
         let loads = [Load::Closed(8), Load::Closed(64), Load::Closed(512)];
         Bench::new(&world, &servers, 8).table(&[Operation::HotPut], &loads).await;
+        println!("from 40 gateways:");
+        let loads = [Load::Rate(200), Load::Rate(650), Load::Rate(3000)];
+        Bench::new(&world, &servers, 40).table(&[Operation::HotPut], &loads).await;
     }
     if wanted("list") {
         for objects in [20_000, 1_000_000] {
