@@ -40,6 +40,8 @@ pub(crate) enum Space {
     Fence = b'f',
     /// Suffix: see [`Note`].
     Garbage = b'g',
+    /// Suffix: when it was made, and random bytes.
+    Offer = b'q',
 
     /// By the start of its range.
     Guard = b'e',
@@ -154,6 +156,12 @@ impl Position {
             Note::Checkpoint(upload) => [&b"c"[..], &upload_bytes(upload)].concat(),
         };
         Space::Garbage.suffixed(&self.0, &suffix)
+    }
+
+    /// A new key each time.
+    pub(crate) fn offer(&self, made_ms: u64) -> Bytes {
+        let suffix = [made_ms, rand::random()].map(u64::to_be_bytes);
+        Space::Offer.suffixed(&self.0, suffix.as_flattened())
     }
 
     /// What the positions of this name's replaced versions begin with.

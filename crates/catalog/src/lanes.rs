@@ -2,11 +2,12 @@
 //!
 //! Left alone, n writers of a hot name would all read it, one would win, and the rest would try
 //! again: n² transactions. Here a process has one transaction in the race, and a win commits
-//! everything that queued behind the last one.
+//! everything that queued behind the last one. When many processes race, [`offers`] take over.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::intent::Intent;
 use crate::keys::Position;
+use crate::offers::{self, Proposal};
 use crate::routes::Place;
 use crate::rules::{self, Applied, Change, Verdict};
 use crate::transact::Patience;
@@ -24,9 +26,19 @@ const MAX_WAITING: usize = 4096;
 /// With the largest records, this many writes make a transaction of about 1 MiB.
 const MAX_ROUND: usize = 64;
 
-/// The waiting writes of each name that has a transaction under way.
+/// A process that loses this many races for a name makes an offer instead.
+const RACES: u32 = 2;
+/// It goes straight to offers for this long after meeting another's.
+const STAYS_HOT: Duration = Duration::from_millis(500);
+const MAX_HOT: usize = 256;
+
 #[derive(Default)]
-pub(crate) struct Lanes(Mutex<HashMap<Position, VecDeque<Job>>>);
+pub(crate) struct Lanes {
+    /// The waiting writes of each name that has a transaction under way.
+    waiting: Mutex<HashMap<Position, VecDeque<Job>>>,
+    /// When other processes were last seen to make offers for these names.
+    hot: Mutex<HashMap<Position, Instant>>,
+}
 
 struct Job {
     intent: Arc<Intent>,
@@ -52,7 +64,7 @@ impl Catalog {
         let (reply, answer) = oneshot::channel();
         let deadline = patience.deadline;
         let job = Job { intent: intent.clone(), change: change.clone(), deadline, reply };
-        match self.0.lanes.0.lock().entry(intent.position.clone()) {
+        match self.0.lanes.waiting.lock().entry(intent.position.clone()) {
             Entry::Occupied(lane) if lane.get().len() >= MAX_WAITING => {
                 return Err(patience.blame(Error::Busy));
             }
@@ -73,13 +85,9 @@ impl Catalog {
         let mut round = vec![first];
         while let Some(deadline) = round.iter().map(|job| job.deadline).max() {
             let mut patience = Patience::until(deadline);
-            let decide = |view: &mut View<'_>| {
-                let now_ms = now_ms();
-                let commit = |job: &Job| rules::commit(view, &job.intent, &job.change, now_ms);
-                Ok(round.iter().map(commit).collect::<Vec<_>>())
-            };
-            let place = Place::At(position.as_bytes());
-            let verdicts = self.transact_hoping(place, &mut patience, hope.take(), decide).await;
+            let writes: Vec<_> =
+                round.iter().map(|job| (job.intent.clone(), job.change.clone())).collect();
+            let verdicts = self.commit_round(&position, &writes, hope.take(), &mut patience).await;
             let verdicts =
                 verdicts.unwrap_or_else(|e| round.iter().map(|_| Err(e.clone())).collect());
             // Closed before anyone is answered, so that a caller's next write finds it free.
@@ -89,12 +97,53 @@ impl Catalog {
             }
         }
     }
+
+    /// Races other processes for the name, unless that is not getting anywhere.
+    async fn commit_round(
+        &self,
+        position: &Position,
+        writes: &[Proposal],
+        hope: Option<Snapshot>,
+        patience: &mut Patience,
+    ) -> Result<Vec<Result<Verdict<Applied>>>> {
+        let (lanes, place) = (&self.0.lanes, Place::At(position.as_bytes()));
+        let decide = |view: &mut View<'_>| {
+            let now_ms = now_ms();
+            let commit = |(intent, change): &Proposal| rules::commit(view, intent, change, now_ms);
+            Ok(writes.iter().map(commit).collect())
+        };
+        if !lanes.is_hot(position)
+            && let Some(verdicts) = self.race(place, patience, hope, RACES, decide).await?
+        {
+            return Ok(verdicts);
+        }
+        let Some(offer) = offers::offer(writes) else {
+            return self.transact(place, patience, decide).await;
+        };
+        let taken = self.commit_jointly(position, writes, &offer, patience).await?;
+        if taken.had_company {
+            lanes.note_hot(position);
+        }
+        Ok(taken.verdicts)
+    }
 }
 
 impl Lanes {
+    fn is_hot(&self, position: &Position) -> bool {
+        self.hot.lock().get(position).is_some_and(|seen| seen.elapsed() < STAYS_HOT)
+    }
+
+    fn note_hot(&self, position: &Position) {
+        let mut hot = self.hot.lock();
+        hot.retain(|_, seen| seen.elapsed() < STAYS_HOT);
+        if hot.len() < MAX_HOT || hot.contains_key(position) {
+            hot.insert(position.clone(), Instant::now());
+        }
+    }
+
     /// Takes some waiting writes, or closes the lane if there are none.
     fn next_round(&self, position: &Position) -> Vec<Job> {
-        let mut lanes = self.0.lock();
+        let mut lanes = self.waiting.lock();
         let waiting = std::iter::from_fn(|| lanes.get_mut(position)?.pop_front());
         let round: Vec<_> = waiting.filter(|job| !job.reply.is_closed()).take(MAX_ROUND).collect();
         if round.is_empty() {

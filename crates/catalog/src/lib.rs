@@ -27,6 +27,7 @@ mod list;
 mod map;
 mod moves;
 mod multipart;
+mod offers;
 mod purge;
 mod read;
 mod records;

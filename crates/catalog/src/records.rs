@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::{Metadata, ObjectInfo, PartInfo, Tag};
+use keelhaul_model::object::{Condition, Metadata, ObjectInfo, PartInfo, Tag};
 use prost::{Enumeration, Message};
 
 use crate::{Error, Result};
@@ -202,6 +202,51 @@ pub(crate) struct Progress {
     pub(crate) salt: u64,
     #[prost(message, required, tag = "6")]
     pub(crate) layout: Layout,
+}
+
+/// Writes to a hot name that any process may commit.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Offer {
+    #[prost(uint64, tag = "1")]
+    pub(crate) made_ms: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub(crate) writes: Vec<OfferedWrite>,
+}
+
+/// An [`Intent`](crate::intent::Intent), and what it changes.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct OfferedWrite {
+    #[prost(uint64, tag = "1")]
+    pub(crate) bucket_id: u64,
+    #[prost(bytes = "vec", tag = "2")]
+    pub(crate) key: Vec<u8>,
+    #[prost(uint64, tag = "3")]
+    pub(crate) issued_ms: u64,
+    #[prost(fixed64, tag = "4")]
+    pub(crate) request: u64,
+    #[prost(message, optional, tag = "5")]
+    pub(crate) condition: Option<Condition>,
+    #[prost(message, optional, tag = "6")]
+    pub(crate) upload: Option<UploadId>,
+    #[prost(bool, tag = "7")]
+    pub(crate) same_body: bool,
+    /// None for a delete.
+    #[prost(message, optional, tag = "8")]
+    pub(crate) body: Option<OfferedBody>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct OfferedBody {
+    #[prost(uint64, tag = "1")]
+    pub(crate) size: u64,
+    #[prost(fixed64, tag = "2")]
+    pub(crate) checksum: u64,
+    #[prost(message, required, tag = "3")]
+    pub(crate) layout: Layout,
+    #[prost(message, optional, tag = "4")]
+    pub(crate) metadata: Option<Metadata>,
+    #[prost(message, optional, tag = "5")]
+    pub(crate) tag: Option<Tag>,
 }
 
 /// A multipart upload. Once it has ended, the record stays only until its parts are cleared.

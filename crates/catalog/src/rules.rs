@@ -65,7 +65,10 @@ pub(crate) enum Verdict<T> {
 }
 
 impl<T> Verdict<T> {
-    fn and_then<U>(self, next: impl FnOnce(T) -> Result<Verdict<U>>) -> Result<Verdict<U>> {
+    pub(crate) fn and_then<U>(
+        self,
+        next: impl FnOnce(T) -> Result<Verdict<U>>,
+    ) -> Result<Verdict<U>> {
         match self {
             Self::Proceed(value) => next(value),
             Self::Decided(receipt) => Ok(Verdict::Decided(receipt)),

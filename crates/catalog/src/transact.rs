@@ -103,9 +103,26 @@ impl Catalog {
         &self,
         place: Place<'_>,
         patience: &mut Patience,
-        hope: Option<Snapshot>,
+        mut hope: Option<Snapshot>,
         decide: impl Fn(&mut View<'_>) -> Result<T>,
     ) -> Result<T> {
+        loop {
+            if let Some(done) = self.race(place, patience, hope.take(), u32::MAX, &decide).await? {
+                return Ok(done);
+            }
+        }
+    }
+
+    /// Like [`Self::transact_hoping`], but gives up with `None` once it has read and then failed
+    /// to commit `tries` times.
+    pub(crate) async fn race<T>(
+        &self,
+        place: Place<'_>,
+        patience: &mut Patience,
+        hope: Option<Snapshot>,
+        mut tries: u32,
+        decide: impl Fn(&mut View<'_>) -> Result<T>,
+    ) -> Result<Option<T>> {
         let mut range = self.locate(place, patience).await?;
         let guard = range.last_guard();
         let mut hopeful = hope.is_some() && guard.is_some();
@@ -121,7 +138,7 @@ impl Catalog {
             let mut keys: Vec<_> = transaction.checks.iter().map(|(key, _)| key.clone()).collect();
             if result.is_err() || transaction.writes.is_empty() {
                 if exact {
-                    return result.map_err(|error| patience.blame(error));
+                    return result.map(Some).map_err(|error| patience.blame(error));
                 }
             } else if guard.departure.as_ref().is_some_and(|departure| departure.frozen) {
                 if exact {
@@ -132,7 +149,11 @@ impl Catalog {
                     log::record(&mut transaction, departure);
                 }
                 if commit(&range, transaction, patience).await? {
-                    return result;
+                    return result.map(Some);
+                }
+                tries -= u32::from(exact);
+                if tries == 0 {
+                    return Ok(None);
                 }
             }
             if was_read {

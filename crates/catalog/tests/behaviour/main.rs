@@ -28,5 +28,6 @@ mod harness;
 mod lists;
 mod moves;
 mod multipart;
+mod offers;
 mod receipts;
 mod uploads;

@@ -20,7 +20,7 @@ use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, Deleted, IdempotencyKey, Written};
 use parking_lot::Mutex;
 pub(crate) use shards::Shards;
-pub(crate) use tap::{Counts, Tap};
+pub(crate) use tap::{Counts, Pause, Tap};
 
 pub(crate) const BUCKET: BucketName<'static> = BucketName { tenant: "farm", name: "media" };
 

@@ -1,0 +1,180 @@
+//! Lets one process commit the writes of all those that are fighting over a name.
+//!
+//! A race for a record has one winner in each round trip, however many run. So a process that
+//! keeps losing stops racing, and puts its writes beside the record as an *offer*, which cannot
+//! conflict with anything. The maker of the oldest offer commits them all in one transaction, and
+//! the others read their receipts.
+//!
+//! Nothing's safety rests on whose turn it is. An offer goes through the same rules as any write,
+//! so one that is taken up late or twice is no different from a gateway that was paused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::checksum::BodySum;
+use prost::Message;
+use tokio::time::{Instant, sleep};
+
+use crate::intent::Intent;
+use crate::keys::{self, Position, Space};
+use crate::records::{self, Offer, OfferedBody, OfferedWrite};
+use crate::routes::Place;
+use crate::rules::{self, Applied, Change, Verdict};
+use crate::transact::{Bounds, Patience};
+use crate::view::{Snapshot, View};
+use crate::{Body, Catalog, Error, Result, WriteKey, now_ms};
+
+/// These three keep a transaction well within what an engine takes.
+const MAX_OFFER_BYTES: usize = 32 << 10;
+const MAX_OFFERS: usize = 48;
+const MAX_WRITES: usize = 256;
+
+const POLL: Duration = Duration::from_millis(2);
+
+/// How long the oldest offer may stay before its maker is taken to be slow or dead.
+const TURN: Duration = Duration::from_millis(40);
+
+/// An older offer was left by a process that died, and is dropped so as to surprise nobody.
+const LIFETIME_MS: u64 = 10_000;
+
+pub(crate) type Proposal = (Arc<Intent>, Arc<Change>);
+
+/// What came of an offer.
+pub(crate) struct Taken {
+    /// One for each write.
+    pub(crate) verdicts: Vec<Result<Verdict<Applied>>>,
+    /// Other processes had offers too.
+    pub(crate) had_company: bool,
+}
+
+/// The offers of one name, oldest first, by their keys.
+type Queue = Vec<(Bytes, Offer)>;
+
+impl Catalog {
+    /// Gets `writes`, of which `offer` was made, committed by whichever process has the turn.
+    pub(crate) async fn commit_jointly(
+        &self,
+        position: &Position,
+        writes: &[Proposal],
+        offer: &Offer,
+        patience: &mut Patience,
+    ) -> Result<Taken> {
+        let (place, key) = (Place::At(position.as_bytes()), position.offer(offer.made_ms));
+        let post = |view: &mut View<'_>| {
+            view.put(key.clone(), offer);
+            Ok(())
+        };
+        self.transact_hoping(place, patience, Some(Snapshot::new()), post).await?;
+        // Anyone may now commit them, at any time.
+        patience.in_doubt = true;
+
+        let mut had_company = false;
+        loop {
+            let queue = self.wait_for_turn(position, &key, &mut had_company, patience).await?;
+            let others = proposals(position, &queue)?;
+            let decide = |view: &mut View<'_>| {
+                let now_ms = now_ms();
+                queue.iter().for_each(|(key, _)| view.remove(key.clone()));
+                // A write that is refused here is refused again when its own process asks.
+                others.iter().for_each(|write| drop(settle(view, write, now_ms)));
+                Ok(writes.iter().map(|write| settle(view, write, now_ms)).collect())
+            };
+            if let Some(verdicts) = self.race(place, patience, None, 1, decide).await? {
+                return Ok(Taken { verdicts, had_company });
+            }
+        }
+    }
+
+    /// Returns the offers that this process is to commit, which are none if `own` has been taken.
+    async fn wait_for_turn(
+        &self,
+        position: &Position,
+        own: &Bytes,
+        had_company: &mut bool,
+        patience: &mut Patience,
+    ) -> Result<Queue> {
+        let mut waiting_for = None;
+        loop {
+            let mut queue = self.offers(position, patience).await?;
+            let is_queued = queue.iter().any(|(key, _)| key == own) || queue.len() == MAX_OFFERS;
+            *had_company |= !is_queued || queue.len() > 1;
+            let Some((oldest, _)) = queue.first().filter(|_| is_queued) else {
+                return Ok(Queue::new());
+            };
+            let waited = waiting_for.take().filter(|(key, _)| key == oldest);
+            let since = waited.map_or_else(Instant::now, |(_, since)| since);
+            if oldest == own || since.elapsed() >= TURN {
+                let mut writes = 0;
+                queue.retain(|(key, offer)| {
+                    writes += offer.writes.len();
+                    writes <= MAX_WRITES || key == own
+                });
+                return Ok(queue);
+            }
+            waiting_for = Some((oldest.clone(), since));
+            sleep(POLL).await;
+        }
+    }
+
+    async fn offers(&self, position: &Position, patience: &mut Patience) -> Result<Queue> {
+        let (from, until) = (position.as_bytes(), keys::successor(position.as_bytes()));
+        let bounds =
+            Bounds { space: Space::Offer, from, until: until.as_deref(), limit: MAX_OFFERS };
+        let rows = self.scan(bounds, None, patience).await?.rows;
+        rows.iter().map(|(at, value)| Ok((Space::Offer.key(at), records::decode(value)?))).collect()
+    }
+}
+
+/// Commits a write unless its key has a result. That result is most likely the write's own, so
+/// its chunks are not noted as garbage; if they are, the sweep for orphans finds them.
+fn settle(
+    view: &mut View<'_>,
+    (intent, change): &Proposal,
+    now_ms: u64,
+) -> Result<Verdict<Applied>> {
+    rules::admit(view, intent)?.and_then(|_| rules::commit(view, intent, change, now_ms))
+}
+
+/// `None` if a write is of a kind that is never offered, or they are too large.
+pub(crate) fn offer(writes: &[Proposal]) -> Option<Offer> {
+    let writes = writes.iter().map(|(intent, change)| pack(intent, change));
+    let offer = Offer { made_ms: now_ms(), writes: writes.collect::<Option<_>>()? };
+    Some(offer).filter(|offer| offer.encoded_len() <= MAX_OFFER_BYTES)
+}
+
+fn proposals(position: &Position, queue: &Queue) -> Result<Vec<Proposal>> {
+    let live = queue.iter().filter(|(_, offer)| offer.made_ms.abs_diff(now_ms()) < LIFETIME_MS);
+    live.flat_map(|(_, offer)| &offer.writes).map(|write| unpack(position, write.clone())).collect()
+}
+
+fn pack(intent: &Intent, change: &Change) -> Option<OfferedWrite> {
+    let &Intent { bucket_id, key, request, condition, upload, same_body, part: None, .. } = intent
+    else {
+        return None;
+    };
+    let body = match change {
+        Change::Store(body) => {
+            let Body { sum: BodySum { size, checksum }, layout, metadata, tag } = body.clone();
+            Some(OfferedBody { size, checksum, layout, metadata, tag })
+        }
+        Change::Delete => None,
+        Change::Complete(..) | Change::Refuse(_) => return None,
+    };
+    let (issued_ms, key) = (key.issued_ms, key.digest.to_vec());
+    Some(OfferedWrite { bucket_id, key, issued_ms, request, condition, upload, same_body, body })
+}
+
+fn unpack(position: &Position, write: OfferedWrite) -> Result<Proposal> {
+    let OfferedWrite { bucket_id, key, issued_ms, request, condition, upload, same_body, body } =
+        write;
+    let digest = key.try_into().map_err(|_| Error::Corrupt("an offer's key".into()))?;
+    let (position, key) = (position.clone(), WriteKey { digest, issued_ms });
+    let intent =
+        Intent { position, bucket_id, key, request, condition, upload, same_body, part: None };
+    let change = body.map_or(Change::Delete, |body| {
+        let OfferedBody { size, checksum, layout, metadata, tag } = body;
+        Change::Store(Body { sum: BodySum { size, checksum }, layout, metadata, tag })
+    });
+    Ok((Arc::new(intent), Arc::new(change)))
+}

@@ -1,0 +1,88 @@
+//! Names that many processes write at once.
+
+use futures::future::join_all;
+use keelhaul_catalog::Error;
+use keelhaul_model::object::Written;
+use keelhaul_model::object::condition::Test;
+use tokio::task::JoinHandle;
+
+use crate::harness::{Gateway, Pause, World, key, new_key};
+
+on_both_engines!(
+    a_writer_that_is_stuck_is_committed_by_another,
+    p3_a_an_offer_that_is_taken_up_late_does_not_take_effect_again,
+    p4_b_conditions_hold_among_many_writers,
+);
+
+/// Makes a put of "hot" lose races to `rival` until it makes an offer. It then stops, at the
+/// commit that follows the offer's.
+async fn drive_to_offer(
+    world: &World,
+    rival: &Gateway,
+    id: &'static str,
+) -> (JoinHandle<Result<Written, Error>>, [Pause; 2]) {
+    let loser = world.gateway();
+    rival.put("hot", new_key(), "first").await.unwrap();
+    // Its first commit guesses that the name is new.
+    let races = [1, 0].map(|commits| loser.tap.pause_after(commits));
+    let mut stops = [0, 0].map(|commits| loser.tap.pause_after(commits));
+    let put = tokio::spawn(async move { loser.put("hot", key(id), id).await });
+    for mut race in races {
+        race.reached().await;
+        rival.put("hot", new_key(), "in the way").await.unwrap();
+        race.wake();
+    }
+    stops[0].reached().await;
+    (put, stops)
+}
+
+async fn a_writer_that_is_stuck_is_committed_by_another(world: World) {
+    let rival = world.gateway();
+    let (stuck, [stuck_offer, mut stuck_commit]) = drive_to_offer(&world, &rival, "stuck").await;
+    let (helper, [helper_offer, helper_commit]) = drive_to_offer(&world, &rival, "helper").await;
+    stuck_offer.wake();
+    stuck_commit.reached().await;
+    helper_offer.wake();
+    helper_commit.wake();
+    helper.await.unwrap().unwrap();
+    assert_eq!(rival.version("hot").await, Some(8));
+
+    stuck_commit.wake();
+    assert_eq!(stuck.await.unwrap().unwrap().version, 7);
+    assert_eq!(rival.version("hot").await, Some(8));
+}
+
+async fn p3_a_an_offer_that_is_taken_up_late_does_not_take_effect_again(world: World) {
+    let rival = world.gateway();
+    let (late, [offer, commit]) = drive_to_offer(&world, &rival, "once").await;
+    let retried = rival.put("hot", key("once"), "once").await.unwrap();
+    let newer = rival.put("hot", new_key(), "newer").await.unwrap();
+    offer.wake();
+    commit.wake();
+    assert_eq!(late.await.unwrap(), Ok(retried));
+    assert_eq!(rival.version("hot").await, Some(newer.version));
+}
+
+async fn p4_b_conditions_hold_among_many_writers(world: World) {
+    let gateways = [(); 12].map(|()| world.gateway());
+    gateways[0].put("hot", new_key(), "first").await.unwrap();
+    let count = async |gateway: &Gateway| {
+        let mut versions = Vec::new();
+        for _ in 0..10 {
+            let seen = gateway.put("hot", new_key(), "plain").await.unwrap().version;
+            versions.push(seen);
+            match gateway.put_if("hot", new_key(), Test::Version(seen)).await {
+                Ok(written) => {
+                    assert_eq!(written.version, seen + 1);
+                    versions.push(written.version);
+                }
+                Err(error) => assert_eq!(error, Error::ConditionFailed),
+            }
+        }
+        versions
+    };
+    let mut versions = join_all(gateways.iter().map(count)).await.concat();
+    versions.sort_unstable();
+    let last = gateways[0].version("hot").await.unwrap();
+    assert_eq!(versions, Vec::from_iter(2..=last));
+}
