@@ -32,7 +32,7 @@ const MAX_WRITES: usize = 256;
 
 const POLL: Duration = Duration::from_millis(2);
 
-/// How long the oldest offer may stay before its maker is taken to be slow or dead.
+/// How long each offer's maker has to act, before the next takes it to be slow or dead.
 const TURN: Duration = Duration::from_millis(40);
 
 /// An older offer was left by a process that died, and is dropped so as to surprise nobody.
@@ -94,17 +94,16 @@ impl Catalog {
         had_company: &mut bool,
         patience: &mut Patience,
     ) -> Result<Queue> {
-        let mut waiting_for = None;
         loop {
             let mut queue = self.offers(position, patience).await?;
-            let is_queued = queue.iter().any(|(key, _)| key == own) || queue.len() == MAX_OFFERS;
-            *had_company |= !is_queued || queue.len() > 1;
-            let Some((oldest, _)) = queue.first().filter(|_| is_queued) else {
+            let rank = queue.iter().position(|(key, _)| key == own);
+            *had_company |= rank.is_none() || queue.len() > 1;
+            let Some(rank) = rank.or((queue.len() == MAX_OFFERS).then_some(MAX_OFFERS)) else {
                 return Ok(Queue::new());
             };
-            let waited = waiting_for.take().filter(|(key, _)| key == oldest);
-            let since = waited.map_or_else(Instant::now, |(_, since)| since);
-            if oldest == own || since.elapsed() >= TURN {
+            // One at a time steps in: a crowd would slow the shard, and so draw a greater crowd.
+            let turn = Instant::now() + TURN * rank as u32;
+            if self.stays_until(turn, position, &queue[0].0, patience).await? {
                 let mut writes = 0;
                 queue.retain(|(key, offer)| {
                     writes += offer.writes.len();
@@ -112,9 +111,25 @@ impl Catalog {
                 });
                 return Ok(queue);
             }
-            waiting_for = Some((oldest.clone(), since));
-            sleep(POLL).await;
         }
+    }
+
+    /// Watches one key, which costs much less than reading the whole queue again and again.
+    async fn stays_until(
+        &self,
+        time: Instant,
+        position: &Position,
+        key: &Bytes,
+        patience: &mut Patience,
+    ) -> Result<bool> {
+        let place = Place::At(position.as_bytes());
+        while Instant::now() < time {
+            sleep(POLL).await;
+            if self.snapshot(place, patience, vec![key.clone()]).await?.1[key].is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn offers(&self, position: &Position, patience: &mut Patience) -> Result<Queue> {

@@ -14,8 +14,8 @@ on_both_engines!(
     p4_b_conditions_hold_among_many_writers,
 );
 
-/// Makes a put of "hot" lose races to `rival` until it makes an offer. It then stops, at the
-/// commit that follows the offer's.
+/// Makes a put of "hot" lose races to `rival` until it is about to make an offer. It stops there,
+/// and again at its next commit.
 async fn drive_to_offer(
     world: &World,
     rival: &Gateway,
@@ -23,9 +23,8 @@ async fn drive_to_offer(
 ) -> (JoinHandle<Result<Written, Error>>, [Pause; 2]) {
     let loser = world.gateway();
     rival.put("hot", new_key(), "first").await.unwrap();
-    // Its first commit guesses that the name is new.
-    let races = [1, 0].map(|commits| loser.tap.pause_after(commits));
-    let mut stops = [0, 0].map(|commits| loser.tap.pause_after(commits));
+    let races = [(); 2].map(|()| loser.tap.pause_after(0));
+    let mut stops = [(); 2].map(|()| loser.tap.pause_after(0));
     let put = tokio::spawn(async move { loser.put("hot", key(id), id).await });
     for mut race in races {
         race.reached().await;
