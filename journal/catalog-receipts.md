@@ -31,6 +31,7 @@ changes back does no harm, because the decision depended on nothing else.
 | checkpoint | a long upload goes on elsewhere | its commit, or expiry |
 | fence | that upload may never name a chunk again | purge, raising the horizon |
 | garbage note | candidates; for a replaced version, also what a pinned read uses | collection |
+| offer | [a hot name](hot-names.md): writes that any gateway may commit | by the one that does |
 | closure | a bucket is being deleted, or is gone | when the delete fails, or the bucket is made again |
 
 Tombstones have a key space of their own. That costs a fresh upload one more check, but a list after `rm -r` would otherwise wade

@@ -1,0 +1,50 @@
+# One name, forty gateways
+
+## The problem
+
+`farm-cluster.toml` overwrites 400,000 thumbnails at 7,200 a second with a Zipf exponent of 1.05. Working that out, before any
+run: the most popular name gets about 700 puts a second, a tenth of all small puts, so it alone sets their p99.
+
+[Lanes](catalog-receipts.md#hot-names) had cured hot names for eight gateways: each process has one transaction in the race, and a
+win commits all that queued behind it. But a race has one winner in each round trip. With forty processes a put waits forty round
+trips on average, the 39 losers' transactions go through the log as well, and that makes each round trip longer. A slow gateway
+need never win at all.
+
+## The options
+
+| | For | Against |
+|---|---|---|
+| Back off after a loss | Ten lines. Takes the losers' load off the shard. | Still one gateway served in each round trip. |
+| Send the commit to the name's home gateway | The fewest round trips. | Gateways would have to know, authenticate and fail over between each other. |
+| Let the engine overwrite blindly | No race. | Versions, receipts and garbage notes would move into every engine. |
+| Order a loser just before the winner, in a gap between versions | One more commit. | It must prove that the current record is not its own retry's, which is the very comparison that it keeps losing. |
+| **Offers** | No new link, and no new rule. | A record kind, and two commits where a quiet name needs one. |
+
+Only offers were built (`catalog/src/offers.rs`). A process that has lost twice writes what it wants beside the record, under a key
+of its own. The maker of the oldest offer runs all of them through the ordinary rules in one transaction, and the others read their
+receipts. It was cheap to make safe because the rules already had to bear a gateway that wakes at any time and commits: an offer is
+such a gateway. From the moment that it is written, its writes are in doubt, and only a receipt settles them.
+
+## Figures
+
+`cargo bench -p keelhaul-catalog -- hot`: every gateway is a catalog handle in one process, against real members. The machine's 32
+cores had a load average of 240 to 285, so a round trip took several times what it should. The two were run alternately, and each
+cell is the median of three runs: puts a second; p50 and p99 in ms.
+
+| Gateways, load | Racing | Offers |
+|---|---|---|
+| 8, one at a time each | 177; 15, 295 | 366; 16, 106 |
+| 8, 64 at a time each | 1,948; 193, 1,128 | 5,423; 92, 146 |
+| 40, 200 a second | 171; 656, 2,362 | 199; 11, 198 |
+| 40, 650 a second | 491; 977, 3,040 | 636; 63, 211 |
+| 40, 3,000 a second | 1,275; 2,830, 5,696 | 2,373; 463, 1,131 |
+
+**A wrong guess.** At first every waiter read the whole queue every 2 ms, and stepped in if the oldest offer stayed for 40 ms (ff31cf6).
+Once a round took longer than that, all forty stepped in, each with everybody's writes: p50 1,324 ms at 3,000 a second. Now a waiter
+watches one key, and the nth steps in after n times 40 ms. The next run gave 179 ms, though the table shows how much that varies.
+
+## Limits
+
+- A process that never loses never looks at the offers, so one fast writer in a tight loop can still starve a distant one.
+- Checkpoints, multipart completions and rounds of over 32 KiB still race.
+- A process that dies leaves its offer until the name is next fought over. After ten seconds it is dropped, and not applied.
