@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::StorageService;
-use crate::store::{self, Draft, Label, Store, block_count};
+use crate::store::{self, Draft, Label, Store, Urgency, block_count};
 
 /// The most that repair can have queued ahead of a client: 2 MiB. It counts blocks and not chunks,
 /// so that many small chunks share a sync.
@@ -78,7 +78,11 @@ impl StorageService {
             let count = blocks.len() as u32;
             match &mut staged {
                 Some(staged) => blocks.iter().try_for_each(|b| staged.push(b, b.checksum()))?,
-                None => self.store.append(draft, label.position, next, blocks).await?,
+                None => {
+                    self.store
+                        .append(draft, label.position, next, blocks, Urgency::Background)
+                        .await?
+                }
             }
             next += count;
         }

@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::bulk::BulkThreads;
 use self::metrics::Metrics;
-use crate::store::{Blocks, Buffer, Draft, Store};
+use crate::store::{Blocks, Buffer, Draft, Store, Urgency};
 
 /// The settings of a storage node's end of a link.
 pub(crate) fn link_config() -> keelhaul_mux::Config {
@@ -45,6 +45,16 @@ pub(crate) fn link_config() -> keelhaul_mux::Config {
 pub(crate) struct Caller {
     role: Role,
     is_bulk: bool,
+}
+
+impl Caller {
+    fn urgency(&self) -> Urgency {
+        match self.role {
+            Role::Gateway if self.is_bulk => Urgency::Bulk,
+            Role::Gateway => Urgency::Small,
+            _ => Urgency::Background,
+        }
+    }
 }
 
 pub(crate) struct StorageService {
@@ -78,19 +88,21 @@ impl StorageService {
 
     async fn perform(
         &self,
-        role: Role,
+        caller: &Caller,
         operation: Operation,
         stream: &Stream,
     ) -> Result<(), Error> {
         match operation {
-            Operation::Append(append) => self.append(append, stream).await,
-            Operation::Read(read) => self.read(role, read, stream).await,
+            Operation::Append(append) => self.append(append, caller.urgency(), stream).await,
+            Operation::Read(read) => self.read(read, caller.urgency(), stream).await,
             Operation::Abandon(abandon) => {
                 self.store.abandon(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
             }
             // Boxed, so that appends and reads do not carry these larger futures.
-            operation if role == Role::Keeper => Box::pin(self.upkeep(operation, stream)).await,
+            operation if caller.role == Role::Keeper => {
+                Box::pin(self.upkeep(operation, stream)).await
+            }
             _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),
         }
     }
@@ -128,7 +140,7 @@ impl Service for StorageService {
         let (id, outcome) = match Request::decode(request) {
             Ok(Request { id, operation: Some(operation) }) => {
                 let _counted = self.metrics.begin(&operation);
-                (id, self.perform(caller.role, operation, &stream).await)
+                (id, self.perform(&caller, operation, &stream).await)
             }
             Ok(Request { id, operation: None }) => (id, Err(ErrorKind::Unsupported.into())),
             Err(error) => (0, Err(Error::new(ErrorKind::Invalid, error.to_string()))),

@@ -5,17 +5,21 @@ use keelhaul_model::chunk::{Append, Read};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Block, Page, Stream};
-use keelhaul_node::Role;
 
 use super::{StorageService, cancelled};
-use crate::store::{Draft, Key, Label, SMALL_BYTES, Urgency, block_count};
+use crate::store::{Draft, Key, Label, Urgency, block_count};
 
 /// How much of a read is done in one go. From the page cache, that is some tens of microseconds
 /// for which the thread serves nobody else.
 const READ_STEP_BLOCKS: u32 = 16;
 
 impl StorageService {
-    pub(super) async fn append(&self, append: Append, stream: &Stream) -> Result<(), Error> {
+    pub(super) async fn append(
+        &self,
+        append: Append,
+        urgency: Urgency,
+        stream: &Stream,
+    ) -> Result<(), Error> {
         let key = Key::try_from(append.id)?;
         let draft = Draft::by_writer(key);
         let position = Position { salt: append.salt, offset: append.origin };
@@ -44,7 +48,7 @@ impl StorageService {
         let mut next_block = append.first_block;
         while !blocks.is_empty() {
             let count = blocks.len() as u32;
-            self.store.append(draft, position, next_block, blocks).await?;
+            self.store.append(draft, position, next_block, blocks, urgency).await?;
             next_block += count;
             blocks = self.receive(stream).await?;
         }
@@ -62,7 +66,12 @@ impl StorageService {
         Ok(blocks)
     }
 
-    pub(super) async fn read(&self, role: Role, read: Read, stream: &Stream) -> Result<(), Error> {
+    pub(super) async fn read(
+        &self,
+        read: Read,
+        urgency: Urgency,
+        stream: &Stream,
+    ) -> Result<(), Error> {
         let key = Key::try_from(read.id)?;
         if read.blocks > MAX_TRANSFER_BLOCKS {
             return Err(Error::new(ErrorKind::Invalid, "too many blocks in one read"));
@@ -72,11 +81,6 @@ impl StorageService {
         if read.blocks > 0 && read.first_block >= end {
             return Err(ErrorKind::BadRange.into());
         }
-        let urgency = match role {
-            Role::Gateway if size <= SMALL_BYTES => Urgency::Small,
-            Role::Gateway => Urgency::Bulk,
-            _ => Urgency::Background,
-        };
 
         let mut next = read.first_block;
         while next < end {

@@ -20,10 +20,11 @@ use keelhaul_model::checksum::Position;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, watch};
 
-use super::chunk::{Blocks, SMALL_BLOCKS};
+use super::chunk::Blocks;
 use super::files::Kind;
 use super::heap::{self, SLOT_BYTES, Slot};
 use super::open::{Draft, Piece};
+use super::read::Urgency;
 use super::run::Run;
 use super::{Core, Error};
 use crate::disk::{File, Mode};
@@ -31,8 +32,8 @@ use crate::disk::{File, Mode};
 /// How many blocks may be waiting for the disk. Beyond that, appends wait and credit is withheld.
 const BULK_BLOCKS: usize = 512;
 
-/// The same for chunks that may yet turn out to be small, so that they never wait behind bulk.
-const EARLY_BLOCKS: usize = 256;
+/// The same for small objects that come in pieces, so that they never wait behind bulk.
+const SMALL_BLOCKS: usize = 256;
 
 /// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
 /// finds much more than this in the device's cache.
@@ -42,7 +43,7 @@ pub(super) struct Appender {
     core: Arc<Core>,
     state: Mutex<State>,
     wake_writer: Condvar,
-    early_room: Semaphore,
+    small_room: Semaphore,
     bulk_room: Semaphore,
     /// Every slot below this is durable, or else marked in the heap as lost.
     synced: watch::Sender<Slot>,
@@ -67,7 +68,7 @@ impl Appender {
             core: Arc::clone(core),
             state: Mutex::default(),
             wake_writer: Condvar::new(),
-            early_room: Semaphore::new(EARLY_BLOCKS),
+            small_room: Semaphore::new(SMALL_BLOCKS),
             bulk_room: Semaphore::new(BULK_BLOCKS),
             synced: watch::Sender::default(),
         });
@@ -83,17 +84,18 @@ impl Appender {
         position: Position,
         first_block: u32,
         blocks: &impl Blocks,
+        urgency: Urgency,
     ) -> Result<(), Error> {
         let count = blocks.count() as u32;
-        let is_early = first_block + count <= SMALL_BLOCKS;
-        let room = if is_early { &self.early_room } else { &self.bulk_room };
+        let is_small = urgency == Urgency::Small;
+        let room = if is_small { &self.small_room } else { &self.bulk_room };
         let room = room.acquire_many(count).await.map_err(|_| Error::Closed)?;
         let Core { space, open, heap, .. } = &*self.core;
         space.take(u64::from(count) * SLOT_BYTES).inspect_err(|e| self.core.note_failure(e))?;
         // The writer gives it back.
         room.forget();
 
-        let first = self.buffer(blocks, is_early);
+        let first = self.buffer(blocks, is_small);
         let slots = (first.0..).map(Slot).take(blocks.count());
         let pieces = slots.clone().enumerate().map(|(index, slot)| {
             let (bytes, checksum) = blocks.block(index);
@@ -104,7 +106,7 @@ impl Appender {
     }
 
     /// Copies blocks into consecutive slots, and returns the first.
-    fn buffer(&self, blocks: &impl Blocks, is_early: bool) -> Slot {
+    fn buffer(&self, blocks: &impl Blocks, is_small: bool) -> Slot {
         let state = &mut *self.state.lock();
         let was_idle = state.full.is_empty();
         let first = self.allocate(state, blocks.count() as u32);
@@ -112,7 +114,7 @@ impl Appender {
             let run = state.filling.get_or_insert_with(|| {
                 state.spare.pop().unwrap_or_default().starting_at(Slot(first.0 + index as u64))
             });
-            run.push(blocks.block(index).0, is_early);
+            run.push(blocks.block(index).0, is_small);
             if run.is_full() {
                 state.end_run();
             }
@@ -168,7 +170,7 @@ impl Appender {
     /// Fails the appends that are waiting. The thread ends once no seal is.
     pub(super) fn close(&self) {
         self.state.lock().closed = true;
-        self.early_room.close();
+        self.small_room.close();
         self.bulk_room.close();
         self.wake_writer.notify_one();
     }
@@ -196,13 +198,13 @@ impl Appender {
     fn retire_run(&self, write: impl FnOnce(&Run)) {
         let Some(run) = self.state.lock().full.front().cloned() else { return };
         write(&run);
-        let (early, bulk) = run.counts();
+        let (small, bulk) = run.counts();
         drop(run);
         {
             let state = &mut *self.state.lock();
             state.spare.extend(state.full.pop_front().and_then(Arc::into_inner));
         }
-        self.early_room.add_permits(early);
+        self.small_room.add_permits(small);
         self.bulk_room.add_permits(bulk);
     }
 }

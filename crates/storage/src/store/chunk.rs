@@ -15,7 +15,6 @@ use super::Error;
 /// the heap.
 pub(crate) const SMALL_BYTES: u32 = 256 << 10;
 
-pub(super) const SMALL_BLOCKS: u32 = SMALL_BYTES / BLOCK_SIZE as u32;
 pub(super) const MAX_BLOCKS: u32 = MAX_CHUNK_BYTES / BLOCK_SIZE as u32;
 
 /// A chunk id, packed so that it sorts by the time of its upload.

@@ -51,7 +51,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
 use self::appender::Appender;
-pub(crate) use self::chunk::{Blocks, Key, Label, SMALL_BYTES, block_count, verify};
+pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;

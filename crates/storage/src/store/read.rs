@@ -38,7 +38,7 @@ pub(crate) struct Filled {
     pub(crate) checksum: u32,
 }
 
-/// Which queue a read joins if it has to wait for the device.
+/// Which queue a request joins if it has to wait for the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
     Small,

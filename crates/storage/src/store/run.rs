@@ -15,14 +15,14 @@ pub(super) struct Run {
     memory: Vec<u8>,
     /// The aligned place in `memory` where the blocks start.
     start: usize,
-    early_blocks: usize,
+    small_blocks: usize,
 }
 
 impl Default for Run {
     fn default() -> Self {
         let memory = Vec::<u8>::with_capacity(RUN_BYTES + DIRECT_ALIGNMENT);
         let start = memory.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
-        Self { first: Slot::default(), memory, start, early_blocks: 0 }
+        Self { first: Slot::default(), memory, start, small_blocks: 0 }
     }
 }
 
@@ -30,15 +30,15 @@ impl Run {
     /// An empty run in the same memory.
     pub(super) fn starting_at(mut self, first: Slot) -> Self {
         self.memory.resize(self.start, 0);
-        Self { first, early_blocks: 0, ..self }
+        Self { first, small_blocks: 0, ..self }
     }
 
     /// Fills the next slot. A short block is padded.
-    pub(super) fn push(&mut self, block: &[u8], is_early: bool) {
+    pub(super) fn push(&mut self, block: &[u8], is_small: bool) {
         let end = self.memory.len() + BLOCK_SIZE;
         self.memory.extend_from_slice(block);
         self.memory.resize(end, 0);
-        self.early_blocks += usize::from(is_early);
+        self.small_blocks += usize::from(is_small);
     }
 
     pub(super) fn first(&self) -> Slot {
@@ -53,9 +53,9 @@ impl Run {
         (self.bytes().len() / BLOCK_SIZE) as u32
     }
 
-    /// How many of its blocks were early in their chunks, and how many were not.
+    /// How many of its blocks belong to small objects, and how many to bulk.
     pub(super) fn counts(&self) -> (usize, usize) {
-        (self.early_blocks, self.blocks() as usize - self.early_blocks)
+        (self.small_blocks, self.blocks() as usize - self.small_blocks)
     }
 
     pub(super) fn is_full(&self) -> bool {

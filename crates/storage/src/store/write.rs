@@ -60,6 +60,7 @@ impl Store {
         position: Position,
         first_block: u32,
         blocks: impl Blocks,
+        urgency: Urgency,
     ) -> Result<(), Error> {
         if blocks.count() > MAX_TRANSFER_BLOCKS as usize {
             return Err(Error::Invalid("too many blocks in one append"));
@@ -68,7 +69,7 @@ impl Store {
         if blocks.count() == 0 {
             return Ok(());
         }
-        self.appender.append(draft, position, first_block, &blocks).await
+        self.appender.append(draft, position, first_block, &blocks, urgency).await
     }
 
     pub(crate) fn abandon(&self, draft: Draft) {
@@ -101,7 +102,7 @@ impl Store {
         // After a refusal, the writer may send the seal again without the blocks.
         let is_whole = staged.data.len() == label.size as usize;
         let Some(claim) = is_whole.then(|| self.claim(label, epoch).ok()).flatten() else {
-            self.append(draft, label.position, 0, staged).await?;
+            self.append(draft, label.position, 0, staged, Urgency::Small).await?;
             return self.seal(draft, label, epoch).await;
         };
         chunk::verify(&staged, label.position, 0)?;

@@ -15,6 +15,7 @@ use keelhaul_model::cluster::ClusterMap;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
+use super::chunk::SMALL_BYTES;
 use super::*;
 use crate::disk::simulated::{Fault, SimulatedDisk};
 
@@ -141,7 +142,9 @@ impl Sample {
 
     async fn append(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
         let first = blocks.start as u32;
-        store.append(self.draft(), self.label.position, first, self.blocks[blocks].to_vec()).await
+        let urgency = if self.label.size <= SMALL_BYTES { Urgency::Small } else { Urgency::Bulk };
+        let blocks = self.blocks[blocks].to_vec();
+        store.append(self.draft(), self.label.position, first, blocks, urgency).await
     }
 
     /// Sends every block, a few at a time and the last first.
