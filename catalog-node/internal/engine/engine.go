@@ -44,6 +44,7 @@ func Load(cfg *config.Config, run string, peerClient http.RoundTripper) (*Engine
 	e.links = takeOverLinks(*inside.transport, run)
 	*inside.transport = e.links
 	*inside.peerClient = peerClient
+	*inside.applied = durableSwap{*inside.applied, server}
 	server.Start()
 	go e.followLeaders(e.reigns.begin())
 	return e, nil

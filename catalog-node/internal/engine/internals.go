@@ -8,11 +8,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 )
 
-// internals are the six private fields of etcd's server that the guard needs.
+// internals are the seven private fields of etcd's server that the guard needs.
 // etcd has no hook between its Raft node and its network or its store, and the
 // alternatives are a fork, or a proxy that decodes and copies every message.
 //
@@ -25,6 +26,7 @@ type internals struct {
 	peerClient *http.RoundTripper
 	store      *mvcc.WatchableKV
 	applier    *apply.UberApplier
+	applied    *cindex.ConsistentIndexer
 }
 
 func internalsOf(server *etcdserver.EtcdServer) internals {
@@ -37,6 +39,7 @@ func internalsOf(server *etcdserver.EtcdServer) internals {
 		peerClient: field[http.RoundTripper](fields, "peerRt"),
 		store:      field[mvcc.WatchableKV](fields, "kv"),
 		applier:    field[apply.UberApplier](fields, "uberApply"),
+		applied:    field[cindex.ConsistentIndexer](fields, "consistIndex"),
 	}
 }
 

@@ -18,6 +18,7 @@ use crate::load::{Load, reasons};
 use crate::watch::Watch;
 use crate::{Fault, Kind};
 
+const SHARD_MEMBERS: usize = 3;
 const WORKLOADS: [&str; 2] = ["contention", "mixed"];
 
 const CHANGE_POLL: Duration = Duration::from_millis(200);
@@ -247,9 +248,22 @@ impl<'a> Suite<'a> {
             load.read_back_and_judge(self.lab);
         }
         self.lab.wait_healthy();
+        self.wait_until_members_agree();
         let Tally { calls, answered, .. } = self.tally;
         assert!(answered as f64 >= self.plan.min_success * calls as f64, "only {}", self.tally);
         self.tally.clone()
+    }
+
+    /// Clients read from one member of a shard at a time, so they could miss a wrong one.
+    fn wait_until_members_agree(&self) {
+        let revision = |member| self.lab.metric(member, "etcd_debugging_mvcc_current_revision");
+        let members = self.lab.names("catalog");
+        for shard in members.chunks(SHARD_MEMBERS) {
+            wait_until(&format!("{shard:?} are at the same revision"), || {
+                let first = revision(&shard[0]);
+                first > 0.0 && shard[1..].iter().all(|member| revision(member) == first)
+            });
+        }
     }
 
     /// With the time as the nodes' logs give it.

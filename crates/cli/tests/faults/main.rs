@@ -7,6 +7,7 @@ mod tools;
 use std::time::Duration;
 
 use keelhaul_faults::{Deck, Fault, Kind, Plan, Suite};
+use keelhaul_testkit::{Cluster, Lab, Loss};
 
 fn plan() -> Plan {
     Plan { round: Duration::from_secs(15), ..Plan::default() }
@@ -48,5 +49,27 @@ fn p1_b_every_storage_node_and_catalog_member_can_lose_its_disk_in_turn() {
         for node in suite.lab().disks().keys() {
             suite.endure(&[briefly(Kind::LostDisk, node)]);
         }
+    });
+}
+
+/// A member that is refilled with its leader's database swaps that for its own by a rename.
+#[test]
+fn p1_a_a_power_cut_does_not_bring_back_the_database_that_a_refill_replaced() {
+    /// A leader that has more than this no longer has its log from the start.
+    const ENTRIES_KEPT: f64 = 10_500.0;
+    Lab::run(Cluster::builder().gateways(1).storage(3), |lab| {
+        let workload = lab.dir().join("deletes.toml").display().to_string();
+        std::fs::write(&workload, include_str!("deletes.toml")).expect("a workload file");
+        lab.run(&["mb", "kh://precious"]);
+        while lab.metric("catalog-0-0", "etcd_server_proposals_committed_total") < ENTRIES_KEPT {
+            lab.run(&["bench", &workload]);
+        }
+        for member in lab.names("catalog") {
+            lab.lose_disk(&member);
+            lab.start_all();
+        }
+        lab.cut_all_power(Loss::All);
+        lab.start_all();
+        lab.run(&["ls", "kh://precious"]);
     });
 }
