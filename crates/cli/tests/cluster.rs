@@ -154,3 +154,35 @@ fn a_generated_nodes_folder_stands_alone_and_keeps_its_key() {
         assert!(!home.join("ca.key").exists() && !home.join("token.key").exists());
     }
 }
+
+#[test]
+fn an_operator_changes_a_cluster_with_its_topology_and_an_admin_token() {
+    let cluster = Cluster::start();
+    save(&cluster, "kept");
+    let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join("topology.toml"));
+    let (topology, roster) = (file.to_str().unwrap(), cluster.dir().join("roster.json"));
+    let first_roster = fs::read(&roster).unwrap();
+    let name = "name = \"storage-3\"\n";
+    let drained =
+        fs::read_to_string(&file).unwrap().replace(name, &format!("{name}drain = true\n"));
+    fs::write(&file, drained).unwrap();
+    cluster.run(&["generate", topology, dir]);
+    cluster.run(&["admin", "apply", dir]);
+    cluster.wipe("storage-3");
+    assert_eq!(cluster.admin_status()["under_replicated_chunks"], 0);
+    cluster.start_node("storage-3");
+
+    // Here nothing is really restarted.
+    let log = cluster.dir().join("restarted");
+    let with = format!("echo $ROLE $NAME $HOST >> {}", log.display());
+    cluster.run(&["admin", "restart", topology, "--with", &with, "--from=keeper-1"]);
+    let expected = ["keeper keeper-1", "gateway gateway-0", "gateway gateway-1"];
+    assert_eq!(fs::read_to_string(log).unwrap(), expected.join(" 127.0.0.1\n") + " 127.0.0.1\n");
+
+    let apply = || refusal(cluster.command().args(["admin", "apply", dir]));
+    fs::write(&roster, first_roster).unwrap();
+    assert!(apply().contains("revision 1, and 2 is in force"));
+    fs::write(cluster.dir().join("cluster-id"), "another").unwrap();
+    assert!(apply().contains("another cluster"));
+    assert_eq!(cluster.run(&["cat", "kh://notes/note.txt"]), "kept");
+}

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{
-    AdminStatus, BucketPage, Copy, CreateBucket, Get, List, ListBuckets, Metadata, Put,
+    AdminApply, AdminStatus, BucketPage, Copy, CreateBucket, Get, List, ListBuckets, Metadata, Put,
 };
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::Open;
@@ -133,6 +133,7 @@ async fn a_token_reaches_only_what_it_names() {
         Operation::Copy(steal),
         Operation::List(List { bucket: BUCKET.into(), ..List::default() }),
         Operation::AdminStatus(AdminStatus {}),
+        Operation::AdminApply(AdminApply::default()),
         create(),
     ] {
         assert_eq!(peer.page(operation).await, Err(ErrorKind::Forbidden));
