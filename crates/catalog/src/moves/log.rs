@@ -13,8 +13,8 @@ use crate::transact::Patience;
 
 /// How long a writer waits for the mover before it lifts the freeze. Each further freeze of one
 /// move gets this much more, so that a slow mover gets through in the end.
-pub(crate) const FREEZE_ALLOWANCE: Duration = Duration::from_secs(3600);
-const LONGEST_FREEZE: Duration = Duration::from_secs(3600);
+pub(crate) const FREEZE_ALLOWANCE: Duration = Duration::from_millis(500);
+const LONGEST_FREEZE: Duration = Duration::from_secs(4);
 
 /// Adds to `transaction` an entry that names the departing keys which it changes.
 pub(crate) fn record(transaction: &mut Transaction, departure: &Departure) {

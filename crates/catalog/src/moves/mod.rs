@@ -152,7 +152,7 @@ impl<'a> Mover<'a> {
     }
 
     async fn mark(&self, guard: Guard) -> Result<Step> {
-        let departure = Departure { start: self.plan.start.clone(), frozen: true, freezes: 1 };
+        let departure = Departure { start: self.plan.start.clone(), ..Departure::default() };
         let marked = Guard { departure: Some(departure), ..guard.clone() };
         self.source.swap(&self.guard_key, Some(&guard), Some(&marked), Vec::new()).await?;
         Ok(Step::Marked)
