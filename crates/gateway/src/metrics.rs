@@ -141,7 +141,7 @@ impl Metrics {
             Unit::Seconds,
             self.durations.clone(),
         );
-        let help = "The same, for transfers of up to 256 KiB";
+        let help = "Up to 256 KiB: a get until its first bytes, and a put from its last";
         registry.register("small_request_duration_seconds", help, self.small_durations.clone());
         for (name, help, counter) in [
             ("uploaded", "Verified bytes taken from clients", &self.uploaded),
@@ -179,6 +179,7 @@ impl InFlight<'_> {
             if let Some(small) = &self.0.small_duration
                 && activity.moved_bytes() <= SMALL_BYTES
             {
+                let took = activity.our_part(took);
                 small.observe(took.as_secs_f64());
                 self.1.count_small(matches!(activity.kind(), Kind::Put), took);
             }

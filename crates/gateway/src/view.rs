@@ -173,7 +173,7 @@ pub struct Disk {
     pub name: String,
     /// A moving average, if there were reads lately.
     pub read_ms: Option<f64>,
-    /// Likewise, of appends and seals.
+    /// Likewise, of the writes that wait for a sync.
     pub write_ms: Option<f64>,
     /// The streams whose oldest call is to this node.
     pub waiting: u64,
@@ -197,9 +197,9 @@ pub struct Second {
     pub requests: u64,
     /// Those of them that the cluster failed.
     pub failures: u64,
-    /// Downloads of up to 256 KiB.
+    /// Downloads of up to 256 KiB, until their first bytes.
     pub small_gets: Latencies,
-    /// Uploads of up to 256 KiB.
+    /// Uploads of up to 256 KiB, from their last bytes.
     pub small_puts: Latencies,
 }
 

@@ -17,7 +17,7 @@ use crate::link::{Lane, Link, Linker};
 /// Of the 1,024 slots on a bulk link. When the disk is behind, writes would otherwise take them
 /// all, and reads that the cache could serve would wait for the disk too.
 const MAX_BULK_WRITES: usize = 256;
-use crate::waits::Latency;
+use crate::waits::{Call, Latency};
 
 pub(crate) struct Node {
     pub(crate) id: u32,
@@ -25,8 +25,8 @@ pub(crate) struct Node {
     pub(crate) address: String,
     pub(crate) reads: Conduct,
     pub(crate) writes: Conduct,
-    pub(crate) read_latency: Latency,
-    pub(crate) write_latency: Latency,
+    pub(crate) read_latency: Arc<Latency>,
+    pub(crate) seal_latency: Arc<Latency>,
     /// The keeper cannot reach it. That may be the keeper's trouble, or old news.
     pub(crate) reported_down: AtomicBool,
     links: [Arc<Link>; 2],
@@ -44,8 +44,8 @@ impl Node {
             address: entry.address.clone(),
             reads: Conduct::default(),
             writes: Conduct::default(),
-            read_latency: Latency::default(),
-            write_latency: Latency::default(),
+            read_latency: Arc::default(),
+            seal_latency: Arc::default(),
             reported_down: AtomicBool::new(false),
             links: [Lane::Small, Lane::Bulk].map(link),
             writes_in_flight: AtomicU32::new(0),
@@ -114,7 +114,7 @@ impl Node {
             }
         }
 
-        let _timer = self.write_latency.time(self.id);
+        let _call = Call::to(self.id);
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
         if lane == Lane::Small {

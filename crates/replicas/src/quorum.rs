@@ -38,7 +38,11 @@ impl Replicas {
         let (mut waiting, mut calls) = (Vec::new(), FuturesUnordered::new());
         for (node, seal) in seals.filter(|(node, _)| terms.group.members.contains(&node.id)) {
             waiting.push(node.clone());
-            calls.push(seal.map(move |result| (node, result)));
+            let timer = node.seal_latency.time();
+            calls.push(seal.map(move |result| {
+                drop(timer);
+                (node, result)
+            }));
         }
         let started = Instant::now();
         let (mut synced, mut deadline) = (0, started + REQUEST_TIMEOUT);

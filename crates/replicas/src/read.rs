@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::link::Lane;
 use crate::node::Node;
+use crate::waits::Call;
 use crate::{REQUEST_TIMEOUT, Replicas, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
@@ -165,7 +166,7 @@ impl Wanted<'_> {
             credit: Credit::Exactly(lease),
             ..Open::new(request.encode_to_vec())
         };
-        let _timer = node.read_latency.time(node.id);
+        let _watched = (Call::to(node.id), node.read_latency.time());
         let stream = node.open(lane, open).await?;
         stream.answer().await.map_err(|error| node.error(error))?;
         let mut blocks = Vec::with_capacity(count as usize);

@@ -39,7 +39,28 @@ pub(crate) fn excuse(node: u32) {
     let _ = CURRENT.try_with(|waits| waits.0.lock().retain(|(_, called)| *called != node));
 }
 
-/// A moving average of how long a node's calls take. A race only loses a sample.
+/// Shows that the running request waits for a node, until it is dropped.
+pub(crate) struct Call(Waits, (Instant, u32));
+
+impl Call {
+    /// `None` if nobody is recording.
+    pub(crate) fn to(node: u32) -> Option<Self> {
+        let call = Self(CURRENT.try_with(Waits::clone).ok()?, (Instant::now(), node));
+        call.0.0.lock().push(call.1);
+        Some(call)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let mut calls = self.0.0.lock();
+        if let Some(index) = calls.iter().position(|call| *call == self.1) {
+            calls.swap_remove(index);
+        }
+    }
+}
+
+/// A moving average of how long one kind of call to a node takes. A race only loses a sample.
 #[derive(Default)]
 pub(crate) struct Latency {
     micros: AtomicU32,
@@ -47,20 +68,10 @@ pub(crate) struct Latency {
 }
 
 impl Latency {
-    /// Times a call to this node until the result is dropped. A call that is given up counts with
-    /// the time that it had taken by then, or a node that never answers would look idle.
-    pub(crate) fn time(&self, node: u32) -> Timer<'_> {
-        let call = (Instant::now(), node);
-        let waits = CURRENT.try_with(Waits::clone).ok();
-        waits.iter().for_each(|waits| waits.0.lock().push(call));
-        Timer { latency: self, call, waits }
-    }
-
-    fn add(&self, took: Duration) {
-        let sample = u32::try_from(took.as_micros()).unwrap_or(u32::MAX);
-        let average = self.micros.load(Relaxed);
-        self.micros.store(average - average / 8 + sample / 8, Relaxed);
-        self.updated_ms.store(clock_ms(), Relaxed);
+    /// Times a call until the result is dropped. One that is given up counts with the time that it
+    /// had taken by then, or a node that never answers would look idle.
+    pub(crate) fn time(self: &Arc<Self>) -> Timer {
+        Timer(self.clone(), Instant::now())
     }
 
     fn recent(&self) -> Option<Duration> {
@@ -70,27 +81,23 @@ impl Latency {
     }
 }
 
-pub(crate) struct Timer<'a> {
-    latency: &'a Latency,
-    call: (Instant, u32),
-    waits: Option<Waits>,
-}
+pub(crate) struct Timer(Arc<Latency>, Instant);
 
-impl Drop for Timer<'_> {
+impl Drop for Timer {
     fn drop(&mut self) {
-        self.latency.add(self.call.0.elapsed());
-        if let Some(mut calls) = self.waits.as_ref().map(|waits| waits.0.lock())
-            && let Some(index) = calls.iter().position(|call| *call == self.call)
-        {
-            calls.swap_remove(index);
-        }
+        let Self(latency, started) = self;
+        let sample = u32::try_from(started.elapsed().as_micros()).unwrap_or(u32::MAX);
+        let average = Some(latency.micros.load(Relaxed)).filter(|it| *it > 0).unwrap_or(sample);
+        latency.micros.store(average - average / 8 + sample / 8, Relaxed);
+        latency.updated_ms.store(clock_ms(), Relaxed);
     }
 }
 
 impl Replicas {
-    /// How long the node with this id has lately taken over a read, and over a write.
+    /// How long the node with this id has lately taken over a read, and over a seal. Appends
+    /// do not wait for the disk, so they would only hide a slow one.
     pub fn latencies(&self, node: u32) -> [Option<Duration>; 2] {
         let Ok(node) = self.topology().node(node) else { return [None; 2] };
-        [node.read_latency.recent(), node.write_latency.recent()]
+        [node.read_latency.recent(), node.seal_latency.recent()]
     }
 }

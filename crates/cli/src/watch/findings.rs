@@ -63,7 +63,7 @@ fn slow_disks(picture: &Picture) -> Vec<Finding> {
             findings.push(finding("slow disk", Some(&disk.name), text));
         }
     }
-    if typical >= 2.5 * SLOW_MS {
+    if typical >= SLOW_FACTOR * SLOW_MS {
         let text = format!("even the typical storage node takes {} over a call", time(typical));
         findings.push(finding("slow storage", None, text));
     }
@@ -105,12 +105,12 @@ fn stalled_clients(picture: &Picture) -> Vec<Finding> {
     }
     let mut clients: Vec<_> = clients.into_iter().collect();
     clients.sort_by_key(|(_, tally)| Reverse(tally.stalled));
+    // Gateways list only so many connections.
+    let is_all = clients.iter().map(|(_, it)| it.stalled).sum::<u64>() == picture.total.stalled;
+    let some = if is_all { "" } else { "at least " };
     let tell = |((name, host), tally): ((String, _), Tally)| {
-        let (streams, held) = (count(tally.streams, "stream"), bytes(tally.memory_bytes as f64));
-        let text = format!(
-            "at {host} has stopped moving {} of {streams}, and holds {held}",
-            tally.stalled
-        );
+        let (streams, held) = (count(tally.stalled, "stream"), bytes(tally.memory_bytes as f64));
+        let text = format!("at {host} has stopped moving {some}{streams}, and holds {some}{held}");
         finding("stalled client", Some(&name), text)
     };
     clients.into_iter().map(tell).collect()

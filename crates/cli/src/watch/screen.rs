@@ -41,11 +41,12 @@ pub(crate) fn draw(picture: &Picture, sections: &[Section], height: usize) -> Ve
     let mut lines = summary(picture);
     let tables: Vec<_> = sections.iter().map(|section| table(picture, *section)).collect();
     let room = height.saturating_sub(lines.len());
-    let needs = |rows: usize| tables.iter().map(|it| 1 + it.len().min(1 + rows)).sum::<usize>();
+    let gap = usize::from(room >= 4 * tables.len());
+    let needs = |rows: usize| tables.iter().map(|it| gap + it.len().min(1 + rows)).sum::<usize>();
     let longest = tables.iter().map(Vec::len).max().unwrap_or(0);
     let rows = (1..longest).take_while(|rows| needs(*rows) <= room).last().unwrap_or(1);
     for table in &tables {
-        lines.push((Tone::Plain, String::new()));
+        lines.resize(lines.len() + gap, (Tone::Plain, String::new()));
         lines.extend(align(&table[..table.len().min(1 + rows)]));
     }
     lines.truncate(height);

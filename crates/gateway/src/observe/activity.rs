@@ -25,8 +25,9 @@ pub(crate) struct Activity {
     /// A download's, from when the catalog has said where its bytes are.
     account: OnceLock<Account>,
     moved_bytes: AtomicU64,
-    /// Since `started`.
-    moved_at_ms: AtomicU64,
+    /// Both since `started`.
+    first_moved_us: AtomicU64,
+    last_moved_us: AtomicU64,
 }
 
 impl Activity {
@@ -46,7 +47,8 @@ impl Activity {
             waits: Waits::default(),
             account: OnceLock::new(),
             moved_bytes: AtomicU64::new(0),
-            moved_at_ms: AtomicU64::new(0),
+            first_moved_us: AtomicU64::new(0),
+            last_moved_us: AtomicU64::new(0),
         }
     }
 
@@ -61,8 +63,22 @@ impl Activity {
 
     /// So many more bytes have come from the client, or been queued for it.
     pub(crate) fn moved(&self, bytes: u64) {
-        self.moved_bytes.store(self.moved_bytes() + bytes, Relaxed);
-        self.moved_at_ms.store(self.started.elapsed().as_millis() as u64, Relaxed);
+        let (before, now) = (self.moved_bytes(), self.started.elapsed().as_micros() as u64);
+        if before == 0 {
+            self.first_moved_us.store(now, Relaxed);
+        }
+        self.moved_bytes.store(before + bytes, Relaxed);
+        self.last_moved_us.store(now, Relaxed);
+    }
+
+    /// Of the time that a transfer `took`, the part that its client's pace has no say in: a
+    /// download's until its first bytes, and an upload's from its last.
+    pub(crate) fn our_part(&self, took: Duration) -> Duration {
+        let time = |micros: &AtomicU64| Duration::from_micros(micros.load(Relaxed));
+        match self.kind {
+            Kind::Get if self.moved_bytes() > 0 => time(&self.first_moved_us),
+            _ => took.saturating_sub(time(&self.last_moved_us)),
+        }
     }
 
     pub(crate) fn moved_bytes(&self) -> u64 {
@@ -70,7 +86,7 @@ impl Activity {
     }
 
     pub(super) fn moved_at(&self) -> Instant {
-        self.started + Duration::from_millis(self.moved_at_ms.load(Relaxed))
+        self.started + Duration::from_micros(self.last_moved_us.load(Relaxed))
     }
 
     pub(super) fn sending_pages(&self) -> u32 {
@@ -121,6 +137,21 @@ mod tests {
         };
         change(&mut stream);
         activity.wait(&stream, true)
+    }
+
+    #[test]
+    fn a_slow_client_adds_nothing_to_our_part() {
+        let ms = Duration::from_millis;
+        let transfer = |operation| {
+            let mut activity = Activity::new(1, Some(&operation));
+            for _ in 0..2 {
+                activity.started -= ms(10_000);
+                activity.moved(1);
+            }
+            activity.our_part(ms(25_000))
+        };
+        assert!((ms(10_000)..ms(20_000)).contains(&transfer(Operation::Get(Default::default()))));
+        assert!(transfer(Operation::Put(Default::default())) <= ms(5000));
     }
 
     #[test]
