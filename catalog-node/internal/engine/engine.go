@@ -26,6 +26,7 @@ type Engine struct {
 	log    *raft.MemoryStorage
 	links  *links
 	reigns reigns
+	merger merger
 	ids    map[string]types.ID
 	damage <-chan error
 }

@@ -44,6 +44,7 @@ struct Job {
     intent: Arc<Intent>,
     change: Arc<Change>,
     deadline: Instant,
+    slack: Duration,
     reply: oneshot::Sender<Reply>,
 }
 
@@ -62,8 +63,8 @@ impl Catalog {
         patience: &mut Patience,
     ) -> Result<Verdict<Applied>> {
         let (reply, answer) = oneshot::channel();
-        let deadline = patience.deadline;
-        let job = Job { intent: intent.clone(), change: change.clone(), deadline, reply };
+        let (deadline, slack) = (patience.deadline, std::mem::take(&mut patience.slack));
+        let job = Job { intent: intent.clone(), change: change.clone(), deadline, slack, reply };
         match self.0.lanes.waiting.lock().entry(intent.position.clone()) {
             Entry::Occupied(lane) if lane.get().len() >= MAX_WAITING => {
                 return Err(patience.blame(Error::Busy));
@@ -82,9 +83,12 @@ impl Catalog {
 
     async fn drive(self, first: Job, mut hope: Option<Snapshot>) {
         let position = first.intent.position.clone();
+        // Later rounds have waited already.
+        let mut slack = first.slack;
         let mut round = vec![first];
         while let Some(deadline) = round.iter().map(|job| job.deadline).max() {
             let mut patience = Patience::until(deadline);
+            patience.slack = std::mem::take(&mut slack);
             let writes: Vec<_> =
                 round.iter().map(|job| (job.intent.clone(), job.change.clone())).collect();
             let verdicts = self.commit_round(&position, &writes, hope.take(), &mut patience).await;

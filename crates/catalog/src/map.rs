@@ -222,6 +222,7 @@ impl Catalog {
     async fn create_guard(&self, range: &Range) -> Result<()> {
         let guard = records::encode(&Guard { epoch: range.epoch, ..Guard::default() });
         let create = Transaction {
+            slack: std::time::Duration::ZERO,
             checks: vec![(range.guard_key.clone(), None)],
             writes: vec![(range.guard_key.clone(), Some(guard))],
         };

@@ -23,11 +23,13 @@ pub(crate) struct Patience {
     pause: Duration,
     /// Some commit may have been applied, or may yet be.
     pub(crate) in_doubt: bool,
+    /// How long the first commit may wait for company.
+    pub(crate) slack: Duration,
 }
 
 impl Patience {
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self { deadline, pause: FIRST_PAUSE, in_doubt: false }
+        Self { deadline, pause: FIRST_PAUSE, in_doubt: false, slack: Duration::ZERO }
     }
 
     /// Pauses before another attempt, or gives up for `reason`.
@@ -245,10 +247,15 @@ impl Catalog {
 }
 
 /// False means "read again": the checks failed, or there was no answer.
-async fn commit(range: &Range, transaction: Transaction, patience: &mut Patience) -> Result<bool> {
+async fn commit(
+    range: &Range,
+    mut transaction: Transaction,
+    patience: &mut Patience,
+) -> Result<bool> {
     if Instant::now() >= patience.deadline {
         return Err(patience.blame(Error::Unavailable("no time was left to commit".into())));
     }
+    transaction.slack = std::mem::take(&mut patience.slack);
     match patience.attempt(range.engine.commit(transaction)).await {
         Ok(applied) => Ok(applied),
         Err(fault) => {

@@ -77,6 +77,7 @@ impl<'a> View<'a> {
         Transaction {
             checks: self.consulted.into_iter().collect(),
             writes: self.changed.into_iter().collect(),
+            ..Transaction::default()
         }
     }
 }

@@ -9,6 +9,7 @@ mod etcd;
 mod timed;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use checked::Checked;
@@ -85,6 +86,8 @@ pub struct Transaction {
     pub checks: Vec<(Bytes, Option<Bytes>)>,
     /// The value that each of these keys is to get. Never empty.
     pub writes: Vec<(Bytes, Option<Bytes>)>,
+    /// How long the engine may keep it waiting for others to share its cost.
+    pub slack: Duration,
 }
 
 /// An attempt that got no answer.

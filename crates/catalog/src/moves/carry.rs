@@ -90,7 +90,7 @@ impl Mover<'_> {
             let now = self.read_departing(Query { keys: keys.clone(), span: None }).await?;
             self.deliver(arrival, keys.into_iter().zip(now.values).collect(), |_| {}).await?;
             // An entry's key is never used twice, so this can remove no news.
-            self.source.commit(Transaction { checks: Vec::new(), writes: done }).await?;
+            self.source.commit(Transaction { writes: done, ..Transaction::default() }).await?;
             if is_last {
                 return Ok(carried);
             }
@@ -175,7 +175,7 @@ impl Side<'_> {
     ) -> Result<()> {
         writes.push((key.clone(), new.map(records::encode)));
         let checks = vec![(key.clone(), old.map(records::encode))];
-        self.commit(Transaction { checks, writes }).await
+        self.commit(Transaction { checks, writes, ..Transaction::default() }).await
     }
 
     /// A repeat of an attempt that was applied after all is a conflict, which does no harm.

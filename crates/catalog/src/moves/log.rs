@@ -51,7 +51,11 @@ impl Wait {
             let departure = Some(Departure { frozen: false, ..departure });
             let thawed = Guard { departure, ..frozen.clone() };
             let entry = |guard| vec![(range.guard_key.clone(), Some(records::encode(guard)))];
-            let thaw = Transaction { checks: entry(&frozen), writes: entry(&thawed) };
+            let thaw = Transaction {
+                checks: entry(&frozen),
+                writes: entry(&thawed),
+                ..Transaction::default()
+            };
             if let Ok(true) = patience.attempt(range.engine.commit(thaw)).await {
                 tracing::warn!("lifted the freeze of a range move that was taking too long");
                 return Ok(());

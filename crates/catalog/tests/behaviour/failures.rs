@@ -69,8 +69,12 @@ impl Register {
 
     async fn set(&self, value: &'static str) {
         let writes = vec![("register".into(), Some(value.into()))];
-        while self.0.commit(Transaction { checks: vec![], writes: writes.clone() }).await.is_err() {
-        }
+        while self
+            .0
+            .commit(Transaction { writes: writes.clone(), ..Default::default() })
+            .await
+            .is_err()
+        {}
     }
 
     async fn get(&self) -> Option<Bytes> {

@@ -1,6 +1,7 @@
 //! Packs independent reads, or independent commits, into one request.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 
@@ -20,6 +21,11 @@ pub(super) trait Batch: Default + Send + Sync + 'static {
 
     /// Gives `input` back if it must wait for the next batch. An empty batch takes anything.
     fn add(&mut self, input: Self::Input) -> Result<(), Self::Input>;
+
+    /// How long `input` may wait for others.
+    fn slack(_input: &Self::Input) -> Duration {
+        Duration::ZERO
+    }
 
     fn request(&self) -> &Body;
 
@@ -106,8 +112,12 @@ impl Batch for Commits {
     type Output = bool;
     const KIND: Kind = Kind::Commit;
 
+    fn slack(transaction: &Transaction) -> Duration {
+        transaction.slack
+    }
+
     fn add(&mut self, transaction: Transaction) -> Result<(), Transaction> {
-        let Transaction { checks, writes } = &transaction;
+        let Transaction { checks, writes, .. } = &transaction;
         // etcd judges every check before any write, so a commit may not follow one that writes
         // its keys.
         if self.operations >= FULL_OPERATIONS
@@ -143,7 +153,11 @@ mod tests {
 
     fn transaction(checks: &[&'static str], write: &'static str) -> Transaction {
         let checks = checks.iter().map(|key| (Bytes::from(*key), None)).collect();
-        Transaction { checks, writes: vec![(write.into(), Some("value".into()))] }
+        Transaction {
+            checks,
+            writes: vec![(write.into(), Some("value".into()))],
+            slack: Duration::ZERO,
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod batch;
 mod member;
 mod members;
+mod queue;
 mod wire;
 mod witness;
 
@@ -15,15 +16,12 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, join_all};
 use keelhaul_model::cluster;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_rustls::TlsConnector;
 
 use self::batch::{Batch, Commits, Reads};
 use self::members::Members;
+use self::queue::{Queue, knob};
 use super::{Answer, Cluster, Engine, Fault, Opinion, Query, Transaction};
-
-/// How many operations of one kind may queue for a shard. Beyond that, callers wait to join.
-const QUEUE: usize = 1024;
 
 // Requests in flight to one shard. Fewer make larger batches and cost less; more wait less.
 const READS_IN_FLIGHT: usize = 2;
@@ -112,9 +110,9 @@ impl Shard {
         let members = Arc::new(Members::start(&endpoints, tls));
         Arc::new(Self {
             endpoints,
-            reads: Queue::start(&members, READS_IN_FLIGHT),
+            reads: Queue::start(&members, knob("CP_READS", READS_IN_FLIGHT)),
             scans: Queue::start(&members, SCANS_IN_FLIGHT),
-            commits: Queue::start(&members, COMMITS_IN_FLIGHT),
+            commits: Queue::start(&members, knob("CP_COMMITS", COMMITS_IN_FLIGHT)),
             members,
         })
     }
@@ -141,69 +139,6 @@ impl Engine for Shard {
             }
         });
         Box::pin(join_all(opinions))
-    }
-}
-
-type Reply<B> = oneshot::Sender<Result<<B as Batch>::Output, Fault>>;
-
-struct Queue<B: Batch>(mpsc::Sender<(B::Input, Reply<B>)>);
-
-impl<B: Batch> Queue<B> {
-    fn start(members: &Arc<Members>, in_flight: usize) -> Self {
-        let (sender, waiting) = mpsc::channel(QUEUE);
-        tokio::spawn(dispatch::<B>(members.clone(), waiting, in_flight));
-        Self(sender)
-    }
-
-    async fn call(&self, input: B::Input) -> Result<B::Output, Fault> {
-        let (reply, answer) = oneshot::channel();
-        self.0
-            .send((input, reply))
-            .await
-            .map_err(|_| Fault::Unavailable("shutting down".into()))?;
-        answer.await.map_err(|_| Fault::Unknown("shutting down".into()))?
-    }
-}
-
-/// A batch is closed before it is sent, so no read shares a request that left before it began.
-async fn dispatch<B: Batch>(
-    members: Arc<Members>,
-    mut waiting: mpsc::Receiver<(B::Input, Reply<B>)>,
-    in_flight: usize,
-) {
-    let room = Arc::new(Semaphore::new(in_flight));
-    let mut next = None;
-    while let Ok(permit) = room.clone().acquire_owned().await {
-        if next.is_none() {
-            let Some(first) = waiting.recv().await else { return };
-            next = Some(first);
-        }
-        let (mut batch, mut replies) = (B::default(), Vec::new());
-        while let Some((input, reply)) = next.take().or_else(|| waiting.try_recv().ok()) {
-            if reply.is_closed() {
-                continue;
-            }
-            if let Err(input) = batch.add(input) {
-                next = Some((input, reply));
-                break;
-            }
-            replies.push(reply);
-        }
-        if !replies.is_empty() {
-            let members = members.clone();
-            tokio::spawn(async move {
-                send(&members, batch, replies).await;
-                drop(permit);
-            });
-        }
-    }
-}
-
-async fn send<B: Batch>(members: &Members, batch: B, replies: Vec<Reply<B>>) {
-    let response = members.request(B::KIND, batch.request()).await;
-    match response.and_then(|response| batch.outputs(response).ok_or_else(malformed)) {
-        Ok(outputs) => replies.into_iter().zip(outputs).for_each(|(to, it)| drop(to.send(Ok(it)))),
-        Err(fault) => replies.into_iter().for_each(|to| drop(to.send(Err(fault.clone())))),
     }
 }
 

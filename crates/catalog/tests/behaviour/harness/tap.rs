@@ -137,7 +137,7 @@ impl Engine for Tapped<dyn Engine> {
     }
 
     fn commit(&self, mut transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>> {
-        let Transaction { checks, writes } = &mut transaction;
+        let Transaction { checks, writes, .. } = &mut transaction;
         let written = writes.len();
         checks.iter_mut().chain(writes).for_each(|(key, _)| self.prefix(key));
         let fate = self.tap.script.lock().pop_front();
