@@ -13,6 +13,14 @@ import (
 
 const database = "data/member/snap/db"
 
+func startFlushingShard(t *testing.T) *shard {
+	s := newShard(t)
+	s.settings = "flush_ms = 100"
+	s.configure()
+	s.start(s.members...)
+	return s
+}
+
 // settle waits until the member's database file, and not only its log, has these bytes.
 func (n *node) settle(needle string) {
 	n.t.Helper()
@@ -60,7 +68,7 @@ func TestP4f_AFlippedBitInAKeyHidesNoRowAndRevivesNone(t *testing.T) {
 	// A tombstone is stored under a revision that ends in "t", and holds only its key.
 	for name, needle := range map[string]string{"row": "k00000007\x10", "tombstone": "t\n\x09kdeleted!"} {
 		t.Run(name, func(t *testing.T) {
-			s := startShard(t)
+			s := startFlushingShard(t)
 			leader, victim, _ := s.roles()
 			writes := new(ledger)
 			writes.next.Store(6)
@@ -84,7 +92,7 @@ func TestP4f_AFlippedBitInAKeyHidesNoRowAndRevivesNone(t *testing.T) {
 
 // Each member judges a transaction's comparisons by its own rows.
 func TestP4f_AMemberDoesNotCompareWithADamagedRow(t *testing.T) {
-	s := startShard(t)
+	s := startFlushingShard(t)
 	leader, victim, _ := s.roles()
 	value := []byte("the value that is compared")
 	s.eventually("it is written", func() bool { return leader.put("guard", value) == nil })
@@ -104,7 +112,7 @@ func TestP4f_AMemberDoesNotCompareWithADamagedRow(t *testing.T) {
 }
 
 func TestP4f_DamageThatNothingReadsIsFoundAndMended(t *testing.T) {
-	s := startShard(t)
+	s := startFlushingShard(t)
 	leader, _, _ := s.roles()
 	writes := new(ledger)
 	writes.save(leader, 5)

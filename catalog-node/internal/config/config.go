@@ -36,6 +36,7 @@ type Config struct {
 	ElectionMs     int   `toml:"election_ms"`
 	QuotaBytes     int64 `toml:"quota_bytes"`
 	HistorySeconds int   `toml:"history_seconds"`
+	FlushMs        int   `toml:"flush_ms"`
 	Threads        int   `toml:"threads"`
 	Verbose        bool  `toml:"verbose"`
 
@@ -50,7 +51,7 @@ type Member struct {
 
 // Load reads the file at path. Relative paths in it are relative to the file.
 func Load(path string) (*Config, error) {
-	cfg := &Config{Path: path, HeartbeatMs: 100, ElectionMs: 500, QuotaBytes: 16 << 30, HistorySeconds: 60}
+	cfg := &Config{Path: path, HeartbeatMs: 100, ElectionMs: 500, QuotaBytes: 16 << 30, HistorySeconds: 60, FlushMs: 30_000}
 	if err := cfg.read(); err != nil {
 		return nil, fmt.Errorf("config %s: %w", path, err)
 	}
@@ -96,8 +97,8 @@ func (c *Config) read() error {
 		return errors.New("`cluster` and `data_dir` must not be empty")
 	case c.HeartbeatMs < 1 || c.ElectionMs < 5*c.HeartbeatMs:
 		return errors.New("`heartbeat_ms` must be positive, and `election_ms` at least five times as long")
-	case c.QuotaBytes < 1 || c.HistorySeconds < 1 || c.Threads < 0:
-		return errors.New("`quota_bytes` and `history_seconds` must be positive, and `threads` not negative")
+	case c.QuotaBytes < 1 || c.HistorySeconds < 1 || c.FlushMs < 1 || c.Threads < 0:
+		return errors.New("`quota_bytes`, `history_seconds` and `flush_ms` must be positive, and `threads` not negative")
 	}
 	return c.checkMembers()
 }

@@ -67,13 +67,13 @@ func settings(cfg *config.Config, logger *zap.Logger) etcdconfig.ServerConfig {
 
 		// Reads and writes all wait while the database is synced, so that is done
 		// seldom. The log is what makes a write durable.
-		BackendBatchInterval: 5 * time.Second,
-		BackendBatchLimit:    4096,
+		BackendBatchInterval: time.Duration(cfg.FlushMs) * time.Millisecond,
+		BackendBatchLimit:    10_000,
 
 		QuotaBackendBytes:       cfg.QuotaBytes,
 		BackendFreelistType:     bolt.FreelistMapType,
-		CompactionBatchLimit:    500,
-		CompactionSleepInterval: 5 * time.Millisecond,
+		CompactionBatchLimit:    knob("CP_CB", 500),
+		CompactionSleepInterval: time.Duration(knob("CP_CS", 5)) * time.Millisecond,
 
 		MaxTxnOps:            MaxOperations,
 		MaxRequestBytes:      8 << 20,
