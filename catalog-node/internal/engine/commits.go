@@ -20,10 +20,12 @@ func (e Entry) equals(other Entry) bool {
 // Commit makes its writes if all its checks hold.
 type Commit struct{ Checks, Writes []Entry }
 
-// commitNow puts the batch in one entry of the log, and says which commits applied.
+// Commit puts the batch in one entry of the log, and says which commits applied.
 // All checks are judged before any write, so no commit may use a key that an
 // earlier one writes. After an error, the outcome is unknown.
-func (e *Engine) commitNow(batch []Commit) ([]bool, error) {
+func (e *Engine) Commit(batch []Commit) ([]bool, error) { return e.rounds.run(batch, e.propose) }
+
+func (e *Engine) propose(batch []Commit) ([]bool, error) {
 	response, err := e.server.Txn(e.reigns.current(), transaction(batch))
 	if err != nil {
 		return nil, err

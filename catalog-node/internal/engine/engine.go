@@ -26,7 +26,7 @@ type Engine struct {
 	log    *raft.MemoryStorage
 	links  *links
 	reigns reigns
-	merger merger
+	rounds rounds
 	ids    map[string]types.ID
 	damage <-chan error
 }

@@ -43,7 +43,7 @@ pub(super) struct Call {
 
 impl Member {
     pub(super) fn new(address: String, tls: TlsConnector) -> Arc<Self> {
-        let calls = Arc::new(Semaphore::new(super::queue::knob("CP_CALLS", MAX_CALLS)));
+        let calls = Arc::new(Semaphore::new(MAX_CALLS));
         Arc::new(Self { address, tls, idle: Mutex::default(), calls })
     }
 

@@ -1,7 +1,7 @@
 //! The engine of a cluster: one etcd cluster for each shard, over mutual TLS.
 //!
 //! A request costs etcd far more than an operation inside one, so whatever is waiting when a
-//! shard has room goes as one request. Nothing ever waits for a batch to fill.
+//! shard has room goes as one request. Only a commit with slack ever waits for company.
 
 mod batch;
 mod member;
@@ -20,12 +20,12 @@ use tokio_rustls::TlsConnector;
 
 use self::batch::{Batch, Commits, Reads};
 use self::members::Members;
-use self::queue::{Queue, knob};
+use self::queue::Queue;
 use super::{Answer, Cluster, Engine, Fault, Opinion, Query, Transaction};
 
 // Requests in flight to one shard. Fewer make larger batches and cost less; more wait less.
 const READS_IN_FLIGHT: usize = 2;
-const COMMITS_IN_FLIGHT: usize = 2;
+const COMMITS_IN_FLIGHT: usize = 1;
 const SCANS_IN_FLIGHT: usize = 4;
 
 /// The etcd shards of one Keelhaul cluster.
@@ -110,9 +110,9 @@ impl Shard {
         let members = Arc::new(Members::start(&endpoints, tls));
         Arc::new(Self {
             endpoints,
-            reads: Queue::start(&members, knob("CP_READS", READS_IN_FLIGHT)),
+            reads: Queue::start(&members, READS_IN_FLIGHT),
             scans: Queue::start(&members, SCANS_IN_FLIGHT),
-            commits: Queue::start(&members, knob("CP_COMMITS", COMMITS_IN_FLIGHT)),
+            commits: Queue::start(&members, COMMITS_IN_FLIGHT),
             members,
         })
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::batch::Batch;
@@ -15,10 +15,6 @@ use crate::engine::Fault;
 const QUEUE: usize = 1024;
 /// Timers are no finer than this, so a shorter wait would overrun.
 const SHORTEST_WAIT: Duration = Duration::from_millis(1);
-
-pub(super) fn knob(name: &str, otherwise: usize) -> usize {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(otherwise)
-}
 
 type Reply<B> = oneshot::Sender<Result<<B as Batch>::Output, Fault>>;
 
@@ -34,15 +30,10 @@ pub(super) struct Queue<B: Batch>(mpsc::Sender<Operation<B>>);
 impl<B: Batch> Queue<B> {
     pub(super) fn start(members: &Arc<Members>, in_flight: usize) -> Self {
         let (sender, queued) = mpsc::channel(QUEUE);
-        let pace = if B::KIND == super::wire::Kind::Commit { knob("CP_PACE", 0) } else { 0 };
-        let waiting = Waiting {
-            queued,
-            next: None,
-            most: knob("CP_MOST", usize::MAX),
-            patient: knob("CP_SLACK", 1) > 0,
-            pace: Duration::from_micros(pace as u64),
-        };
-        tokio::spawn(dispatch::<B>(members.clone(), waiting, in_flight));
+        let waiting = Arc::new(Mutex::new(Waiting { queued, next: None }));
+        for _ in 0..in_flight {
+            tokio::spawn(carry::<B>(members.clone(), waiting.clone()));
+        }
         Self(sender)
     }
 
@@ -57,19 +48,11 @@ impl<B: Batch> Queue<B> {
 }
 
 /// A batch is closed before it is sent, so no read shares a request that left before it began.
-async fn dispatch<B: Batch>(members: Arc<Members>, mut waiting: Waiting<B>, in_flight: usize) {
-    let room = Arc::new(Semaphore::new(in_flight));
-    while let Ok(permit) = room.clone().acquire_owned().await {
-        let Some((batch, replies)) = waiting.gather().await else { return };
-        let (members, crowded) = (members.clone(), replies.len() >= 4);
+async fn carry<B: Batch>(members: Arc<Members>, waiting: Arc<Mutex<Waiting<B>>>) {
+    loop {
+        let Some((batch, replies)) = waiting.lock().await.gather().await else { return };
         if !replies.is_empty() {
-            tokio::spawn(async move {
-                send(&members, batch, replies).await;
-                drop(permit);
-            });
-        }
-        if crowded && !waiting.pace.is_zero() {
-            tokio::time::sleep(waiting.pace).await;
+            send(&members, batch, replies).await;
         }
     }
 }
@@ -78,9 +61,6 @@ struct Waiting<B: Batch> {
     queued: mpsc::Receiver<Operation<B>>,
     /// Did not fit the last batch.
     next: Option<Operation<B>>,
-    most: usize,
-    patient: bool,
-    pace: Duration,
 }
 
 impl<B: Batch> Waiting<B> {
@@ -91,19 +71,16 @@ impl<B: Batch> Waiting<B> {
             Some(operation) => operation,
             None => self.queued.recv().await?,
         };
-        let mut earliest = operation.due.filter(|_| self.patient);
+        let mut earliest = operation.due;
         loop {
             let Operation { input, reply, due } = operation;
-            earliest = earliest.min(due);
+            earliest = earliest.min(due); // None, which cannot wait, is the least.
             if !reply.is_closed() {
                 if let Err(input) = batch.add(input) {
                     self.next = Some(Operation { input, reply, due });
                     break;
                 }
                 replies.push(reply);
-                if replies.len() >= self.most {
-                    break;
-                }
             }
             let more = match earliest {
                 Some(due) => timeout_at(due, self.queued.recv()).await.ok().flatten(),
@@ -121,5 +98,31 @@ async fn send<B: Batch>(members: &Members, batch: B, replies: Vec<Reply<B>>) {
     match response.and_then(|response| batch.outputs(response).ok_or_else(malformed)) {
         Ok(outputs) => replies.into_iter().zip(outputs).for_each(|(to, it)| drop(to.send(Ok(it)))),
         Err(fault) => replies.into_iter().for_each(|to| drop(to.send(Err(fault.clone())))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::batch::Commits;
+    use super::*;
+    use crate::engine::Transaction;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_with_slack_leaves_with_the_next_that_has_none_or_when_it_is_due() {
+        let (queue, queued) = mpsc::channel(QUEUE);
+        let (queue, mut waiting) = (Queue::<Commits>(queue), Waiting { queued, next: None });
+        let start = Instant::now();
+        let commit = async |at_ms, slack_ms| {
+            tokio::time::sleep_until(start + Duration::from_millis(at_ms)).await;
+            let slack = Duration::from_millis(slack_ms);
+            queue.call(Transaction { slack, ..Transaction::default() }).await
+        };
+        let departures = async {
+            let mut next = async || (waiting.gather().await.unwrap().1.len(), start.elapsed());
+            [next().await, next().await]
+        };
+        let (departures, ..) =
+            tokio::join!(departures, commit(0, 20), commit(5, 0), commit(30, 20), commit(35, 20));
+        assert_eq!(departures.map(|(count, at)| (count, at.as_millis())), [(2, 5), (2, 50)]);
     }
 }

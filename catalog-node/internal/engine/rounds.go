@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+)
+
+// Batches are joined only up to this size, since an entry is applied in one go.
+const (
+	fullRoundOperations = 1024
+	fullRoundBytes      = 1 << 20
+)
+
+// rounds has one entry of the log under way, and joins the batches that arrive
+// meanwhile into the next. With many gateways, each one's batches are small.
+type rounds struct {
+	turn sync.Mutex // held while an entry is under way
+
+	mutex sync.Mutex
+	open  *round
+}
+
+type round struct {
+	commits           []Commit
+	operations, bytes int
+	written           map[string]bool
+
+	done     chan struct{}
+	verdicts []bool
+	err      error
+}
+
+// run returns the batch's part of what propose returns for its round.
+func (rs *rounds) run(batch []Commit, propose func([]Commit) ([]bool, error)) ([]bool, error) {
+	r, at := rs.join(batch)
+	if at == 0 {
+		rs.turn.Lock()
+		rs.seal(r)
+		r.verdicts, r.err = propose(r.commits)
+		rs.turn.Unlock()
+		close(r.done)
+	}
+	<-r.done
+	if r.err != nil {
+		return nil, r.err
+	}
+	return r.verdicts[at : at+len(batch)], nil
+}
+
+// join returns the batch's round, and its place there. The first must propose it.
+func (rs *rounds) join(batch []Commit) (r *round, at int) {
+	operations, bytes := sizeOf(batch)
+	rs.mutex.Lock()
+	defer rs.mutex.Unlock()
+	r = rs.open
+	if r == nil || r.operations+operations > fullRoundOperations || r.bytes+bytes > fullRoundBytes ||
+		slices.ContainsFunc(batch, r.writesKeyOf) {
+		r = &round{written: map[string]bool{}, done: make(chan struct{})}
+		rs.open = r
+	}
+	at = len(r.commits)
+	r.commits = append(r.commits, batch...)
+	r.operations, r.bytes = r.operations+operations, r.bytes+bytes
+	for _, commit := range batch {
+		for _, write := range commit.Writes {
+			r.written[string(write.Key)] = true
+		}
+	}
+	return r, at
+}
+
+func (rs *rounds) seal(r *round) {
+	rs.mutex.Lock()
+	defer rs.mutex.Unlock()
+	if rs.open == r {
+		rs.open = nil
+	}
+}
+
+func (r *round) writesKeyOf(commit Commit) bool {
+	written := func(entry Entry) bool { return r.written[string(entry.Key)] }
+	return slices.ContainsFunc(commit.Checks, written) || slices.ContainsFunc(commit.Writes, written)
+}
+
+func sizeOf(batch []Commit) (operations, bytes int) {
+	for _, commit := range batch {
+		for _, entries := range [][]Entry{commit.Checks, commit.Writes} {
+			operations += len(entries)
+			for _, entry := range entries {
+				bytes += len(entry.Key) + len(entry.Value)
+			}
+		}
+	}
+	return operations, bytes
+}
