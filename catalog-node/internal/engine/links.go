@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -42,7 +43,7 @@ func (e *Engine) Connect(ctx context.Context, gate *rejoin.Gate) (http.Handler, 
 		return nil, err
 	}
 	raise(&e.links.said.term, max(gate.Conditions().Term, e.node.Status().GetTerm()))
-	e.links.Raft = gated{e.server, e.node, gate, e.links.thrift}
+	e.links.Raft = gated{e.server, e.node, gate, &e.links.thrift}
 	return etcdhttp.NewPeerHandler(e.server.Logger(), e.server), nil
 }
 
@@ -104,12 +105,12 @@ type links struct {
 	sent    rejoin.Position
 
 	said   said
-	thrift *thrift
+	thrift thrift
 }
 
 func takeOverLinks(transport rafthttp.Transporter, run string) *links {
 	l := &links{Transport: transport.(*rafthttp.Transport)}
-	l.thrift = newThrift(l.Transport.Send)
+	l.thrift.followers = map[uint64]*follower{}
 	l.Transport.RemoveAllPeers()
 	l.URLs = types.URLs{url.URL{Scheme: runScheme, Host: run}}
 	return l
@@ -126,13 +127,14 @@ func (l *links) Stop() {
 }
 
 func (l *links) Send(messages []*raftpb.Message) {
+	messages = slices.DeleteFunc(messages, l.thrift.needless)
 	for _, m := range messages {
 		l.said.note(m)
 		if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 {
 			l.noteSent(m.Entries[len(m.Entries)-1])
 		}
-		l.thrift.pass(m)
 	}
+	l.Transport.Send(messages)
 }
 
 func (l *links) noteSent(entry *raftpb.Entry) {

@@ -72,8 +72,8 @@ func settings(cfg *config.Config, logger *zap.Logger) etcdconfig.ServerConfig {
 
 		QuotaBackendBytes:       cfg.QuotaBytes,
 		BackendFreelistType:     bolt.FreelistMapType,
-		CompactionBatchLimit:    knob("CP_CB", 500),
-		CompactionSleepInterval: time.Duration(knob("CP_CS", 5)) * time.Millisecond,
+		CompactionBatchLimit:    500,
+		CompactionSleepInterval: 5 * time.Millisecond,
 
 		MaxTxnOps:            MaxOperations,
 		MaxRequestBytes:      8 << 20,

@@ -7,54 +7,24 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	// How long a follower hears of everything at once after it has served a client.
-	eagerFor = time.Second
-	// The most that is held back for one follower.
-	maxHeldMessages = 32
-	maxHeldBytes    = 64 << 10
-)
+// How long a follower hears of each commit at once after it has served a client.
+const eagerFor = time.Second
 
-// How long the prompt follower has to acknowledge before the other is needed.
-var hedgeAfter = time.Duration(knob("CP_LAZY", 0)) * time.Microsecond
-
-// thrift spares the followers work that no client is waiting for. It only drops
-// and delays messages, which Raft always tolerates, so it decides nothing but speed.
+// thrift drops the messages that only tell a follower of a new commit index.
 //
-// An append that only announces a commit is dropped: the next append or heartbeat
-// says the same. And a commit needs just one follower, so the other's appends are
-// held until the next heartbeat, or until the first is late. It then wakes and
-// syncs once for many commits.
+// They are half of all Raft's traffic, and only a follower that is serving
+// clients waits for one. The others learn the index from the next append or
+// heartbeat. Raft tolerates the loss of any message, so this decides only speed.
 type thrift struct {
-	// send must not block.
-	send func([]*raftpb.Message)
-
 	mutex     sync.Mutex
 	followers map[uint64]*follower
-	// prompt was the first to acknowledge the furthest entry, which is acked.
-	prompt uint64
-	acked  position
-	// hedge runs while awaited, the oldest held entry, is not acknowledged.
-	hedge   *time.Timer
-	awaited uint64
 }
-
-type position struct{ term, index uint64 }
 
 type follower struct {
-	// Where the last append ended.
-	sent position
-	// After a heartbeat, an empty append may be Raft's way to find a lost one.
-	mayProbe   bool
-	eagerUntil time.Time
-	held       []*raftpb.Message
-	heldBytes  int
-}
-
-func newThrift(send func([]*raftpb.Message)) *thrift {
-	t := &thrift{send: send, followers: map[uint64]*follower{}}
-	t.hedge = time.AfterFunc(time.Hour, t.releaseAll)
-	return t
+	// The end of the last append, unless it has answered a heartbeat since. An empty
+	// append then may be Raft's way to find a lost one.
+	term, index uint64
+	eagerUntil  time.Time
 }
 
 func (t *thrift) follower(id uint64) *follower {
@@ -68,76 +38,25 @@ func (t *thrift) follower(id uint64) *follower {
 func (t *thrift) heard(m *raftpb.Message) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch from := t.follower(m.GetFrom()); m.GetType() {
+	switch m.GetType() {
 	case raftpb.MsgProp, raftpb.MsgReadIndex:
-		from.eagerUntil = time.Now().Add(eagerFor)
+		t.follower(m.GetFrom()).eagerUntil = time.Now().Add(eagerFor)
 	case raftpb.MsgHeartbeatResp:
-		from.mayProbe = true
-	case raftpb.MsgAppResp:
-		isNews := m.GetTerm() > t.acked.term || m.GetTerm() == t.acked.term && m.GetIndex() > t.acked.index
-		if isNews && !m.GetReject() {
-			t.prompt, t.acked = m.GetFrom(), position{m.GetTerm(), m.GetIndex()}
-			t.release(from)
-			t.watchPrompt()
-		}
+		t.follower(m.GetFrom()).term = 0
 	}
 }
 
-// pass is given each message to a peer.
-func (t *thrift) pass(m *raftpb.Message) {
+// needless is asked of each message to a peer.
+func (t *thrift) needless(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp {
+		return false
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	to := t.follower(m.GetTo())
-	canWait := false
-	if m.GetType() == raftpb.MsgApp {
-		canWait = to.sent == position{m.GetTerm(), m.GetIndex()} && time.Now().After(to.eagerUntil)
-		if len(m.Entries) == 0 {
-			if canWait && !to.mayProbe {
-				return
-			}
-			to.mayProbe = false
-		}
-		to.sent = position{m.GetTerm(), m.GetIndex() + uint64(len(m.Entries))}
-		canWait = canWait && t.acked.term == m.GetTerm() && t.prompt != m.GetTo() && hedgeAfter > 0
+	if len(m.Entries) == 0 && to.term == m.GetTerm() && to.index == m.GetIndex() {
+		return time.Now().After(to.eagerUntil)
 	}
-	to.held = append(to.held, m)
-	for _, entry := range m.Entries {
-		to.heldBytes += len(entry.Data)
-	}
-	if !canWait || len(to.held) >= maxHeldMessages || to.heldBytes >= maxHeldBytes {
-		t.release(to)
-	}
-	t.watchPrompt()
-}
-
-// watchPrompt keeps the timer running for as long as a held entry lacks a majority.
-func (t *thrift) watchPrompt() {
-	if t.awaited > t.acked.index {
-		return
-	}
-	t.awaited = 0
-	for _, to := range t.followers {
-		if len(to.held) > 0 && to.sent.index > t.acked.index {
-			t.awaited = to.sent.index
-			t.hedge.Reset(hedgeAfter)
-			return
-		}
-	}
-	t.hedge.Stop()
-}
-
-func (t *thrift) releaseAll() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.awaited = 0
-	for _, to := range t.followers {
-		t.release(to)
-	}
-}
-
-func (t *thrift) release(to *follower) {
-	if len(to.held) > 0 {
-		t.send(to.held)
-		to.held, to.heldBytes = nil, 0
-	}
+	to.term, to.index = m.GetTerm(), m.GetIndex()+uint64(len(m.Entries))
+	return false
 }
