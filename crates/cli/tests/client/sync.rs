@@ -92,7 +92,9 @@ fn patterns_choose_what_is_copied_counted_and_removed() {
     let done = actions(&shell, "sync kh://farm/some out --delete --include *.ts");
     assert_eq!(done, ["copy a.ts", "delete old.ts"]);
 
-    shell.ok("sync in kh://farm/all");
+    symlink("nowhere", shell.path("in/broken")).unwrap();
+    shell.fails("sync in kh://farm/all", 1, "1 of 5 failed");
+    assert_eq!(shell.ok("sync in kh://farm/all --exclude broken"), "");
     let usage = shell.ok("du kh://farm/all --depth 1 --exclude *.log");
     let usage: Vec<_> = usage.split_whitespace().collect();
     assert_eq!(usage, ["24", "2", "kh://farm/all/hd/", "31", "3", "kh://farm/all"]);

@@ -149,14 +149,20 @@ async fn walk(root: PathBuf, follow_links: bool) -> anyhow::Result<Inventory> {
         ensure!(root.is_dir(), "{} is not a folder", Location::Local(root));
         let mut inventory = Inventory::new();
         for entry in WalkDir::new(&root).follow_links(follow_links).min_depth(1) {
-            let entry = entry?;
-            let item = match entry.file_type() {
-                kind if kind.is_dir() => continue,
-                kind if kind.is_file() => Item::File { size: entry.metadata()?.len() },
-                _ => Item::Special,
+            let (item, path) = match entry {
+                Ok(entry) if entry.file_type().is_dir() => continue,
+                Ok(entry) if entry.file_type().is_file() => {
+                    (Item::File { size: entry.metadata()?.len() }, entry.into_path())
+                }
+                Ok(entry) => (Item::Special, entry.into_path()),
+                // A link to nowhere fails alone, and only if the patterns choose it.
+                Err(error) => match error.path().filter(|it| it.is_symlink() && !it.exists()) {
+                    Some(link) => (Item::Special, link.to_owned()),
+                    None => return Err(error.into()),
+                },
             };
-            let name = entry.path().strip_prefix(&root)?.to_str();
-            let name = name.with_context(|| format!("{:?} is not UTF-8", entry.path()))?;
+            let name = path.strip_prefix(&root)?.to_str();
+            let name = name.with_context(|| format!("{path:?} is not UTF-8"))?;
             inventory.insert(name.to_owned(), item);
         }
         Ok(inventory)
