@@ -106,7 +106,6 @@ def test_clients_survive_a_fork_and_streams_stay_with_the_parent(client, bucket)
 
     def child():
         client.put(bucket, "shared", b"child")
-        # This draws its key on the thread that was forked. A sibling's must not be the same.
         assert client.delete(bucket, "shared") is not None
         asyncio.run(asynchronous.put(bucket, "async", b"child"))
         assert fs.cat(f"{bucket}/async") == b"child"

@@ -51,6 +51,7 @@ def test_a_buffer_may_be_reused_as_soon_as_write_returns(client, bucket):
 
 
 @pytest.mark.parametrize("wrap", [lambda it: it, io.TextIOWrapper, io.BufferedWriter])
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 def test_p2_c_an_exception_or_a_dropped_handle_aborts(client, old, wrap):
     with pytest.raises(ZeroDivisionError), wrap(client.writer(*old)):
         raise ZeroDivisionError

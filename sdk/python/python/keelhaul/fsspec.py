@@ -31,8 +31,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         timeout=None,
         **options,
     ):
-        # A request costs a stream and no file descriptor, so fsspec's caution is not needed.
-        super().__init__(**{"batch_size": 256} | options)
+        super().__init__(**options)
         tuning = {"label": label, "connections": connections, "memory": memory, "timeout": timeout}
         self.client = AsyncClient(config, profile=profile, **tuning)
 
