@@ -240,7 +240,9 @@ impl<'a> Suite<'a> {
 
     fn finish(mut self) -> Tally {
         let mut last = self.end_round();
-        self.kept.iter_mut().for_each(|load| drop(load.read_back_and_judge(self.lab)));
+        for load in &mut self.kept {
+            load.read_back_and_judge(self.lab);
+        }
         self.note("a power cut of every node");
         self.lab.cut_all_power(Loss::All);
         self.lab.start_all();
