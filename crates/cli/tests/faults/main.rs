@@ -58,11 +58,14 @@ fn p1_a_a_power_cut_does_not_bring_back_the_database_that_a_refill_replaced() {
     /// A leader that has more than this no longer has its log from the start.
     const ENTRIES_KEPT: f64 = 10_500.0;
     Lab::run(Cluster::builder().gateways(1).storage(3), |lab| {
-        let workload = lab.dir().join("deletes.toml").display().to_string();
-        std::fs::write(&workload, include_str!("deletes.toml")).expect("a workload file");
+        let workload = lab.dir().join("entries.toml").display().to_string();
+        std::fs::write(&workload, include_str!("entries.toml")).expect("a workload file");
         lab.run(&["mb", "kh://precious"]);
-        while lab.metric("catalog-0-0", "etcd_server_proposals_committed_total") < ENTRIES_KEPT {
+        let entries = || lab.metric("catalog-0-0", "etcd_server_proposals_committed_total");
+        while entries() < ENTRIES_KEPT {
+            let before = entries();
             lab.run(&["bench", &workload]);
+            assert!(entries() > before + 20.0, "the load does not lengthen the log");
         }
         for member in lab.names("catalog") {
             lab.lose_disk(&member);
