@@ -46,7 +46,7 @@ A child has the parent's sockets and locks but not its threads, and even droppin
 Everything native carries its maker's pid. A child leaks what it inherits, a client connects again, and a stream raises.
 
 The generator that makes idempotency keys is per thread and is not reseeded by a fork, so siblings would draw the same bytes. We reseed. We expected
-the fork test to fail without that, and it does not, probably because its children run one after the other and a key also carries its
+the fork test to fail without that, and it does not, because its children run one after the other and a key also carries its
 millisecond. So the reseeding stands on argument, and no test guards it.
 
 ## `sync` compares checksums
