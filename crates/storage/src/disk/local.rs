@@ -19,6 +19,9 @@ use super::{Disk, File, Mode, Reach};
 /// The kernel caches in folios, and drops only those that a range covers whole.
 const EVICTION_GRAIN: u64 = 64 << 10;
 
+/// `RWF_DONTCACHE`, which kernels before 6.14 and some filesystems refuse.
+const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+
 /// Keeps other processes out of a data folder until it is dropped.
 pub(crate) struct FolderLock {
     _folder: fs::File,
@@ -138,6 +141,8 @@ impl File for LocalFile {
         IoSliceMut::advance_slices(&mut buffers, 0);
         while !buffers.is_empty() {
             let outcome = match reach {
+                Reach::Once => rustix::io::preadv2(&self.0, buffers, offset, DONT_CACHE)
+                    .or_else(|_| rustix::io::preadv(&self.0, buffers, offset)),
                 Reach::Cache => {
                     rustix::io::preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT)
                 }

@@ -53,6 +53,8 @@ pub(crate) enum Reach {
     /// Fails with [`io::ErrorKind::WouldBlock`] rather than wait for the device.
     Cache,
     Device,
+    /// The same, but what the device gives is not kept in the cache, if the kernel can help it.
+    Once,
     /// Drops what the cache holds first, as that would hide damage.
     PastCache,
 }

@@ -209,9 +209,10 @@ impl Readers {
         let queue = Arc::clone(&self.queues[urgency as usize]);
         let turn = queue.acquire_many_owned(blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS));
         let turn = turn.await.map_err(|_| Error::Closed)?;
+        let reach = if urgency == Urgency::Background { Reach::Once } else { Reach::Device };
         let waiting = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            let value = read(&mut memory, Reach::Device)?;
+            let value = read(&mut memory, reach)?;
             Ok((memory, value))
         });
         waiting.await.unwrap_or(Err(Error::Closed))
