@@ -9,10 +9,6 @@ use keelhaul_mux::{Block, Page, Stream};
 use super::{StorageService, cancelled};
 use crate::store::{Draft, Key, Label, Urgency, block_count};
 
-/// How much of a read is done in one go. From the page cache, that is some tens of microseconds
-/// for which the thread serves nobody else.
-const READ_STEP_BLOCKS: u32 = 16;
-
 impl StorageService {
     pub(super) async fn append(
         &self,
@@ -84,10 +80,7 @@ impl StorageService {
 
         let mut next = read.first_block;
         while next < end {
-            if next > read.first_block {
-                tokio::task::yield_now().await;
-            }
-            let pages = pages_to_send(stream, READ_STEP_BLOCKS.min(end - next)).await?;
+            let pages = pages_to_send(stream, end - next).await?;
             let count = pages.len() as u32;
             for (mut page, filled) in self.store.read(read.group, key, next, pages, urgency).await?
             {
