@@ -96,7 +96,7 @@ where the argument is strongest.
 
 ## Not tried
 
-Replication along a chain would send each byte from the gateway once instead of three times, but it needs forwarding in the storage
-nodes, and a slow middle node would hold up the tail. Reading further ahead for slow downloads would save requests at the cost of
+Replication along a chain has since been measured, in [storage-speed.md](storage-speed.md).
+Reading further ahead for slow downloads would save requests at the cost of
 memory. In profiles of `farm-mix`, no function of the gateway or the replicas had as much as 1% of the gateway's time; the kernel had
 41%, and the two largest entries were switching and waking threads. That is where to look first.

@@ -16,7 +16,7 @@ One disk must do four things that pull apart:
 |---|---|---|---|
 | `.small` | chunks of up to 256 KiB, whole | a group-commit thread | compaction |
 | `.large` | each larger chunk's list of heap slots | another such thread | compaction |
-| `.heap` | bare blocks of all open and large chunks, in order of arrival | a writer and a syncer | punching holes |
+| `.heap` | bare blocks of all open and large chunks, in order of arrival | one thread, from a buffer | punching holes |
 
 A small chunk that comes with its seal costs two writes and one `fdatasync`, shared with its batch,
 on a file that holds no bulk. One that comes in pieces is read back from the heap into its record,
@@ -110,12 +110,12 @@ Cached 4 KiB reads, 128 at a time, with the node's whole cost including TLS; thr
 
 A miss goes to one of three bounded queues: small, bulk and repair. A failed `RWF_NOWAIT` read has
 already set the device to work, though, so those queues bound threads, and only the gateways' credit
-bounds what bulk reads have at the device. Cold reads beside bulk have not been measured.
+bounds what bulk reads have at the device.
 
-## Direct or buffered heap writes: still open
+## Direct or buffered heap writes: a first look
 
-Both are built; `heap_writes` chooses. Direct writes are first copied into an aligned buffer.
-Three runs of each:
+This was later settled the other way, in [storage-speed.md](storage-speed.md). Direct writes are
+first copied into an aligned buffer. Three runs of each:
 
 | | Buffered | Direct |
 |---|---|---|
@@ -128,13 +128,10 @@ Three runs of each:
 | The same with no bulk, p99 ms | 8, 12, 11 | 58, 25, 4 |
 
 Direct saves about a fifth of the CPU on the way in, and costs more than that if the bytes are read
-soon after. Buffered is the default for that reason alone. Direct had the better p99 beside bulk in
+soon after. Buffered was the default for that reason alone. Direct had the better p99 beside bulk in
 each of these pairs, but the last row shows how little that proves; it is the first thing to check
 on a quiet machine. In one profile of buffered slow uploads, 29% of all samples were the kernel
 clearing fresh pages for the cache.
-
-In both modes the heap is synced every 2 MiB, and writing stops at 16 MiB unsynced. Appends to a
-chunk's first 256 KiB pass the others, and may go on to 32 MiB. None of the three has been tuned.
 
 ## Failed syncs
 
