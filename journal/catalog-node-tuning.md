@@ -3,6 +3,8 @@
 All figures are from the benchmarks in `catalog-node/e2e`: three members and the client on one shared 32-core virtual machine, loopback, TLS, real syncs.
 Cells are single runs of 2 s, and CPU figures differed by up to a quarter between repeats. CPU is the sum over the three members.
 
+They go through etcd's gRPC. Nodes now use a cheaper path: see [catalog-speed.md](catalog-speed.md).
+
 ## Threads and the collector
 
 Microseconds of CPU for each operation, and thousands of operations a second. A commit has two comparisons and one 300-byte put.

@@ -51,3 +51,25 @@ We add no consensus: this is the quorum check of ReadIndex, with the reader carr
 `p4_h_a_deposed_leader_that_has_not_heard_is_not_believed` pauses the leader, cuts it off from its peers but not from clients, writes through the
 new leader, and wakes the old one just before a reader that still trusts it asks. With rule 3 removed it returns the old value. The older test that
 pauses and kills leaders and followers under load now runs on this path too.
+
+## What it bought
+
+The same quiet 8-core machine, alternately, three runs each; [catalog-speed.md](catalog-speed.md) has the set-up and the other figures.
+
+| | ReadIndex (eff39bb) | A witness |
+|---|---|---|
+| 1,000 heads and 200 puts a second, while two `dd` saturate the disk: head p50, ms | 68 to 102 | 0.4 to 0.5 |
+| the same, head p99 | 232 to 295 | 1.5 to 2.2 |
+| the same, put p99, which shows what a sync took | 299 to 379 | 283 to 412 |
+| `small-get`: members' CPU, us a get | 53 to 60 | 14 to 21 |
+
+Under `farm-peak`, pausing either follower left the longest small operation on its shard at 17 and 21 ms; on the other shard it was 16 and 26.
+
+The leader could have asked the follower itself, and shared one question among many gateways. That was not built. It takes a second round trip and wakes the leader
+twice, and it pays only when reads from several gateways arrive within one round trip, which is when a read is cheap already.
+
+## What still waits for a disk
+
+etcd locks readers out while it flushes its database, which it did every 100 ms. The log is what makes a write durable, so we flush every 30 s or 10,000 rows
+(`flush_ms`), at the price of replaying that much on a restart. The runs above are too short to hold many flushes. A compaction flushes after each 500 rows, and reads wait
+for those too; batches of 4,096 made no difference that we could see on a small shard, and were not tried on a large one.

@@ -126,7 +126,8 @@ after 100 ms without an answer we only ask the members who leads, and give the r
 second, the longest wait was 0.62 to 0.94 s with the leader paused (six trials), 0.48 and 0.66 s with it killed, and 10 to 99 ms with a
 follower paused, which is the machine's noise. No put failed.
 
-The engine speaks gRPC over `h2` directly. It needs two methods, and must choose the member for each attempt and know whether a failed
+The figures above are from before [catalog-speed.md](catalog-speed.md), which replaced gRPC and changed the batching.
+The engine then spoke gRPC over `h2` directly. It needed two methods, and had to choose the member for each attempt and know whether a failed
 request was sent; `etcd-client` would also have needed `protoc`. I did not measure the two against each other.
 
 ## Can the tests fail?

@@ -1,0 +1,87 @@
+# Making the catalog cheap, and where its requests are batched
+
+## The problem
+
+At the baseline (eff39bb) the catalog was most of a small operation's wait, and a third of all CPU. `perf` showed little that was work. Half of a member's time was
+in system calls, 28% in context switches alone, and 22% in Go's monitor thread, which wakes on any system call and then polls every 20 us. What costs is
+each *message*, and each thread that it wakes. (That profile was taken after the first three changes below, so the baseline was worse.)
+
+All figures are from one 8-core virtual machine that held the whole cluster (6 storage nodes, 2 shards) and the load, in runs of 3 to 6 s with 3,000 keys or fewer, taken
+alternately. `farm-peak` had half its bulk, to fit. The host was noisy: the same run's CPU varied by a third and its p99 by a factor of five. So cells list each run, CPU can be
+trusted to about a tenth, and small differences in latency not at all. CPU is all six members', in us an operation.
+
+## What changed
+
+1. **Reads ask a witness,** and not Raft: [catalog-reads.md](catalog-reads.md).
+2. **A batch protocol in place of gRPC.** A connection carries one request at a time, so one goroutine reads, serves and writes, and on our side the task that asked
+   reads the answer. The sockets use raw system calls, which leave the monitor thread asleep. gRPC remains for etcd's tools.
+3. **No messages that only announce a commit.** They and their answers were four of a commit's eight. The next append or heartbeat carries the index.
+4. **One commit request in flight** from each process, and **one log entry under way** in each member (below).
+5. **A slow upload's commit waits for company,** for 1% of the time that the upload has taken and at most 25 ms.
+
+| | Baseline: CPU | Now: CPU | Baseline: get p50; p99, ms | Now |
+|---|---|---|---|---|
+| `farm-mix`'s control, 660 a second | 1,587 / 1,666 / 1,781 | 800 / 819 / 955 | 1.1-1.3; 2.1-2.5 | 0.8-0.9; 1.4-2.0 |
+| `farm-peak` | 1,283 / 1,361 / 1,351 | 824 / 818 / 717 | 2.5-4.0; 13-20 | 1.1-1.9; 7-11 |
+| `small-get` | 54 / 53 / 60 | 14 / 15 / 21 | 2.8-3.2; 6.5-7.2 | 2.0-3.2; 4.8-8.7 |
+| `small-put` | 339 / 355 / 307 | 277 / 239 / 201 | | |
+
+A put's wait did not change (2.4 to 3.0 ms in the control). "Now" also checksums every row, which the baseline did not. With no storage nodes in the way
+(`cargo bench -p keelhaul-catalog -- costs`, one run; the caller's CPU, then the members'):
+
+| At a time | Get | Fresh put | Overwrite |
+|---|---|---|---|
+| 1 | 87 + 81, in 0.1 ms | 156 + 1,671, in 0.8 ms | 385 + 2,387 |
+| 32 | 21 + 22 | 48 + 310 | 126 + 618 |
+| 256 | 9 + 9 | 26 + 96 | 60 + 320 |
+
+**Misses.** We wanted 200 us for a put in `small-put`, caller included, and the members alone take 200 to 280. And at low rates the cost only halved. Reads are now 5% of it;
+the rest is a round of Raft, in which three processes each wake several threads and sync. Only fewer rounds, or a loop of our own in place of etcd's, would cure that.
+
+## Where to batch
+
+The gateway always sees its own queue; only the member sees all gateways'. Commit 15af566 has all three designs behind switches: the gateway alone, the member alone (each
+operation is a request, 32 in flight, and the member joins commits into one entry), and both. With four gateways:
+
+| | Gateway | Member | Both |
+|---|---|---|---|
+| `farm-mix`, CPU | 791 / 873 / 800 | 1,049 / 899 / 1,105 | 863 / 754 / 1,018 |
+| its put p99, ms | 58 / 65 / 61 | 119 / 62 / 144 | 65 / 51 / 181 |
+| `farm-peak`, CPU | 694 / 798 / 847 | 757 / 729 / 773 | 800 / 694 / 750 |
+| its put p99, ms | 34 / 37 / 85 | 35 / 26 / 41 | 58 / 22 / 27 |
+| `small-put`, CPU | 332 / 329 | 276 / 294 | 300 / 261 |
+| the gateways' own CPU there | 204 / 207 | 223 / 241 | 217 / 194 |
+
+We expected the gateway alone to be enough, since Raft already syncs waiting entries together. At the farm's rates the three can hardly be told apart, because few
+requests meet anywhere. But under load each gateway's batches shrink as gateways are added, and every entry still costs its own messages and its own apply: joining them saved
+15% with four gateways, and the farm has forty. The member alone gives that back in the gateways, which then pay for a request each time. **We kept both** (3648a79). The runs with one
+gateway were spoilt by another run on the same machine, and were not repeated; there, with one request in flight, the member has nothing to join.
+
+One request in flight took `small-put` from 274 / 296 to 235 / 247 with no loss of speed.
+
+## Tried, and not kept
+
+| Idea | Gain in members' CPU | Why not |
+|---|---|---|
+| Send appends to one follower at once, and to the other with the next heartbeat or after 2 ms without an answer (15af566, removed in 6ff05c8) | 9 to 17% in the control, 10% in `small-put` | No gain in latency, though a third of the syncs went. A commit no longer takes the faster of two disks, and stays on two for 100 ms |
+| One Go thread | 12 to 15% in the control | Reads would queue behind applies, scrubs and the collector |
+| A timer slack of 1 ms, to calm the monitor thread | 13 to 15% | For that thread alone it needs a privilege; for all, it also stretches the scheduler's own short sleeps |
+| A 2 ms gap after a full batch | 7 to 9% in `small-put` | Adds to every wait under load, for little |
+| `GOGC=400` | None beyond the noise, in one run | Memory |
+
+The first three were also run side by side with their control, so that both had the same noise.
+
+Overwrites still read first, but that read runs beside the chunk's write and now costs little. The keeper took under 1% of a core in these runs, which end before its grace time does, so its
+collection was not measured.
+
+## Failures and hot names
+
+`farm-peak` with a quarter of its bulk and two gateways; the longest small operation, in ms, from its real start. No attempt failed. One run each.
+
+| Leader of | Killed: its shard; the other | Paused: its shard; the other |
+|---|---|---|
+| The root shard | 856; 38 | 863; 32 |
+| The second shard | 517; 18 | 645; 20 |
+
+With 128 puts in flight through one gateway, overwriting one name ran at 7,992 a second, 16 names at 7,020 and 3,000 names at 8,425, with a p99 of 28 to 34 ms (one run each). For
+many gateways see [hot-names.md](hot-names.md).
