@@ -29,7 +29,7 @@ bench: build
 	$(TARGET)/bench-venv/bin/python -m bench compare $(BENCH)
 
 test: setup
-	scripts/setup observers
+	scripts/setup observers venv
 	scripts/build-catalog $(TARGET)/debug
 	$(CARGO) test --locked --workspace --no-fail-fast
 	python3 -m unittest bench.test_bench
