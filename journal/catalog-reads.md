@@ -54,7 +54,7 @@ pauses and kills leaders and followers under load now runs on this path too.
 
 ## What it bought
 
-The same quiet 8-core machine, alternately, three runs each; [catalog-speed.md](catalog-speed.md) has the set-up and the other figures.
+The same 8-core machine, alternately, three runs each; [catalog-speed.md](catalog-speed.md) has the set-up and the other figures.
 
 | | ReadIndex (eff39bb) | A witness |
 |---|---|---|

@@ -17,7 +17,8 @@ trusted to about a tenth, and small differences in latency not at all. CPU is al
    reads the answer. The sockets use raw system calls, which leave the monitor thread asleep. gRPC remains for etcd's tools.
 3. **No messages that only announce a commit.** They and their answers were four of a commit's eight. The next append or heartbeat carries the index.
 4. **One commit request in flight** from each process, and **one log entry under way** in each member (below).
-5. **A slow upload's commit waits for company,** for 1% of the time that the upload has taken and at most 25 ms.
+5. **A slow upload's commit waits for company,** for 1% of the time that the upload has taken and at most 25 ms. On `farm-mix` the noise hid any effect. Side by side, with
+   about 100 slow puts a second added to the control, it took CPU from 1,131 / 1,042 / 966 to 899 / 811 / 763, and put p99 from 17 / 16 / 24 ms to 16 / 15 / 17.
 
 | | Baseline: CPU | Now: CPU | Baseline: get p50; p99, ms | Now |
 |---|---|---|---|---|
@@ -63,9 +64,9 @@ One request in flight took `small-put` from 274 / 296 to 235 / 247 with no loss 
 
 | Idea | Gain in members' CPU | Why not |
 |---|---|---|
-| Send appends to one follower at once, and to the other with the next heartbeat or after 2 ms without an answer (15af566, removed in 6ff05c8) | 9 to 17% in the control, 10% in `small-put` | No gain in latency, though a third of the syncs went. A commit no longer takes the faster of two disks, and stays on two for 100 ms |
+| Send appends to one follower at once, and to the other with the next heartbeat or after 2 ms without an answer (15af566, removed in 6ff05c8) | 9 to 17% in the control, 10% in `small-put` | No gain in latency, though one member syncs far less. A commit no longer takes the faster of two disks, and stays on two for 100 ms |
 | One Go thread | 12 to 15% in the control | Reads would queue behind applies, scrubs and the collector |
-| A timer slack of 1 ms, to calm the monitor thread | 13 to 15% | For that thread alone it needs a privilege; for all, it also stretches the scheduler's own short sleeps |
+| A timer slack of 1 ms, to calm the monitor thread | 13 to 16% | For that thread alone it needs a privilege; for all, it also stretches the scheduler's own short sleeps |
 | A 2 ms gap after a full batch | 7 to 9% in `small-put` | Adds to every wait under load, for little |
 | `GOGC=400` | None beyond the noise, in one run | Memory |
 
@@ -83,5 +84,7 @@ collection was not measured.
 | The root shard | 856; 38 | 863; 32 |
 | The second shard | 517; 18 | 645; 20 |
 
-With 128 puts in flight through one gateway, overwriting one name ran at 7,992 a second, 16 names at 7,020 and 3,000 names at 8,425, with a p99 of 28 to 34 ms (one run each). For
-many gateways see [hot-names.md](hot-names.md).
+With 128 puts in flight through one gateway, overwriting one name ran at 7,992 a second, 16 names at 7,020 and 3,000 names at 8,425, with a p99 of 28 to 34 ms (one run each). Through
+eight gateways, with [offers](hot-names.md) as well, 64 puts in flight on one name ran at 2,044 / 2,379 a second with a p99 of 66 / 43 ms (baseline: 857 / 1,223; 266 / 178). With 512 in flight
+it was 4,434 / 7,987 and 618 / 87 ms (4,561 / 4,939; 336 / 309), so one run in two had the worse tail. Without offers, eight processes that did nothing but overwrite one name had a p99 of 2 to 3 s
+on this path: a winner kept winning.
