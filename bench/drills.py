@@ -1,4 +1,4 @@
-"""Two checks that are too large for `make test`: a master through pipes, and a storm on one gateway."""
+"""Checks that are too large or too timed for `make test`."""
 
 import contextlib
 import json
@@ -8,13 +8,15 @@ import signal
 import subprocess
 import tempfile
 import time
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import usage
+from . import sizes, usage
 from .figures import MIB
 from .plans import PLANS
 from .processes import Failed, pinned, run
+from .relay import relay
 from .systems import keelhaul
 from .systems.common import Cluster, Setup
 from .trial import Rig, wait_for
@@ -108,4 +110,26 @@ def stampede(rig: Rig) -> dict[str, float]:
     }
 
 
-DRILLS = {"master": master, "stampede": stampede}
+def far(rig: Rig) -> dict[str, float]:
+    """How much of a 20 ms, 1 Gbit/s link one stream fills, each way."""
+    link_bytes_s, figures = 125e6, {"wrong": 0.0}
+    with two_gateways(rig) as (cluster, folder):
+        near = Path(cluster.flags[1])
+        config = tomllib.loads(near.read_text())
+        host, port = config["gateways"][0].split(":")
+        with relay((host, int(port)), 0.02, link_bytes_s) as port:
+            config |= {"gateways": [f"127.0.0.1:{port}"], "discover": False}
+            distant = near.with_name("far.toml")
+            distant.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in config.items()))
+            for op, count, prefill in (("put", 0, "false"), ("get", 1, "true")):
+                file, out = folder / "far.toml", folder / "report.json"
+                fields = {"op": op, "count": count, "prefill": prefill}
+                file.write_text(sizes.WORKLOAD.format(size=10**9, seconds=5, **fields))
+                run(rig.keelhaul, "bench", file, "--config", distant, "--warmup=1s", "--json", out)
+                row = json.loads(out.read_text())["classes"]["alone"]
+                figures[f"{op}_percent"] = 100 * row["bytes"] / 5 / link_bytes_s
+                figures["wrong"] += row["wrong"]
+    return figures
+
+
+DRILLS = {"master": master, "stampede": stampede, "far": far}
