@@ -58,6 +58,10 @@ member's own sum cannot, so it may yet be worth its cost.
 **5 and 6,** from reading the code around those. A member could not start with one bad bit in its label, which is now kept twice. And after a
 failed sync and a restart it took pages that were only in the cache for durable; it now drops the cache first. No run showed either.
 
+**7. A flipped bit in a member's place in the log lost writes.** That number is no row, so the sum did not cover it, and we first listed it
+as a limit. But a member whose place was 256 too high skipped 255 of 305 saved writes, passed every check, and served. The place is
+now saved twice in each commit (`place.go`), and a member whose copies differ is refilled.
+
 Gateways, storage nodes and keepers gave no wrong answer in any run.
 
 ### Not mended
@@ -65,7 +69,6 @@ Gateways, storage nodes and keepers gave no wrong answer in any run.
 - A gateway whose clock is behind, or a keeper's that is ahead, shortens the grace time, since a garbage note carries the gateway's time.
   A stalled download then ends in "that version no longer exists". We saw it once, during a skew. It is an error and never a wrong answer.
 - A keeper that finds the root shard empty makes a new map without asking why. Only a bug like the first can lead there.
-- A member's place in the log is stored with no checksum, outside the sum of its rows.
 
 ## Mistakes in the suite itself
 

@@ -119,6 +119,16 @@ func TestP4f_DamageThatNothingReadsIsFoundAndMended(t *testing.T) {
 	s.eventually("it is written", func() bool { return leader.put("cold", []byte("never read again")) == nil })
 	leader.settle("all is on the disk")
 	leader.flip("never read again", 3)
+	// A commit that had copied the page before the flip writes a good copy after it.
+	s.eventually("the scrub finds it", func() bool {
+		content, _ := os.ReadFile(leader.path(database)) // It may have been set aside.
+		found := strings.Contains(leader.log(), "the database is damaged")
+		if !found && bytes.Contains(content, []byte("never read again")) {
+			t.Log("a commit undid the damage, so it is done again")
+			leader.flip("never read again", 3)
+		}
+		return found
+	})
 	leader.awaitRefill()
 	writes.verify(s.members...)
 }
@@ -147,6 +157,20 @@ func TestP4f_ADatabaseThatCrashesItsMemberDoesSoOnce(t *testing.T) {
 	if output, err := victim.command().CombinedOutput(); err == nil || !bytes.Contains(output, []byte("panic")) {
 		t.Fatalf("%v: %s", err, output)
 	}
+	s.start(victim)
+	writes.verify(victim)
+}
+
+// With a place that is too high, etcd passes over the entries up to it.
+func TestP4f_AFlippedBitInThePlaceInTheLogSkipsNoEntry(t *testing.T) {
+	s := startFlushingShard(t)
+	leader, victim, _ := s.roles()
+	writes := new(ledger)
+	writes.save(leader, 5)
+	victim.settle("all is on the disk")
+	victim.kill()
+	victim.flip("consistent_index", len("consistent_index")+6) // It is 256 more.
+	writes.save(leader, 300)
 	s.start(victim)
 	writes.verify(victim)
 }

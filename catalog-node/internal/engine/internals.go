@@ -9,11 +9,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 )
 
-// internals are the seven private fields of etcd's server that the guard needs.
+// internals are the nine private fields of etcd's server that the guard needs.
 // etcd has no hook between its Raft node and its network or its store, and the
 // alternatives are a fork, or a proxy that decodes and copies every message.
 //
@@ -27,11 +28,13 @@ type internals struct {
 	store      *mvcc.WatchableKV
 	applier    *apply.UberApplier
 	applied    *cindex.ConsistentIndexer
+	saver      *cindex.ConsistentIndexer
 }
 
 func internalsOf(server *etcdserver.EtcdServer) internals {
 	fields := reflect.ValueOf(server).Elem()
 	raftFields := fields.FieldByName("r")
+	hooks := reflect.ValueOf(*field[*storage.BackendHooks](fields, "beHooks")).Elem()
 	return internals{
 		node:       field[raft.Node](raftFields, "Node"),
 		log:        field[*raft.MemoryStorage](raftFields, "raftStorage"),
@@ -40,6 +43,7 @@ func internalsOf(server *etcdserver.EtcdServer) internals {
 		store:      field[mvcc.WatchableKV](fields, "kv"),
 		applier:    field[apply.UberApplier](fields, "uberApply"),
 		applied:    field[cindex.ConsistentIndexer](fields, "consistIndex"),
+		saver:      field[cindex.ConsistentIndexer](hooks, "indexer"),
 	}
 }
 

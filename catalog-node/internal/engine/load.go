@@ -39,6 +39,7 @@ func newServer(cfg *config.Config, hook *fatalHook) (*etcdserver.EtcdServer, err
 		if server, err := etcdserver.NewServer(settings(cfg, newLogger(cfg.Verbose, hook))); err != nil {
 			hook.failures <- err
 		} else {
+			checkPlace(server, hook)
 			checkRows(server, hook)
 			loaded <- server
 		}
