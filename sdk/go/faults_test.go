@@ -155,14 +155,14 @@ func TestP4fP4gDamageNeverReachesTheCaller(t *testing.T) {
 		"an early CLOSE": func(f *frame.Frame) { *f = frame.Frame{Type: frame.Close, Stream: f.Stream} },
 	} {
 		// The fifth block is damaged twice, and then as often as last says.
-		relay := func(last func() (again bool)) store {
+		relay := func(last func() (again bool), options ...func(*keelhaul.Config)) store {
 			var times atomic.Int32
-			return s.with(through(t, func(_ bool, f *frame.Frame) bool {
+			return s.with(append(options, through(t, func(_ bool, f *frame.Frame) bool {
 				if f.Type == frame.Data && bytes.HasPrefix(f.Bytes, data[4*block:][:32]) && (times.Add(1) <= 2 || last()) {
 					damage(f)
 				}
 				return true
-			}))
+			}))...)
 		}
 		relay(func() bool { return false }).expect("a", data)
 
@@ -172,6 +172,11 @@ func TestP4fP4gDamageNeverReachesTheCaller(t *testing.T) {
 		if expectFailure(t, err, context.Canceled); len(got) > 4*block || !bytes.HasPrefix(data, got) {
 			t.Errorf("%s: %d bytes were handed over", name, len(got))
 		}
+
+		// Damage that never stops must end the download, with nobody to cancel it.
+		impatient := func(c *keelhaul.Config) { c.Timeout = 3 * time.Second }
+		_, _, err = relay(func() bool { return true }, impatient).GetBytes(t.Context(), s.bucket, "a", nil)
+		expectFailure(t, err, keelhaul.ErrTimeout)
 	}
 }
 

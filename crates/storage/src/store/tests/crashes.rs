@@ -303,6 +303,12 @@ async fn play(seed: u64, steps: Vec<Step>) {
     assert!(disk.names().unwrap().iter().all(|name| name.starts_with(superblock::NAME)));
 }
 
+/// The random test below once failed on this.
+#[tokio::test]
+async fn p1_a_an_empty_chunk_alone_is_kept() {
+    play(0, vec![Step::Put(vec![(0, false)])]).await;
+}
+
 proptest! {
     #[test]
     fn p1_a_every_answer_holds_through_any_mix_of_faults(seed: u64, steps in steps()) {
