@@ -1,4 +1,4 @@
-//! One run of `keelhaul bench` on a bucket of its own, and the checker's verdict on it.
+//! One run of `keelhaul bench`, or of a recorder, on a bucket of its own, and the verdict on it.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 pub(crate) struct Load {
+    workload: String,
     bucket: String,
     /// Holds its history, report and log.
     dir: PathBuf,
@@ -26,20 +27,21 @@ pub(crate) struct Verdict {
 }
 
 impl Load {
-    /// Starts `workloads/{workload}.toml`, with its files in `out/{bucket}`.
+    /// Starts one of [`Plan::loads`](crate::Plan::loads), with its files in `out/{bucket}`.
     pub(crate) fn start(lab: &Lab, out: &Path, workload: &str, seed: u64, time: Duration) -> Self {
-        let bucket = format!("{workload}-{seed}");
+        let bucket = format!("{}-{seed}", workload.rsplit('/').next().unwrap_or_default());
         let dir = out.join(&bucket);
         fs::create_dir_all(&dir).expect("a folder for the history");
         let log = File::create(dir.join("log")).expect("a log file");
-        let mut bench = lab.command();
+        let mut bench = generator(lab, workload);
         bench.current_dir(&dir).stdout(Stdio::null()).stderr(log);
-        bench
-            .arg("bench")
-            .arg(format!("{}/../../workloads/{workload}.toml", env!("CARGO_MANIFEST_DIR")));
+        if !is_recorder(workload) {
+            bench.arg(format!("{}/../../workloads/{workload}.toml", env!("CARGO_MANIFEST_DIR")));
+        }
         bench.args(["--history=history.jsonl", "--json=report.json", "--bucket", &bucket]);
         bench.args([format!("--seed={seed}"), format!("--duration={}ms", time.as_millis())]);
-        Self { bucket, dir, bench: bench.spawn().expect("keelhaul bench"), read_backs: 0 }
+        let bench = bench.spawn().expect("keelhaul bench");
+        Self { workload: workload.to_owned(), bucket, dir, bench, read_backs: 0 }
     }
 
     /// Waits for the prefill to end.
@@ -63,8 +65,8 @@ impl Load {
 
     /// Reads every key, and has the whole history judged.
     pub(crate) fn read_back_and_judge(&mut self, lab: &Lab) -> Verdict {
-        let mut read_back = lab.command();
-        read_back.args(["bench", "--read-back-of=history.jsonl", "--history=history.jsonl"]);
+        let mut read_back = generator(lab, &self.workload);
+        read_back.args(["--read-back-of=history.jsonl", "--history=history.jsonl"]);
         self.output_of(read_back);
         self.read_backs += 1;
 
@@ -101,6 +103,21 @@ impl Drop for Load {
     fn drop(&mut self) {
         self.bench.kill().and_then(|()| self.bench.wait()).ok();
     }
+}
+
+fn is_recorder(workload: &str) -> bool {
+    workload.contains('/')
+}
+
+fn generator(lab: &Lab, workload: &str) -> Command {
+    let mut keelhaul = lab.command();
+    if !is_recorder(workload) {
+        keelhaul.arg("bench");
+        return keelhaul;
+    }
+    let mut recorder = Command::new(workload);
+    recorder.env("KEELHAUL", keelhaul.get_program()).env("KEELHAUL_CONFIG", lab.client_config());
+    recorder
 }
 
 /// Why operations failed, as far as a report quotes them.

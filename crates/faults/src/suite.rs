@@ -29,6 +29,9 @@ const LONGEST_CHANGE: Duration = Duration::from_secs(300);
 pub struct Plan {
     /// The cluster.
     pub cluster: Builder,
+    /// What runs side by side: names in `workloads/`, or paths of programs that take the flags of
+    /// `keelhaul bench` and record a history as it does.
+    pub loads: Vec<String>,
     /// For the load.
     pub seed: u64,
     /// The length of a round of load.
@@ -45,7 +48,15 @@ impl Default for Plan {
         let hurry = ["keeper.dead_after=3s", "keeper.grace=20s", "storage.scrub_pause=2s"];
         let cluster = Cluster::builder().set("storage.scrub_rate=50MB/s");
         let cluster = hurry.into_iter().fold(cluster, Builder::set);
-        Self { cluster, seed: 1, round: Duration::from_secs(30), min_success: 0.999, out: None }
+        let loads = WORKLOADS.map(String::from).into();
+        Self {
+            cluster,
+            loads,
+            seed: 1,
+            round: Duration::from_secs(30),
+            min_success: 0.999,
+            out: None,
+        }
     }
 }
 
@@ -195,8 +206,8 @@ impl<'a> Suite<'a> {
         self.rounds += 1;
         let (seed, length) = (self.plan.seed * 100_000 + self.rounds, self.plan.round.max(time));
         let ends = Instant::now() + length;
-        let start = |workload| Load::start(self.lab, &self.out, workload, seed, length);
-        let mut loads = Vec::from(WORKLOADS.map(start));
+        let start = |workload: &String| Load::start(self.lab, &self.out, workload, seed, length);
+        let mut loads = Vec::from_iter(self.plan.loads.iter().map(start));
         loads.iter_mut().for_each(Load::wait_under_way);
         let disks = self.lab.disks().iter();
         let old_disks = disks.map(|(node, disk)| (node.clone(), disk.image())).collect();

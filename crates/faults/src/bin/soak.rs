@@ -25,6 +25,9 @@ struct Args {
     /// Only these kinds
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     only: Vec<Kind>,
+    /// Workloads by name, or recorders by their full path [default: contention,mixed]
+    #[arg(long, value_name = "LOAD,...", value_delimiter = ',')]
+    load: Vec<String>,
     /// Where to leave the records, in a folder named after the seed
     #[arg(long, value_name = "DIR", default_value = "target/soak")]
     out: PathBuf,
@@ -38,6 +41,9 @@ fn main() -> ExitCode {
 
     let mut plan = Plan { seed, out: Some(out), round: Duration::from_secs(60), ..Plan::default() };
     plan.cluster = plan.cluster.catalog_shards(2);
+    if !args.load.is_empty() {
+        plan.loads = args.load;
+    }
     let mut kinds = args.only.clone();
     if kinds.is_empty() {
         kinds.extend(
