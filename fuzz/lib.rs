@@ -1,7 +1,9 @@
-//! The property tests' harness, for the fuzz targets. `make fuzz` runs them all.
+//! What the fuzz targets do, unless it needs a crate's private parts. `make fuzz` runs them all.
 
 #[path = "../crates/wire/tests/machine/harness/mod.rs"]
 mod harness;
+pub mod messages;
+pub mod requests;
 
 use harness::script;
 

@@ -19,6 +19,8 @@ mod collect;
 mod delta;
 pub mod engine;
 mod error;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod intent;
 mod keys;
 mod lanes;

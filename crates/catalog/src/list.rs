@@ -84,7 +84,7 @@ impl Catalog {
 }
 
 /// The least name that the page may hold.
-fn first_name(request: &List) -> Result<Vec<u8>> {
+pub(crate) fn first_name(request: &List) -> Result<Vec<u8>> {
     let from = match &request.cursor[..] {
         [] if request.start_after.is_empty() => Vec::new(),
         // A directory sorts before what it holds, so one that holds `start_after` is not after it.

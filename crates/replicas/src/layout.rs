@@ -3,6 +3,9 @@
 //! No list of extents is ever longer than [`MAX_EXTENTS`], whether it is in a catalog record, a
 //! checkpoint or a manifest. So an object of 1 TiB costs a stream no more memory than one of 4 GiB.
 
+#[cfg(fuzzing)]
+pub(crate) mod fuzzing;
+
 use std::ops::Range;
 
 use keelhaul_model::checksum::Position;
@@ -159,13 +162,17 @@ impl Replicas {
                 bytes.extend_from_slice(&block);
             }
         }
-        let extents = Layout::decode(&*bytes).map_err(|_| malformed("undecodable"))?.extents;
-        let total = extents.iter().try_fold(0u64, |total, extent| total.checked_add(span(extent)));
-        if total != Some(of.span) || extents.iter().any(|extent| extent.depth >= of.depth) {
-            return Err(malformed("a manifest does not match its extent"));
-        }
-        Ok(extents)
+        parse_manifest(&bytes, of)
     }
+}
+
+fn parse_manifest(bytes: &[u8], of: &Extent) -> Result<Vec<Extent>, Error> {
+    let extents = Layout::decode(bytes).map_err(|_| malformed("undecodable"))?.extents;
+    let total = extents.iter().try_fold(0u64, |total, extent| total.checked_add(span(extent)));
+    if total != Some(of.span) || extents.iter().any(|extent| extent.depth >= of.depth) {
+        return Err(malformed("a manifest does not match its extent"));
+    }
+    Ok(extents)
 }
 
 fn chunk_of(extent: &Extent) -> Result<Chunk, Error> {

@@ -22,6 +22,9 @@ mod topology;
 mod waits;
 mod writer;
 
+#[cfg(fuzzing)]
+pub use layout::fuzzing::layout as fuzz_layout;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -13,6 +13,9 @@ mod disk;
 mod service;
 mod store;
 
+#[cfg(fuzzing)]
+pub use store::fuzz_disk;
+
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;

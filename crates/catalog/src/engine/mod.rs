@@ -5,7 +5,7 @@
 
 mod checked;
 mod embedded;
-mod etcd;
+pub(crate) mod etcd;
 mod timed;
 
 use std::sync::Arc;

@@ -9,7 +9,8 @@
 //!   syncs succeed.
 
 mod local;
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
+#[cfg_attr(fuzzing, allow(dead_code))]
 pub(crate) mod simulated;
 
 use std::io::{self, IoSlice, IoSliceMut};

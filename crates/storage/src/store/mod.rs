@@ -41,6 +41,9 @@ mod tests;
 mod upkeep;
 mod write;
 
+#[cfg(fuzzing)]
+pub use segment::fuzzing::disk as fuzz_disk;
+
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;

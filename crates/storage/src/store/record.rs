@@ -135,6 +135,6 @@ fn row_length(sealed: &Sealed) -> usize {
     if sealed.is_small() { 4 } else { 12 }
 }
 
-fn head_crc(key: Key, rest_of_head: &[u8]) -> u32 {
+pub(super) fn head_crc(key: Key, rest_of_head: &[u8]) -> u32 {
     crc32c(&key.0) ^ crc32c(rest_of_head)
 }

@@ -17,6 +17,9 @@
 //!
 //! A segment is added to by one process only, and never after a write or a sync has failed.
 
+#[cfg(fuzzing)]
+pub(super) mod fuzzing;
+
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 

@@ -4,6 +4,8 @@
 //! shard has room goes as one request. Only a commit with slack ever waits for company.
 
 mod batch;
+#[cfg(fuzzing)]
+pub(crate) mod fuzzing;
 mod member;
 mod members;
 mod queue;

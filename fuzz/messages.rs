@@ -1,0 +1,63 @@
+//! Tokens, certificates, and the messages that nodes and clients send one another.
+
+use std::sync::LazyLock;
+
+use keelhaul_model::{Error, chunk, object};
+use keelhaul_mux::Code;
+use keelhaul_node::Peer;
+use keelhaul_node::token::{Claims, Grant, Signer, Verb, Verifier};
+use prost::Message;
+
+/// A verifier, and the header of a token that names its key.
+static ISSUER: LazyLock<(Verifier, String)> = LazyLock::new(|| {
+    let signer = Signer::generate().unwrap();
+    let token = signer.sign(&Claims::new("t", "s", Default::default())).unwrap();
+    (signer.verifier(), token.split('.').next().unwrap().to_owned())
+});
+
+/// Nothing that a fuzzer makes up may pass as a token, not even behind a genuine header.
+pub fn credentials(input: &[u8]) {
+    let _ = Peer::from_certificate(&input.into());
+    let Ok(text) = str::from_utf8(input) else { return };
+    let (verifier, header) = &*ISSUER;
+    assert!(verifier.verify(text).is_err());
+    assert!(verifier.verify(&format!("{header}.{text}")).is_err());
+    let _ = text.parse::<Grant>();
+    let _ = serde_json::from_str::<Claims>(text).map(|it| it.allows(Verb::Read, "a", "b"));
+}
+
+/// The first byte says which message the rest is.
+pub fn message(input: &[u8]) {
+    const READERS: &[fn(&[u8])] = &[
+        reread::<object::Hello>,
+        reread::<object::Welcome>,
+        reread::<object::Request>,
+        reread::<object::PutStart>,
+        reread::<object::PutEnd>,
+        reread::<object::Progress>,
+        reread::<object::CheckpointWanted>,
+        reread::<object::Written>,
+        reread::<object::GetStart>,
+        reread::<object::Deleted>,
+        reread::<object::ListPage>,
+        reread::<object::BucketPage>,
+        reread::<object::MultipartCreated>,
+        reread::<object::MultipartPage>,
+        reread::<object::PartPage>,
+        reread::<chunk::LinkHello>,
+        reread::<chunk::Request>,
+        reread::<chunk::NodeStatus>,
+        reread::<chunk::InventoryPage>,
+        reread::<chunk::Fetched>,
+        |bytes| drop(Error::decode(Code::BUSY, bytes).encode()),
+    ];
+    if let Some((&kind, bytes)) = input.split_first() {
+        READERS[usize::from(kind) % READERS.len()](bytes);
+    }
+}
+
+fn reread<T: Message + Default + PartialEq>(bytes: &[u8]) {
+    if let Ok(message) = T::decode(bytes) {
+        assert!(T::decode(&*message.encode_to_vec()).is_ok_and(|again| again == message));
+    }
+}
