@@ -26,7 +26,7 @@ mod stream;
 mod tcp;
 pub mod tls;
 
-pub use budget::{Account, Block, Budget, Charge, Lease, Page, Usage};
+pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage};
 pub use config::Config;
 pub use dial::{Connection, Credit, Dialer, Open};
 pub use error::{Error, Loss};

@@ -193,7 +193,7 @@ impl Server {
             Err(loss) => return Err(loss),
         };
         let verdict = verdict.and_then(|admitted| {
-            let charge = self.budget.try_take(Purpose::Connection, CONNECTION_BYTES);
+            let charge = self.budget.admit(&admitted.tenant, CONNECTION_BYTES);
             Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
         });
         match verdict {

@@ -9,7 +9,7 @@ use std::{fmt, iter, mem};
 
 use parking_lot::Mutex;
 
-use super::{Budget, Buffer, Charge, Class, PAGE_BYTES, Page, Purpose};
+use super::{Budget, Buffer, Charge, Class, PAGE_BYTES, Page, Purpose, Tenant};
 
 /// A tenant, a connection or a stream, as a holder of pages. Clones are the same account.
 ///
@@ -22,6 +22,8 @@ pub struct Account(pub(super) Arc<Node>);
 pub(super) struct Node {
     pub(super) budget: Budget,
     parent: Option<Account>,
+    /// Set in place of a parent.
+    tenant: Option<Arc<Tenant>>,
     class: Class,
     /// In eighths: how many pages it may hold for each that its parent could still take.
     weight: u64,
@@ -38,20 +40,24 @@ const CONNECTION_WEIGHT: u64 = 16;
 const STREAM_WEIGHT: u64 = 1;
 
 impl Account {
-    pub(super) fn tenant(budget: Budget, class: Class) -> Self {
-        Self::new(budget, None, class, TENANT_WEIGHT)
+    pub(super) fn root(budget: Budget, tenant: Arc<Tenant>, class: Class) -> Self {
+        Self::new(budget, None, Some(tenant), class, TENANT_WEIGHT)
+    }
+
+    pub(crate) fn tenant(&self) -> Arc<Tenant> {
+        self.lineage().find_map(|node| node.tenant.clone()).expect("a root has a tenant")
     }
 
     /// A new account within this one's share.
     #[must_use]
     pub fn child(&self) -> Self {
         let weight = if self.0.parent.is_none() { CONNECTION_WEIGHT } else { STREAM_WEIGHT };
-        Self::new(self.0.budget.clone(), Some(self.clone()), self.0.class, weight)
+        Self::new(self.0.budget.clone(), Some(self.clone()), None, self.0.class, weight)
     }
 
-    fn new(budget: Budget, parent: Option<Self>, class: Class, weight: u64) -> Self {
+    fn new(budget: Budget, parent: Option<Self>, tenant: Option<Arc<Tenant>>, class: Class, weight: u64) -> Self {
         let (held, alarm, watchers) = Default::default();
-        Self(Arc::new(Node { budget, parent, class, weight, held, alarm, watchers }))
+        Self(Arc::new(Node { budget, parent, tenant, class, weight, held, alarm, watchers }))
     }
 
     /// The budget that this account is part of.
@@ -124,7 +130,9 @@ impl Account {
     fn share(&self, free: u64) -> u64 {
         let room = self.0.parent.as_ref().map_or(free, |parent| parent.share(free));
         let held = u64::from(self.0.held.load(Relaxed));
-        (self.0.weight * room).saturating_sub(8 * held) / (self.0.weight + 8)
+        let share = (self.0.weight * room).saturating_sub(8 * held) / (self.0.weight + 8);
+        let quota = self.0.tenant.as_ref().map_or(u64::MAX, |it| it.most_pages(self.0.class));
+        share.min(quota.saturating_sub(held))
     }
 
     fn count(&self, pages: u32) -> Lease {

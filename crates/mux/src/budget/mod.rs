@@ -14,6 +14,7 @@
 
 mod account;
 mod page;
+mod tenant;
 
 use std::collections::{HashMap, VecDeque};
 use std::pin::Pin;
@@ -30,6 +31,8 @@ use tokio::sync::{Notify, oneshot};
 pub use self::account::{Account, Lease};
 pub(crate) use self::page::Buffer;
 pub use self::page::{Block, Page};
+pub use self::tenant::Quota;
+pub(crate) use self::tenant::{Claim, Tenant};
 
 pub(crate) const PAGE_BYTES: u64 = BLOCK_SIZE as u64;
 
@@ -40,19 +43,23 @@ pub(crate) enum Purpose {
     Essential,
     /// What an admitted stream needs to go on at all, such as its first page.
     Progress,
-    /// A stream slot.
+    /// A stream slot, for a tenant that holds less than the average.
+    ModestStream,
+    /// Any other stream slot.
     Stream,
     /// A peer that has not yet said who it is.
     Handshake,
     /// A connection from a client.
     Connection,
+    /// A connection or a slot, for a tenant that finds the server filled by others.
+    Newcomer,
     /// Whatever only makes things faster.
     Surplus,
 }
 
 impl Purpose {
     /// Those that may wait in line, most urgent first.
-    const QUEUED: [Self; 4] = [Self::Essential, Self::Progress, Self::Stream, Self::Handshake];
+    const QUEUED: [Self; 5] = [Self::Essential, Self::Progress, Self::ModestStream, Self::Stream, Self::Handshake];
 
     /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
     /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
@@ -62,9 +69,10 @@ impl Purpose {
             Self::Essential => (100, 100),
             Self::Progress => (93, 100),
             // A little past admission, so that a full server can still say that it is full.
-            Self::Handshake => (87, 100),
+            Self::Handshake => (89, 100),
+            Self::Newcomer => (88, 84),
             Self::Connection => (85, 80),
-            Self::Stream => (85, 74),
+            Self::ModestStream | Self::Stream => (85, 74),
             Self::Surplus => (75, 100),
         }
     }
@@ -102,6 +110,7 @@ struct Inner {
     waiting: AtomicUsize,
     queues: Mutex<[VecDeque<Waiter>; Purpose::QUEUED.len()]>,
     tenants: Mutex<HashMap<(String, Class), Weak<account::Node>>>,
+    shares: tenant::Tenants,
 }
 
 struct Waiter {
@@ -167,6 +176,7 @@ impl Budget {
             waiting: AtomicUsize::new(0),
             queues: Mutex::default(),
             tenants: Mutex::default(),
+            shares: tenant::Tenants::default(),
         }))
     }
 
@@ -182,7 +192,7 @@ impl Budget {
             return Account(node).child();
         }
         tenants.retain(|_, node| node.strong_count() > 0);
-        let account = Account::tenant(self.clone(), class);
+        let account = Account::root(self.clone(), self.tenant(tenant), class);
         tenants.insert(key, Arc::downgrade(&account.0));
         account.child()
     }
@@ -273,7 +283,14 @@ impl Budget {
         let fits = |used: u64| Some(used + bytes).filter(|&total| total <= ceiling);
         self.0.used.fetch_update(SeqCst, SeqCst, fits).ok()?;
         self.0.overhead.fetch_add(bytes, SeqCst);
-        Some(Charge { budget: self.clone(), bytes })
+        Some(Charge { budget: self.clone(), bytes, _claim: None })
+    }
+
+    /// How many more bytes could be taken for `purpose`.
+    fn room(&self, purpose: Purpose) -> u64 {
+        let (ceiling, overhead_ceiling) = purpose.ceilings();
+        let below = |percent, it: &AtomicU64| self.percent(percent).saturating_sub(it.load(Relaxed));
+        below(ceiling, &self.0.used).min(below(overhead_ceiling, &self.0.overhead))
     }
 
     /// Takes as many pages of surplus as `share` allows, given how many are free.
@@ -347,9 +364,16 @@ impl Drop for Inner {
 pub struct Charge {
     budget: Budget,
     bytes: u64,
+    _claim: Option<Claim>,
 }
 
 impl Charge {
+    /// Keeps `claim` for as long as the memory.
+    pub(crate) fn backing(mut self, claim: Claim) -> Self {
+        self._claim = Some(claim);
+        self
+    }
+
     /// Stops counting this as overhead. The caller now answers for its bytes.
     fn into_pages(mut self) {
         self.budget.0.overhead.fetch_sub(mem::take(&mut self.bytes), SeqCst);

@@ -2,6 +2,7 @@
 //! allowance. Both are credit, both are backed by the budget, and both follow demand.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use keelhaul_wire::StreamId;
@@ -9,12 +10,13 @@ use keelhaul_wire::StreamId;
 use super::window::Idle;
 use super::{Shortage, Wire};
 use crate::Config;
-use crate::budget::{Account, Budget, Charge, Lease, Purpose, Ticket};
+use crate::budget::{Account, Budget, Charge, Lease, Purpose, Tenant, Ticket};
 
 /// A server's stream slots on one connection.
 #[derive(Debug)]
 pub(super) struct Slots {
     budget: Budget,
+    tenant: Arc<Tenant>,
     most: u32,
     bytes_each: u64,
     /// One for each slot but the first, which is part of the connection's own charge so that no
@@ -30,10 +32,11 @@ pub(super) struct Slots {
 }
 
 impl Slots {
-    pub(super) fn new(budget: Budget, config: &Config) -> Self {
+    pub(super) fn new(connection: &Account, config: &Config) -> Self {
+        let (budget, tenant) = (connection.budget().clone(), connection.tenant());
         let (charges, ticket, busy, peak, wanted) = Default::default();
         let (most, bytes_each) = (config.max_streams.max(1), config.stream_charge);
-        Self { budget, most, bytes_each, charges, ticket, busy, peak, wanted }
+        Self { budget, tenant, most, bytes_each, charges, ticket, busy, peak, wanted }
     }
 
     pub(super) fn occupy(&mut self) {
@@ -80,6 +83,7 @@ impl Slots {
     /// back, so the fuller the budget, the fewer are given on a guess.
     fn forecast(&self) -> u32 {
         match self.budget.overhead_percent() {
+            _ if self.tenant.is_near_limit() => self.busy,
             ..25 => self.peak + 8,
             25..50 => self.peak.max(self.busy + 4),
             50..70 => self.busy + 2,
@@ -92,11 +96,18 @@ impl Slots {
     }
 
     fn try_take(&self) -> Option<Charge> {
-        self.budget.try_take(Purpose::Stream, self.bytes_each)
+        let claim = self.tenant.claim_slot(self.bytes_each)?;
+        Some(self.budget.try_take(claim.line(), self.bytes_each)?.backing(claim))
     }
 
+    /// A tenant that is at its quota waits in no line: the next frame or tick brings it back here.
     fn poll_line(&mut self, cx: &mut Context<'_>) -> Option<Charge> {
-        poll_line(&mut self.ticket, &self.budget, Purpose::Stream, self.bytes_each, cx)
+        let Some(claim) = self.tenant.claim_slot(self.bytes_each) else {
+            self.ticket = None;
+            return None;
+        };
+        let charge = poll_line(&mut self.ticket, &self.budget, claim.line(), self.bytes_each, cx);
+        Some(charge.or_else(|| claim.take_reserve(&self.budget))?.backing(claim))
     }
 }
 

@@ -109,7 +109,7 @@ impl Shared {
                 is_leaving: false,
             },
             Side::Server => Role::Server {
-                slots: Slots::new(budget.clone(), &config),
+                slots: Slots::new(&account, &config),
                 allowance: Allowance::new(&account, &config),
             },
         };

@@ -12,5 +12,6 @@ mod raw;
 mod scale;
 mod streams;
 mod support;
+mod tenants;
 mod trace;
 mod workload;

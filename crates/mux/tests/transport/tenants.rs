@@ -1,0 +1,97 @@
+//! Tenants' shares of connections and stream slots.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use keelhaul_mux::{Budget, Code, Config, Connection, Error, Open, Quota, Stream};
+
+use crate::support::{MIB, PAGE, Peer, eventually, within};
+
+/// A server whose streams stall until their clients cancel them.
+async fn stalling(budget: u64) -> Peer {
+    let mut peer = Peer::start(budget, Config::default()).await;
+    peer.serve(|_, stream| async move { stream.closed().await });
+    peer
+}
+
+async fn connect(peer: &Peer, tenant: &'static str) -> Result<Connection, Error> {
+    let dialer = peer.dialer(&Budget::new(1024 * MIB), Config::default());
+    Ok(within(dialer.dial(&peer.address, "test", tenant.into())).await?.0)
+}
+
+async fn open(connection: &Connection) -> Stream {
+    within(connection.open(Open::new(Bytes::new()))).await.unwrap()
+}
+
+/// Asks for every slot of `connection` and never lets one go, counting those that it gets.
+fn hoard(connection: Connection, count: &Arc<AtomicUsize>) {
+    for _ in 0..128 {
+        let (connection, count) = (connection.clone(), count.clone());
+        tokio::spawn(async move {
+            let stream = connection.open(Open::new(Bytes::new())).await;
+            count.fetch_add(stream.is_ok().into(), Relaxed);
+            std::future::pending::<()>().await;
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_i_a_tenant_that_fills_the_server_with_stalled_streams_shuts_no_other_out() {
+    let peer = stalling(64 * MIB).await;
+    let (hoarded, mut idle) = (Arc::default(), Vec::new());
+    for _ in 0..40 {
+        hoard(connect(&peer, "greedy").await.unwrap(), &hoarded);
+    }
+    eventually(|| peer.budget.usage().waiting >= 5).await;
+    while let Ok(connection) = connect(&peer, "greedy").await {
+        idle.push(connection);
+    }
+
+    let mut streams = Vec::new();
+    for (tenant, count) in [("second", 32), ("third", 8)] {
+        let connection = connect(&peer, tenant).await.unwrap();
+        for _ in 0..count {
+            streams.push(open(&connection).await);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quota_limits_connections_and_streams_until_it_is_lifted() {
+    let peer = stalling(1024 * MIB).await;
+    let quota = Quota { connections: Some(2), streams: Some(10), memory: None };
+    peer.budget.set_quotas([("farm".to_owned(), quota)].into());
+    let hoarded = Arc::default();
+    for _ in 0..2 {
+        hoard(connect(&peer, "farm").await.unwrap(), &hoarded);
+    }
+    assert!(matches!(connect(&peer, "farm").await, Err(Error::Closed { code: Code::BUSY, .. })));
+    eventually(|| hoarded.load(Relaxed) >= 12).await;
+
+    let other = Arc::default();
+    hoard(connect(&peer, "other").await.unwrap(), &other);
+    eventually(|| other.load(Relaxed) == 128).await;
+    assert_eq!(hoarded.load(Relaxed), 12);
+
+    peer.budget.set_quotas(Default::default());
+    eventually(|| hoarded.load(Relaxed) == 256).await;
+    connect(&peer, "farm").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_quota_limits_pages_but_leaves_each_stream_a_way_forward() {
+    let budget = Budget::new(1024 * MIB);
+    let quota = Quota { memory: Some(4 * MIB), ..Quota::default() };
+    budget.set_quotas([("farm".to_owned(), quota)].into());
+    let take_all = |tenant| {
+        let leases = (0..1000).filter_map(|_| budget.account(tenant).child().try_lease(16));
+        leases.collect::<Vec<_>>()
+    };
+    let leases = take_all("farm");
+    let held: u64 = leases.iter().map(|lease| u64::from(lease.pages()) * PAGE).sum();
+    assert!((2 * MIB..=4 * MIB).contains(&held), "{held}");
+    assert_eq!(within(budget.account("farm").child().lease(16)).await.pages(), 1);
+    assert_eq!(take_all("other").len(), 1000);
+}
