@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/BurntSushi/toml"
 )
@@ -22,6 +23,9 @@ type Config struct {
 	CA []byte
 	// Token is the client's signed token.
 	Token string
+	// TokenFile, if set, is read for each dial, so that a fresh token needs no restart.
+	// Token is used when it cannot be read.
+	TokenFile string
 	// Label tells apart clients that share a token. Idempotency keys are scoped to it.
 	Label string
 	// Connections is how many connections the client spreads its streams over. The default is 4.
@@ -54,6 +58,7 @@ func readConfig(path string) (Config, error) {
 	file := struct {
 		Gateways         []string
 		CA, Token, Label string
+		TokenFile        string `toml:"token_file"`
 		Connections      int
 		Memory           size
 		Timeout          duration
@@ -72,11 +77,42 @@ func readConfig(path string) (Config, error) {
 	if !filepath.IsAbs(file.CA) {
 		file.CA = filepath.Join(filepath.Dir(path), file.CA)
 	}
+	if file.TokenFile != "" {
+		if !filepath.IsAbs(file.TokenFile) {
+			file.TokenFile = filepath.Join(filepath.Dir(path), file.TokenFile)
+		}
+		if file.Token, err = readToken(file.TokenFile); err != nil {
+			return Config{}, err
+		}
+	}
 	ca, err := os.ReadFile(file.CA)
 	return Config{
-		Gateways: file.Gateways, CA: ca, Token: file.Token, Label: file.Label, Connections: file.Connections,
-		Memory: int64(file.Memory), Timeout: time.Duration(file.Timeout), NoDiscovery: !file.Discover,
+		Gateways: file.Gateways, CA: ca, Token: file.Token, TokenFile: file.TokenFile, Label: file.Label,
+		Connections: file.Connections,
+		Memory:      int64(file.Memory), Timeout: time.Duration(file.Timeout), NoDiscovery: !file.Discover,
 	}, err
+}
+
+// maxTokenBytes leaves room in HELLO for a label.
+const maxTokenBytes = 7 << 10
+
+func readToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	token := strings.TrimSpace(string(text))
+	if err == nil && (token == "" || len(token) > maxTokenBytes || !utf8.ValidString(token)) {
+		err = fmt.Errorf("%s holds no token", path)
+	}
+	return token, err
+}
+
+// latestToken is what to show on the next dial.
+func (c *Config) latestToken() string {
+	if c.TokenFile != "" {
+		if token, err := readToken(c.TokenFile); err == nil {
+			return token
+		}
+	}
+	return c.Token
 }
 
 // complete fills in the defaults, checks the result, and parses the CA.

@@ -77,6 +77,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	held := holdClients(ports.client)
+	go tls.Follow(ctx)
 	go func() { fail(m.serveStatus(ports.metrics)) }()
 	go func() { fail(m.peers.Serve(ports.peer, tls.PeerPort(), m.testify)) }()
 

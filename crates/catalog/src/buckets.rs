@@ -26,6 +26,7 @@ use crate::transact::{Bounds, Patience};
 use crate::view::View;
 use crate::{Catalog, Error, Result, WriteKey, now_ms};
 
+pub(crate) const LAST_ID: &[u8] = b"last bucket id";
 const MAX_CACHED: usize = 16_384;
 const PAGE_BUCKETS: usize = 1000;
 
@@ -312,7 +313,7 @@ fn identity(view: &mut View<'_>, bucket_key: &Bytes) -> Result<Bucket> {
     if let Some(former) = view.get(&former_key(bucket_key))? {
         return Ok(former);
     }
-    let last_id = Space::Single.key(b"last bucket id");
+    let last_id = Space::Single.key(LAST_ID);
     let id = view.get::<Counter>(&last_id)?.unwrap_or_default().value + 1;
     view.put(last_id, &Counter { value: id });
     Ok(Bucket { id, ..Bucket::default() })

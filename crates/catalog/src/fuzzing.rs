@@ -7,7 +7,7 @@ use prost::Message;
 use crate::delta::Delta;
 pub use crate::engine::etcd::fuzzing::response;
 use crate::records::{self, *};
-use crate::{keys, list};
+use crate::{backup, keys, list};
 
 /// The first byte says what the rest is stored as.
 pub fn record(input: &[u8]) {
@@ -31,6 +31,12 @@ pub fn record(input: &[u8]) {
         15 => _ = reread::<Tenure>(bytes),
         16 => _ = reread::<ClusterMap>(bytes),
         17 => _ = reread::<Delta>(bytes).map(|delta| delta.apply(bytes)),
+        18 => {
+            let mut file = Vec::new();
+            let mut writer = backup::file::Writer::start(&mut file).expect("a vector");
+            let _ = writer.add("o".into(), bytes.to_vec().into());
+            let _ = backup::inspect(&[&file, bytes].concat()[..]);
+        }
         _ => _ = (keys::owner_at(bytes), keys::upload_from(bytes)),
     }
 }

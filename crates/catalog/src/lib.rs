@@ -14,6 +14,7 @@
 //! Timeouts, leader changes, stale maps and lost races are retried inside. An [`Error`] means that
 //! the call had no effect, except for [`Error::Unknown`].
 
+mod backup;
 mod buckets;
 mod collect;
 mod delta;
@@ -43,6 +44,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+pub use backup::BackupError;
 pub use buckets::BucketName;
 pub use collect::{Cursor, Garbage, Page, Unfinished};
 pub use error::Error;

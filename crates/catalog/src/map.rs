@@ -21,10 +21,12 @@ use crate::view::View;
 use crate::{Catalog, Error, Result, Shared};
 
 const DEFAULT_STRIPES: u32 = 16;
-const MAP: &[u8] = b"map";
-const EPOCH: &[u8] = b"epoch";
+pub(crate) const MAP: &[u8] = b"map";
+pub(crate) const EPOCH: &[u8] = b"epoch";
 /// The first map, while its guards are being written.
-const DRAFT: &[u8] = b"draft";
+pub(crate) const DRAFT: &[u8] = b"draft";
+/// Stands in the way of a first map, while a backup is being restored.
+pub(crate) const RESTORING: &[u8] = b"restoring";
 /// How many changes are kept. A node that is further behind reads the whole map.
 const DELTAS: u64 = 64;
 
@@ -76,6 +78,9 @@ impl Catalog {
         let propose = |view: &mut View<'_>| {
             if view.has(&epoch_key) {
                 return Ok(None);
+            }
+            if view.has(&Space::Single.key(RESTORING)) {
+                return Err(Error::Unavailable("a restore has not been finished".into()));
             }
             if !view.has(&draft_key) {
                 view.put(draft_key.clone(), &proposal);
@@ -239,13 +244,13 @@ fn delta_key(epoch: u64) -> Bytes {
     Space::Single.suffixed(b"delta", &(epoch % DELTAS).to_be_bytes())
 }
 
-fn store(view: &mut View<'_>, map: &ClusterMap) {
+pub(crate) fn store(view: &mut View<'_>, map: &ClusterMap) {
     view.put(Space::Single.key(MAP), map);
     view.put(Space::Single.key(EPOCH), &Counter { value: map.epoch });
 }
 
 /// Gives each shard one range of whole stripes.
-fn complete(mut map: ClusterMap) -> ClusterMap {
+pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
     map.epoch = 1;
     if map.shards.is_empty() {
         map.shards.push(Shard::default());
@@ -267,8 +272,10 @@ fn complete(mut map: ClusterMap) -> ClusterMap {
 
 async fn poll(catalog: Weak<Shared>) {
     while let Some(catalog) = catalog.upgrade().map(Catalog) {
-        if let Err(error) = catalog.refresh_map().await {
-            tracing::debug!(%error, "cannot read the cluster map");
+        match catalog.refresh_map().await {
+            Err(error @ Error::Corrupt(_)) => tracing::error!(%error, "cannot use the cluster map"),
+            Err(error) => tracing::debug!(%error, "cannot read the cluster map"),
+            Ok(_) => {}
         }
         // A node that has no map can do nothing at all, so it asks more often.
         let hurry = if catalog.0.router.current().is_some() { 1 } else { 10 };

@@ -19,7 +19,10 @@ pub(crate) fn encode(record: &impl Message) -> Bytes {
 pub(crate) fn decode<T: Message + Default>(bytes: &[u8]) -> Result<T> {
     match bytes {
         [FORMAT, body @ ..] => T::decode(body).map_err(|error| Error::Corrupt(error.to_string())),
-        _ => Err(Error::Corrupt("its format is unknown to this program".into())),
+        [format, ..] if *format > FORMAT => {
+            Err(Error::Corrupt(format!("it has format {format}, which is newer than this program")))
+        }
+        _ => Err(Error::Corrupt("it has no format".into())),
     }
 }
 
@@ -345,4 +348,17 @@ pub(crate) struct Tenure {
     /// Changes with each renewal.
     #[prost(uint64, tag = "3")]
     pub(crate) beat: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_a_newer_format_is_refused() {
+        let mut stored = encode(&Counter { value: 7 }).to_vec();
+        stored[0] += 1;
+        let error = decode::<Counter>(&stored).unwrap_err().to_string();
+        assert!(error.contains("format 2, which is newer"), "{error}");
+    }
 }

@@ -32,7 +32,11 @@ pub struct Config {
     /// The cluster's CA certificate, in PEM. In a file, the path is relative to that file.
     pub ca: PathBuf,
     /// The signed token that gives this client its rights.
+    #[serde(default)]
     pub token: String,
+    /// A file that holds the token, and overrides [`token`](Self::token). It is read again every
+    /// few seconds, and the client moves to a new token without failing any operation.
+    pub token_file: Option<PathBuf>,
     /// Tells apart clients that share a token. Clients with different labels do not see each
     /// other's idempotency keys.
     #[serde(default)]
@@ -61,6 +65,7 @@ impl Config {
             gateways,
             ca: ca.into(),
             token: token.into(),
+            token_file: None,
             label: String::new(),
             connections: default_connections(),
             memory: default_memory(),
@@ -76,7 +81,17 @@ impl Config {
         // Only the message: the whole error quotes the line, which may hold the token.
         let mut config: Self =
             toml::from_str(&text).map_err(|error| invalid_file(path, error.message()))?;
-        config.ca = path.parent().unwrap_or(Path::new("")).join(&config.ca);
+        let folder = path.parent().unwrap_or(Path::new(""));
+        config.ca = folder.join(&config.ca);
+        if let Some(file) = &mut config.token_file {
+            *file = folder.join(&file);
+            config.token = read_token(file)?;
+        } else if config.token.is_empty() {
+            return Err(Error::new(
+                ErrorKind::Unauthenticated,
+                format!("{} has no `token` or `token_file`", path.display()),
+            ));
+        }
         Ok(config)
     }
 
@@ -109,6 +124,18 @@ impl fmt::Debug for Config {
 }
 
 const MAX_CONNECTIONS: usize = 1024;
+
+/// With a label, it must fit in HELLO.
+const MAX_TOKEN_BYTES: usize = 7 << 10;
+
+pub(crate) fn read_token(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path).map_err(|error| invalid_file(path, error))?;
+    match text.trim() {
+        "" => Err(invalid_file(path, "it is empty")),
+        token if token.len() > MAX_TOKEN_BYTES => Err(invalid_file(path, "it is too long")),
+        token => Ok(token.to_owned()),
+    }
+}
 
 pub(crate) fn invalid_file(path: &Path, problem: impl fmt::Display) -> Error {
     Error::new(ErrorKind::Invalid, format!("{}: {problem}", path.display()))

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use keelhaul_model::checksum::Position;
+use keelhaul_model::cluster::policy_change::Change;
+use keelhaul_model::cluster::{Policy, PolicyChange};
 use keelhaul_model::object::request::Operation as Request;
 use keelhaul_model::object::{self, BucketPage, Deleted, IdempotencyKey};
 use prost::Message;
@@ -177,6 +179,14 @@ impl Client {
         let request = |_| Request::AdminView(object::AdminView { text: text.into() });
         let keep = |json: Bytes, _: &mut Exchange| Ok(json);
         Operation::read(self).call_with(request, Reply::Body, keep).await
+    }
+
+    /// Makes a change to the revocations, the tenants' limits or the expiry rules, if one is given,
+    /// and gives them all. It takes an admin token, and may safely be repeated.
+    pub async fn admin_policy(&self, change: Option<Change>) -> Result<Policy> {
+        let change = PolicyChange { change }.encode_to_vec();
+        let request = |_| Request::AdminPolicy(object::AdminPolicy { change: change.clone() });
+        Operation::read(self).call(request, Reply::Body, |_| None).await
     }
 
     /// Tells the cluster which nodes it is to have. `roster` is the JSON that `keelhaul generate`

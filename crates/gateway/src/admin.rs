@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::cluster::Keeper;
+use keelhaul_model::cluster::{Keeper, PolicyChange};
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
-use keelhaul_model::object::{AdminApply, AdminView};
+use keelhaul_model::object::{AdminApply, AdminPolicy, AdminView};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Credit, Open};
 use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Node, Role};
+use prost::Message;
 use tokio::time::timeout;
 
 use crate::service::{Answer, Call, gone};
-use crate::{body, observe};
+use crate::{body, observe, policy, validate};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -59,9 +60,25 @@ pub(crate) async fn apply(call: Call<'_>, request: AdminApply) -> Answer {
     ask_any_keeper(call, &roster).await.map(|_| Bytes::new())
 }
 
+pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
+    check_token(call)?;
+    let change = PolicyChange::decode(&*request.change).map_err(validate::undecodable)?.change;
+    if change.is_none() && !request.change.is_empty() {
+        return Err(Error::new(ErrorKind::Unsupported, "this gateway does not know that change"));
+    }
+    if let Some(change) = &change {
+        let by = &call.session.pass.claims;
+        tracing::info!(by.tenant, by.subject, ?change, "asked to change the policy");
+    }
+    body::make_and_send(call, policy::MAX_POLICY_BYTES as u64, async {
+        Ok(policy::change(&call.gateway.catalog, change).await?.encode_to_vec())
+    })
+    .await
+}
+
 fn check_token(call: Call<'_>) -> Result<(), Error> {
     let forbidden = || Error::new(ErrorKind::Forbidden, "this needs an admin token");
-    call.session.claims.admin.then_some(()).ok_or_else(forbidden)
+    call.session.pass.claims.admin.then_some(()).ok_or_else(forbidden)
 }
 
 async fn ask_any_keeper(call: Call<'_>, roster: &[u8]) -> Result<Vec<u8>, Error> {

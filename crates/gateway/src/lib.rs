@@ -7,6 +7,7 @@
 //! To follow a request, start in `service`, then read `put` or `get`. Marks such as O-12 cite
 //! `docs/operations.md`, and marks such as P2.c cite the promises.
 
+mod access;
 mod admin;
 mod body;
 mod checkpoints;
@@ -17,6 +18,7 @@ mod metrics;
 mod multipart;
 mod names;
 mod observe;
+mod policy;
 mod put;
 mod service;
 mod session;
@@ -33,6 +35,7 @@ use keelhaul_replicas::Replicas;
 
 pub use config::Config;
 
+use access::Access;
 use metrics::Metrics;
 use observe::{Gauges, Observer};
 use service::Gateway;
@@ -87,6 +90,7 @@ async fn serve(
     }
 
     let budget = node.budget().clone();
+    let access = Access::new(verifier, &maps.borrow(), &budget);
     let replicas =
         Replicas::new(node.client_tls(), budget.clone(), maps.clone(), config.replicas());
     let metrics = Metrics::default();
@@ -100,7 +104,7 @@ async fn serve(
     let dealt = u64::from(rand::random::<u32>()).into();
     let observer = Observer::new(config.stall_after.0);
     let gateway =
-        Arc::new(Gateway { node, observer, verifier, catalog, maps, replicas, metrics, dealt });
+        Arc::new(Gateway { node, observer, access, catalog, maps, replicas, metrics, dealt });
     let gauges = Gauges(Arc::downgrade(&gateway));
     gateway.node.register(|registry| registry.register_collector(Box::new(gauges)));
 
@@ -113,6 +117,7 @@ async fn serve(
     tokio::select! {
         _ = server.serve(listener, gateway.clone(), stop) => {}
         () = gateway.metrics.history.keep(&gateway.metrics) => {}
+        () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
     Ok(())

@@ -50,9 +50,10 @@ impl Kind {
             | Operation::AbortMultipart(_)
             | Operation::ListParts(_)
             | Operation::ListMultiparts(_) => Self::Multipart,
-            Operation::AdminStatus(_) | Operation::AdminApply(_) | Operation::AdminView(_) => {
-                Self::Admin
-            }
+            Operation::AdminStatus(_)
+            | Operation::AdminApply(_)
+            | Operation::AdminView(_)
+            | Operation::AdminPolicy(_) => Self::Admin,
         }
     }
 

@@ -53,7 +53,7 @@ pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answe
 /// Lists the buckets in which the token has some right (O-51).
 pub(crate) async fn list_buckets(call: Call<'_>, list: ListBuckets) -> Answer {
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
-    let claims = &call.session.claims;
+    let claims = &call.session.pass.claims;
     body::make_and_send(call, BUCKET_PAGE_BYTES, async {
         let mut start_after = list.start_after;
         loop {

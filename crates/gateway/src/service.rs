@@ -14,11 +14,11 @@ use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, Service, Stream};
 use keelhaul_node::Node;
-use keelhaul_node::token::Verifier;
 use keelhaul_replicas::Replicas;
 use prost::Message;
 use tokio::sync::watch;
 
+use crate::access::Access;
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::session::Session;
@@ -36,7 +36,7 @@ const WARNING_SPACING_MS: u64 = 100;
 /// What all of a gateway's streams share.
 pub(crate) struct Gateway {
     pub(crate) node: Node,
-    pub(crate) verifier: Verifier,
+    pub(crate) access: Access,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) replicas: Replicas,
@@ -64,21 +64,23 @@ impl Service for Gateway {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
-        let session = Session::authenticate(&hello.payload, hello.address, &self.verifier)
-            .map_err(|error| {
+        let session = Session::authenticate(&hello.payload, hello.address, &self.access).map_err(
+            |error| {
                 tracing::debug!(address = %hello.address, %error, "refused a connection");
                 error.encode()
-            })?;
+            },
+        )?;
         let welcome = self.welcome(session.homes);
-        Ok(Admitted { tenant: session.claims.tenant.clone(), session, welcome })
+        Ok(Admitted { tenant: session.pass.claims.tenant.clone(), session, welcome })
     }
 
     fn connected(&self, session: &Session, probe: Probe) {
+        self.access.watch(session.pass.clone(), probe.clone());
         self.observer.add(session.client(), probe);
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
-        let (id, operation) = decode(request, &session);
+        let (id, operation) = decode(request);
         let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
         stream.set_label(activity.clone());
         let kind = activity.kind();
@@ -137,13 +139,12 @@ impl Gateway {
 }
 
 /// The request's id, or 0 if there is none to be had, and its operation.
-fn decode(request: Bytes, session: &Session) -> (u64, Result<Operation, Error>) {
+fn decode(request: Bytes) -> (u64, Result<Operation, Error>) {
     let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know the operation");
-    let (id, operation) = match Request::decode(request) {
+    match Request::decode(request) {
         Ok(Request { id, operation }) => (id, operation.ok_or_else(unknown)),
         Err(error) => (0, Err(validate::undecodable(error))),
-    };
-    (id, session.check_expiry().and(operation))
+    }
 }
 
 /// Each operation's future is boxed, so that a parked stream pays only for its own.
@@ -165,6 +166,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> BoxFuture<'_, Answer> {
         Operation::ListMultiparts(it) => multipart::list(call, it).boxed(),
         Operation::AdminStatus(_) => admin::status(call).boxed(),
         Operation::AdminView(view) => admin::view(call, view).boxed(),
+        Operation::AdminPolicy(it) => admin::policy(call, it).boxed(),
         Operation::AdminApply(apply) => admin::apply(call, apply).boxed(),
     }
 }

@@ -1,19 +1,21 @@
 //! Who is at the other end of a connection, and what they may do.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use keelhaul_catalog::{BucketName, WriteKey};
 use keelhaul_model::object::{Hello, IdempotencyKey};
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_node::token::{Claims, Rejected, Verb, Verifier};
+use keelhaul_node::token::{Rejected, Verb};
 use prost::Message;
 
+use crate::access::{Access, Pass};
 use crate::{validate, view};
 
 const MAX_LABEL_BYTES: usize = 256;
 
 pub(crate) struct Session {
-    pub(crate) claims: Claims,
+    pub(crate) pass: Arc<Pass>,
     label: String,
     address: SocketAddr,
     /// How many gateways the client asked to be dealt.
@@ -25,27 +27,22 @@ impl Session {
     pub(crate) fn authenticate(
         hello: &[u8],
         address: SocketAddr,
-        verifier: &Verifier,
+        access: &Access,
     ) -> Result<Self, Error> {
         let Hello { token, label, homes } = Hello::decode(hello).map_err(validate::undecodable)?;
-        let claims = verifier.verify(&token).map_err(unauthenticated)?;
+        let pass = access.check(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
-        Ok(Self { claims, address, label, homes })
+        Ok(Self { pass, address, label, homes })
     }
 
     /// How operators are shown it.
     pub(crate) fn client(&self) -> view::Client {
         view::Client {
-            tenant: self.claims.tenant.clone(),
-            subject: self.claims.subject.clone(),
+            tenant: self.pass.claims.tenant.clone(),
+            subject: self.pass.claims.subject.clone(),
             label: self.label.clone(),
             address: self.address.to_string(),
         }
-    }
-
-    /// A connection can outlive its token (O-3).
-    pub(crate) fn check_expiry(&self) -> Result<(), Error> {
-        if self.claims.is_expired() { Err(unauthenticated(Rejected::Expired)) } else { Ok(()) }
     }
 
     /// The bucket, if `verb` may be done in it to names that begin with `prefix`.
@@ -56,11 +53,11 @@ impl Session {
         prefix: &str,
     ) -> Result<BucketName<'a>, Error> {
         validate::bucket_name(bucket)?;
-        if !self.claims.allows(verb, bucket, prefix) {
+        if !self.pass.claims.allows(verb, bucket, prefix) {
             let reason = format!("the token does not grant {verb:?} on {bucket}/{prefix}");
             return Err(Error::new(ErrorKind::Forbidden, reason));
         }
-        Ok(BucketName { tenant: &self.claims.tenant, name: bucket })
+        Ok(BucketName { tenant: &self.pass.claims.tenant, name: bucket })
     }
 
     /// The bucket, if `name` is a valid object name and `verb` may be done to it.
@@ -77,7 +74,7 @@ impl Session {
     /// A write's idempotency key, scoped to this identity (P3.f).
     pub(crate) fn key(&self, key: Option<&IdempotencyKey>) -> Result<WriteKey, Error> {
         let key = key.ok_or_else(|| validate::invalid("a write needs an idempotency key"))?;
-        Ok(WriteKey::new(&[&self.claims.tenant, &self.claims.subject, &self.label], key)?)
+        Ok(WriteKey::new(&[&self.pass.claims.tenant, &self.pass.claims.subject, &self.label], key)?)
     }
 }
 

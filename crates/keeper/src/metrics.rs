@@ -24,6 +24,7 @@ pub(crate) struct Metrics {
     pub(crate) collected_chunks: Counter,
     pub(crate) orphan_chunks: Counter,
     pub(crate) expired_uploads: Counter,
+    pub(crate) expired_objects: Counter,
     pub(crate) purged_records: Counter,
 }
 
@@ -45,6 +46,7 @@ impl Metrics {
                 ("collected_chunks", "Chunks deleted for garbage notes", &metrics.collected_chunks),
                 ("orphan_chunks", "Chunks deleted that had no note", &metrics.orphan_chunks),
                 ("expired_uploads", "Unfinished uploads given up on", &metrics.expired_uploads),
+                ("expired_objects", "Objects deleted by expiry rules", &metrics.expired_objects),
                 ("purged_records", "Old receipts, tombstones and fences", &metrics.purged_records),
             ] {
                 registry.register(name, help, counter.clone());

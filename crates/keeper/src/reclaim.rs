@@ -77,6 +77,10 @@ impl Keeper {
         candidates: Vec<Copies>,
         abandoned: impl Fn(Key) -> bool,
     ) -> Vec<Copies> {
+        // After a restore, these are all that is left of whatever was saved since the backup.
+        if self.map().restored.is_some() {
+            return candidates;
+        }
         let judge = async |copies: Copies| {
             let verdict = self.is_orphan(&copies, abandoned(copies.key)).await;
             (copies, verdict)

@@ -47,6 +47,8 @@ pub(crate) struct Report {
     under_replicated_chunks: u64,
     /// Those of them that have no copy at all. The leading keeper's log names their objects.
     lost_chunks: u64,
+    /// The catalog was restored, and what its backup did not know of is still on the disks.
+    collection_held: bool,
     /// Why it is not healthy, for people.
     problems: Vec<String>,
     /// Each counted once, with those that await collection.
@@ -104,6 +106,9 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     if survey.may_have_lost_chunks() {
         problems.push("disks were replaced together, and the audit has yet to end".to_owned());
     }
+    if map.restored.is_some_and(|restored| !restored.audited) {
+        problems.push("the catalog was restored, and the audit has yet to end".to_owned());
+    }
     if map.lost_chunks > 0 {
         problems.push(format!("{} chunks have no copy left", map.lost_chunks));
     }
@@ -123,6 +128,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.lost_chunks,
         lost_chunks: map.lost_chunks,
+        collection_held: map.restored.is_some(),
         problems,
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
         bytes: fullest().map(|(_, digest)| digest.bytes).sum(),

@@ -53,6 +53,7 @@ impl Driver {
                 violation.code()
             }
             Loss::Silent => Code::TIMED_OUT,
+            Loss::Dismissed(code) => code,
             Loss::Closed if !was_aborted => Code::OK,
             _ => return,
         };

@@ -71,6 +71,9 @@ pub enum Loss {
         /// What the peer's application said with it.
         payload: Bytes,
     },
+    /// This side ended it, and told the peer this code.
+    #[error("the peer was dismissed with code {0}")]
+    Dismissed(Code),
     /// This side closed it.
     #[error("closed on this side")]
     Closed,

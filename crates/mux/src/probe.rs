@@ -4,8 +4,8 @@
 use std::any::Any;
 use std::sync::{Arc, Weak};
 
-use crate::Stream;
 use crate::state::Shared;
+use crate::{Code, Loss, Stream};
 
 /// What a service knows about a stream, and wants back when it looks.
 pub type Label = Arc<dyn Any + Send + Sync>;
@@ -49,6 +49,11 @@ impl Probe {
         let shared = self.0.upgrade()?;
         let streams = shared.with(|state| state.look())?;
         Some(ConnectionLook { pages: shared.account.held(), streams })
+    }
+
+    /// Ends the connection and all its streams at once, with a GOAWAY that has `code`.
+    pub fn dismiss(&self, code: Code) {
+        self.0.upgrade().inspect(|shared| shared.lose(Loss::Dismissed(code)));
     }
 
     /// Whether the connection and all its streams are gone.

@@ -1,14 +1,19 @@
 //! TLS settings for Keelhaul connections: version 1.3 only, ALPN, and no early data (T-1, T-2).
 
+mod rotating;
+
 use std::sync::Arc;
 
 use keelhaul_wire::ALPN;
+pub use rustls::ClientConfig;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{RootCertStore, ServerConfig};
+
+pub use self::rotating::Rotating;
 
 /// Why certificates or keys could not be used.
 #[derive(Debug, thiserror::Error)]
@@ -67,13 +72,16 @@ pub fn client_config(
     let builder = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .with_root_certificates(trust.0.clone());
-    let mut config = match identity.cloned() {
+    Ok(finish_client(match identity.cloned() {
         Some(Identity { chain, key }) => builder.with_client_auth_cert(chain, key)?,
         None => builder.with_no_client_auth(),
-    };
+    }))
+}
+
+fn finish_client(mut config: ClientConfig) -> Arc<ClientConfig> {
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.resumption = rustls::client::Resumption::disabled();
-    Ok(Arc::new(config))
+    Arc::new(config)
 }
 
 /// Whether a dial failed because the peer's certificate was not to be trusted.
@@ -96,12 +104,15 @@ pub fn server_config(
         None => builder.with_no_client_auth(),
     };
     let Identity { chain, key } = identity.clone();
-    let mut config = builder.with_single_cert(chain, key)?;
+    Ok(finish_server(builder.with_single_cert(chain, key)?))
+}
+
+fn finish_server(mut config: ServerConfig) -> Arc<ServerConfig> {
     config.alpn_protocols = vec![ALPN.to_vec()];
     // Connections are few and long, and after a failure they go to another server, which could
     // not resume them. Without resumption there is no early data to replay (P6.b).
     config.send_tls13_tickets = 0;
-    Ok(Arc::new(config))
+    Arc::new(config)
 }
 
 /// AES-128 first: it is the cheapest for each byte, and every byte is encrypted several times.

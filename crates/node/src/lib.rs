@@ -10,6 +10,7 @@ mod metrics;
 mod node;
 pub mod pki;
 pub mod process;
+pub mod reload;
 mod role;
 pub mod token;
 

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::endpoint::{self, Exhibit};
 use crate::metrics::Basics;
-use crate::{Config, Error, Peer, Pem, Role, machine};
+use crate::{Config, Error, Peer, Pem, Role, machine, reload};
 
 /// Deep enough for every client of a dead neighbour to arrive at once. The kernel caps it at
 /// `net.core.somaxconn`.
@@ -24,12 +24,12 @@ pub struct Node(Arc<Shared>);
 
 struct Shared {
     config: Config,
-    pem: Pem,
     server_tls: Arc<rustls::ServerConfig>,
     client_tls: Arc<rustls::ClientConfig>,
     budget: Budget,
     exhibit: Arc<Exhibit>,
     _endpoint: Option<AbortOnDropHandle<()>>,
+    _rotation: AbortOnDropHandle<()>,
 }
 
 impl Node {
@@ -37,23 +37,14 @@ impl Node {
     /// the last clone is dropped.
     pub async fn start(config: &Config, role: Role) -> Result<Self, Error> {
         let pem = Pem::load(config)?;
-        let holder = pem.holder()?;
-        if holder != (Peer { role, name: config.name.clone() }) {
-            return Err(Error::Credentials(format!(
-                "{} is for the {} node {}, not for the {role} node {}",
-                config.certificate.display(),
-                holder.role,
-                holder.name,
-                config.name,
-            )));
-        }
-        let trust = tls::Trust::from_pem(pem.ca.as_bytes()).map_err(Error::credentials)?;
-        let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes())
-            .map_err(Error::credentials)?;
+        let (trust, identity) = credentials(&pem, config, role)?;
+        let rotating = tls::Rotating::new(&trust, identity).map_err(Error::credentials)?;
         // A gateway's callers show tokens. Everyone else is called only by nodes.
-        let callers = (role != Role::Gateway).then_some(&trust);
-        let server_tls = tls::server_config(&identity, callers).map_err(Error::credentials)?;
-        let client_tls = tls::client_config(&trust, Some(&identity)).map_err(Error::credentials)?;
+        let mutual = role != Role::Gateway;
+        let server_tls = rotating.server_config(mutual).map_err(Error::credentials)?;
+        let client_tls = rotating.client_config().map_err(Error::credentials)?;
+        let rotation = follow_certificates(pem, config.clone(), role, rotating);
+        let rotation = AbortOnDropHandle::new(tokio::spawn(rotation));
 
         let memory = config.memory.unwrap_or_else(machine::default_budget);
         let budget = Budget::new(memory.max(Size::mib(1)).0);
@@ -70,8 +61,15 @@ impl Node {
 
         tracing::info!(%role, name = config.name, listen = %config.listen, %memory, version, "starting");
         let config = config.clone();
-        let shared =
-            Shared { config, pem, server_tls, client_tls, budget, exhibit, _endpoint: endpoint };
+        let shared = Shared {
+            config,
+            server_tls,
+            client_tls,
+            budget,
+            exhibit,
+            _endpoint: endpoint,
+            _rotation: rotation,
+        };
         Ok(Self(Arc::new(shared)))
     }
 
@@ -88,11 +86,6 @@ impl Node {
     /// Its memory for streams and connections.
     pub fn budget(&self) -> &Budget {
         &self.0.budget
-    }
-
-    /// Its credentials.
-    pub fn pem(&self) -> &Pem {
-        &self.0.pem
     }
 
     /// Binds the address that it serves on.
@@ -128,6 +121,36 @@ impl Node {
             sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();
         }
     }
+}
+
+/// What `pem` holds, if it is this node's.
+fn credentials(
+    pem: &Pem,
+    config: &Config,
+    role: Role,
+) -> Result<(tls::Trust, tls::Identity), Error> {
+    let holder = pem.holder()?;
+    if holder != (Peer { role, name: config.name.clone() }) {
+        return Err(Error::Credentials(format!(
+            "{} is for the {} node {}, not for the {role} node {}",
+            config.certificate.display(),
+            holder.role,
+            holder.name,
+            config.name,
+        )));
+    }
+    let trust = tls::Trust::from_pem(pem.ca.as_bytes()).map_err(Error::credentials)?;
+    let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes());
+    Ok((trust, identity.map_err(Error::credentials)?))
+}
+
+async fn follow_certificates(pem: Pem, config: Config, role: Role, tls: Arc<tls::Rotating>) {
+    let paths = config.clone();
+    let apply = |pem: &Pem| {
+        let (trust, identity) = credentials(pem, &config, role)?;
+        tls.replace(&trust, identity).map_err(Error::credentials)
+    };
+    reload::follow("certificates", pem, move || Pem::load(&paths), apply).await;
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener, Error> {

@@ -19,7 +19,7 @@ const AUTHORITY_DAYS: u32 = 20 * 365;
 const NODE_DAYS: u32 = 10 * 365;
 
 /// A node's credentials, as PEM text.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Pem {
     /// The cluster's CA certificate.
     pub ca: String,

@@ -93,6 +93,11 @@ impl Claims {
         Self { grants: vec![all], admin: true, ..Self::new(tenant, subject, lifetime) }
     }
 
+    /// What `token` says, whether or not it is genuine.
+    pub fn unverified(token: &str) -> Option<Self> {
+        jsonwebtoken::dangerous::insecure_decode(token).ok().map(|data| data.claims)
+    }
+
     /// Whether `verb` may be done to `name`: an object's name, a list's prefix, or the empty
     /// string for the bucket itself.
     pub fn allows(&self, verb: Verb, bucket: &str, name: &str) -> bool {
@@ -153,6 +158,9 @@ pub enum Rejected {
     /// It names a key that this cluster does not trust.
     #[error("the token was not signed by this cluster")]
     UnknownKey,
+    /// An operator has withdrawn it.
+    #[error("the token has been revoked")]
+    Revoked,
     /// Its time is up.
     #[error("the token has expired")]
     Expired,
@@ -200,44 +208,58 @@ impl Signer {
 }
 
 /// Checks tokens. It can trust several keys, so that one can replace another.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Verifier {
-    keys: HashMap<String, DecodingKey>,
+    keys: HashMap<String, Vec<u8>>,
 }
 
 impl Verifier {
-    /// Reads public keys in PEM.
+    /// Reads public keys in PEM. A file may hold several.
     pub fn load(paths: &[impl AsRef<Path>]) -> Result<Self, Error> {
         let mut verifier = Self::default();
         for path in paths.iter().map(AsRef::as_ref) {
-            let der = SubjectPublicKeyInfoDer::from_pem_slice(files::read(path)?.as_bytes()).ok();
-            let Some(key) = der.as_ref().and_then(|der| der.strip_prefix(PUBLIC_KEY_PREFIX)) else {
-                let reason = format!("{} is not an Ed25519 public key", path.display());
-                return Err(Error::Credentials(reason));
-            };
-            verifier.trust(key);
+            let text = files::read(path)?;
+            let bad =
+                || Error::Credentials(format!("{} is not Ed25519 public keys", path.display()));
+            let found: Result<Vec<_>, _> =
+                SubjectPublicKeyInfoDer::pem_slice_iter(text.as_bytes()).collect();
+            for der in found.ok().filter(|found| !found.is_empty()).ok_or_else(bad)? {
+                verifier.trust(der.strip_prefix(PUBLIC_KEY_PREFIX).ok_or_else(bad)?);
+            }
         }
         Ok(verifier)
     }
 
     fn trust(&mut self, public_key: &[u8]) {
-        self.keys.insert(key_id(public_key), DecodingKey::from_ed_der(public_key));
+        self.keys.insert(key_id(public_key), public_key.to_vec());
     }
 
     /// The claims of a token that is genuine and has not expired.
     pub fn verify(&self, token: &str) -> Result<Claims, Rejected> {
+        self.verify_with_key(token).map(|(claims, _)| claims)
+    }
+
+    /// Whether it has the key with this id.
+    pub fn trusts(&self, key_id: &str) -> bool {
+        self.keys.contains_key(key_id)
+    }
+
+    /// Like [`Self::verify`], and also gives the id of the key that signed it.
+    pub fn verify_with_key(&self, token: &str) -> Result<(Claims, String), Rejected> {
         if token.is_empty() {
             return Err(Rejected::Missing);
         }
         let header = jsonwebtoken::decode_header(token).map_err(|_| Rejected::Invalid)?;
-        let key = header.kid.and_then(|id| self.keys.get(&id)).ok_or(Rejected::UnknownKey)?;
+        let key_id = header.kid.unwrap_or_default();
+        let key = self.keys.get(&key_id).ok_or(Rejected::UnknownKey)?;
         let mut validation = Validation::new(Algorithm::EdDSA);
         // Checked below, by the rule that also ends an open connection's rights.
         validation.validate_exp = false;
-        let claims = jsonwebtoken::decode::<Claims>(token, key, &validation)
-            .map_err(|_| Rejected::Invalid)?
-            .claims;
-        if claims.is_expired() { Err(Rejected::Expired) } else { Ok(claims) }
+        let claims =
+            jsonwebtoken::decode::<Claims>(token, &DecodingKey::from_ed_der(key), &validation)
+                .map_err(|_| Rejected::Invalid)?
+                .claims;
+        if claims.is_expired() { Err(Rejected::Expired) } else { Ok((claims, key_id)) }
     }
 }
 

@@ -94,7 +94,9 @@ async fn connect(config: &Config) -> Result<HashMap<String, Client>, Error> {
     let (budget, mut clients) = (Budget::new(config.client.memory), HashMap::new());
     for key in &config.keys {
         let mut settings = config.client.clone();
-        settings.token = key.token.clone().unwrap_or(settings.token);
+        if let Some(token) = &key.token {
+            (settings.token, settings.token_file) = (token.clone(), None);
+        }
         // Access keys that share a token must not see each other's idempotency keys (P3.f).
         settings.label = format!("{}/s3/{}", settings.label, key.access_key);
         let client = Client::builder(settings).budget(budget.clone()).build()?;

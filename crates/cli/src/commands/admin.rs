@@ -8,6 +8,7 @@ use keelhaul_client::Client;
 use keelhaul_node::config;
 use serde_json::{Map, Value};
 
+use super::policy;
 use crate::deploy::{Node, Topology};
 use crate::remote::{Cluster, change, output};
 
@@ -45,12 +46,15 @@ enum Command {
         #[arg(long, value_name = "NAME")]
         from: Option<String>,
     },
+    #[command(flatten)]
+    Other(policy::Command),
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.connect()?;
     match args.command {
         Command::Status { json } => status(&client, json).await,
+        Command::Other(command) => policy::run(&client, command).await,
         Command::Apply { dir, no_wait } => {
             let revision = change::apply(&client, &dir).await?;
             if no_wait { Ok(()) } else { change::await_settled(&client, revision).await }

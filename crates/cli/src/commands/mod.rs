@@ -3,6 +3,7 @@
 mod admin;
 mod bench;
 mod cat;
+mod catalog;
 mod certificate;
 mod cluster;
 mod completion;
@@ -11,10 +12,12 @@ mod du;
 mod generate;
 mod ls;
 mod mb;
+mod policy;
 mod presign;
 mod profile;
 mod rb;
 mod rm;
+mod rotate;
 mod s3;
 mod serve;
 mod server;
@@ -86,6 +89,12 @@ pub(crate) enum Command {
     Certificate(certificate::Args),
     /// Issue a client token
     Token(token::Args),
+    /// Replace certificates and keys, with no restart and no connection dropped
+    #[command(subcommand)]
+    Rotate(rotate::Command),
+    /// Back up or restore the catalog
+    #[command(subcommand)]
+    Catalog(catalog::Command),
 }
 
 impl Command {
@@ -116,6 +125,8 @@ impl Command {
             Self::Generate(args) => generate::run(&args),
             Self::Certificate(args) => certificate::run(args),
             Self::Token(args) => token::run(args),
+            Self::Rotate(command) => rotate::run(command),
+            Self::Catalog(command) => runtime::block_on(Some(1), catalog::run(command)),
         }
     }
 

@@ -50,10 +50,14 @@ const CA_EXTENSION: &str = "ca.pem";
 fn add(name: &str, file: &Path, force: bool) -> anyhow::Result<()> {
     let (path, folder) = (Config::profile_path(name)?, Config::profiles_dir()?);
     ensure!(force || !path.exists(), "the profile {name} exists; --force replaces it");
-    let ca = Config::load(file)?.ca;
+    let Config { ca, token_file, .. } = Config::load(file)?;
     let ca = fs::read(&ca).with_context(|| ca.display().to_string())?;
     let mut settings: toml::Table = fs::read_to_string(file)?.parse()?;
     settings.insert("ca".to_owned(), format!("{name}.{CA_EXTENSION}").into());
+    if let Some(token_file) = token_file {
+        let token_file = std::path::absolute(token_file)?.display().to_string();
+        settings.insert("token_file".to_owned(), token_file.into());
+    }
 
     fs::create_dir_all(&folder)?;
     fs::write(path.with_extension(CA_EXTENSION), ca)?;

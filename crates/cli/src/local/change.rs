@@ -86,7 +86,12 @@ impl Cluster {
             let at = at.with_context(|| format!("there is no catalog member {name:?}"))?;
             let old = &units[at];
             for peer in units.iter().filter(|it| it.shard == old.shard && it.name != name) {
-                ensure!(peer.is_ready(), "{} must serve, to fill the new member", peer.name);
+                // If the old member led, they are electing another just now.
+                ensure!(
+                    super::wait(super::START_TIMEOUT, || peer.is_ready()),
+                    "{} must serve, to fill the new member",
+                    peer.name
+                );
             }
             stop(&[&old.pid], Signal::TERM)?;
             old.make_new()?;

@@ -31,9 +31,10 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
     let (plain, full) = (reference(role), uncomment(&reference(role), |_| true));
     parse(&full).expect("every field exists");
 
-    // The machine decides these.
-    let is_fixed =
-        |line: &str| !["#memory", "#threads", "#capacity"].iter().any(|it| line.starts_with(it));
+    // The machine decides these, or they have no default.
+    let is_fixed = |line: &str| {
+        !["#memory", "#threads", "#capacity", "#token_file"].iter().any(|it| line.starts_with(it))
+    };
     let describe = |text: &str| format!("{:#?}", parse(text).expect("a valid config"));
     let (stated, default) = (describe(&uncomment(&plain, is_fixed)), describe(&plain));
     for (stated, default) in stated.lines().zip(default.lines()) {

@@ -13,8 +13,8 @@ use prost::Message;
 use tokio::time::{Instant, timeout};
 
 use super::Link;
+use super::credentials::Credentials;
 use super::gateways::{Address, Gateways};
-use crate::config::invalid_file;
 use crate::error::Fault;
 use crate::{Config, Error, Result};
 
@@ -32,8 +32,9 @@ pub(super) struct Directory {
     /// The configured gateways that are DNS names.
     names: Vec<String>,
     pub(super) discover: bool,
-    dialer: Dialer,
-    hello: Hello,
+    pub(super) credentials: Credentials,
+    budget: Budget,
+    label: String,
 }
 
 /// Why a dial failed.
@@ -44,13 +45,6 @@ pub(super) struct Refusal {
 
 impl Directory {
     pub(super) fn new(config: &Config, budget: Budget) -> Result<Self> {
-        let pem = std::fs::read(&config.ca).map_err(|error| invalid_file(&config.ca, error))?;
-        let tls = tls::Trust::from_pem(&pem)
-            .and_then(|trust| tls::client_config(&trust, None))
-            .map_err(|error| invalid_file(&config.ca, error))?;
-        let mux_config = mux::Config { ping_after: PING_AFTER, ..mux::Config::default() };
-        let hello = Hello { token: config.token.clone(), label: config.label.clone(), homes: 0 };
-
         let (addresses, names): (Vec<_>, _) =
             config.gateways.iter().cloned().partition(|text| text.parse::<SocketAddr>().is_ok());
         let first = rand::random::<u16>().into();
@@ -60,8 +54,9 @@ impl Directory {
             gateways: Mutex::new(gateways),
             names,
             discover: config.discover,
-            dialer: Dialer { tls, budget, config: mux_config },
-            hello,
+            credentials: Credentials::new(config)?,
+            budget,
+            label: config.label.clone(),
         })
     }
 
@@ -82,9 +77,13 @@ impl Directory {
     /// Connects to one gateway, and records how it went.
     pub(super) async fn dial(&self, place: usize, address: Address) -> Result<Link, Refusal> {
         let homes = if self.discover { self.gateways.lock().homes_wanted(place) } else { 0 };
-        let hello = Bytes::from(Hello { homes, ..self.hello.clone() }.encode_to_vec());
+        let token = self.credentials.token();
+        let hello = Hello { token: token.to_string(), label: self.label.clone(), homes };
+        let hello = Bytes::from(hello.encode_to_vec());
+        let config = mux::Config { ping_after: PING_AFTER, ..mux::Config::default() };
+        let dialer = Dialer { tls: self.credentials.tls(), budget: self.budget.clone(), config };
         // Boxed, so that a connection's task does not keep room for a handshake all its life.
-        let dialled = Box::pin(self.dialer.dial(&address, GATEWAY_NAME, hello)).await;
+        let dialled = Box::pin(dialer.dial(&address, GATEWAY_NAME, hello)).await;
         let welcomed = dialled
             .map_err(dial_fault)
             .and_then(|(connection, welcome)| Ok((connection, Welcome::decode(welcome)?)));
@@ -100,7 +99,7 @@ impl Directory {
                 }
                 let (gateway, welcomed_ms) = (welcome.gateway.into(), welcome.time_ms);
                 let welcomed_at = Instant::now();
-                Ok(Link { connection, address, place, gateway, welcomed_at, welcomed_ms })
+                Ok(Link { connection, address, place, gateway, token, welcomed_at, welcomed_ms })
             }
             Err(fault) => {
                 gateways.failed(&address);

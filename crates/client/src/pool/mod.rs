@@ -1,5 +1,6 @@
 //! The pool of connections, and how an attempt finds a slot in it.
 
+mod credentials;
 mod dial;
 mod gateways;
 mod place;
@@ -56,6 +57,8 @@ pub(crate) struct Link {
     pub(crate) place: usize,
     /// The gateway's name.
     pub(crate) gateway: Arc<str>,
+    /// What it showed.
+    token: Arc<str>,
     welcomed_at: Instant,
     /// The gateway's clock at that time, in Unix milliseconds.
     welcomed_ms: u64,

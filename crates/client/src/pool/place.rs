@@ -202,12 +202,18 @@ impl Keeper<'_> {
         }
     }
 
-    /// Returns a connection to this place's home, once `link` is elsewhere or old.
+    /// Returns a connection to this place's home, once `link` is elsewhere or old; or one that
+    /// shows a new token, once there is one.
     async fn go_home(self, link: &Link) -> Link {
         let directory = &self.pool.directory;
         let renew_at = link.welcomed_at + at_least(RENEW_AFTER);
         loop {
             sleep(at_least(RETURN_EVERY)).await;
+            if directory.credentials.token() != link.token
+                && let Ok(link) = directory.dial(self.index, link.address.clone()).await
+            {
+                return link;
+            }
             // A stalled stream can keep a connection for ever. One of those is enough.
             if !self.pool.places[self.index].retiring.lock().is_empty() {
                 continue;

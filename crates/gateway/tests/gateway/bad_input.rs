@@ -104,7 +104,12 @@ async fn a_token_must_be_genuine_and_loses_its_rights_when_it_expires() {
         assert_eq!(cluster.dial(token).await.err().map(kind), Some(ErrorKind::Unauthenticated));
     }
     let peer = cluster.connect(&lasting(Duration::from_secs(4))).await;
-    eventually("it expires", async || peer.get("a").await == Err(ErrorKind::Unauthenticated)).await;
+    let upload = peer.begin(put("a")).await;
+    let ending = upload.stream.closed().await;
+    let keelhaul_mux::Error::Lost(keelhaul_mux::Loss::WentAway { code, .. }) = ending else {
+        panic!("{ending}")
+    };
+    assert_eq!(code, ErrorKind::Unauthenticated.code());
 }
 
 #[tokio::test(flavor = "multi_thread")]

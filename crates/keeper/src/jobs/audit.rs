@@ -42,13 +42,15 @@ impl Job for Audit {
             |node: &StorageNode| survey.status(node.id).map_or(node.disk_id, |it| it.disk_id);
         keeper.metrics.lost_chunks.set(survey.map.lost_chunks as i64);
         let (nodes, mut lost) = (&survey.map.storage_nodes, survey.map.lost_chunks);
-        if lost == 0 && nodes.iter().all(|node| disk(node) == node.disk_id) {
+        // A restored catalog names chunks that have been collected since its backup.
+        let is_restored = survey.map.restored.is_some_and(|restored| !restored.audited);
+        if lost == 0 && !is_restored && nodes.iter().all(|node| disk(node) == node.disk_id) {
             return Ok(Duration::ZERO);
         }
 
         let sightings = survey.sightings();
         let chunks = sightings.iter().map(Sighting::chunks).sum();
-        let audited = (lost > 0 || survey.may_have_lost_chunks())
+        let audited = (lost > 0 || is_restored || survey.may_have_lost_chunks())
             && sightings.iter().all(Sighting::is_complete);
         if audited {
             lost = count_lost(keeper, &sightings, chunks).await?;
@@ -59,6 +61,7 @@ impl Job for Audit {
         let record = keeper.edit_map(|map| {
             if audited {
                 map.lost_chunks = lost;
+                map.restored.iter_mut().for_each(|restored| restored.audited = true);
             }
             for node in
                 map.storage_nodes.iter_mut().filter(|it| audited || repaired || it.disk_id == 0)

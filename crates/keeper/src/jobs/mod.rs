@@ -2,6 +2,7 @@
 
 mod audit;
 mod collect;
+mod expiry;
 mod lingering;
 mod marks;
 mod multipart;
@@ -43,6 +44,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, collect::Expire::default()),
         run(keeper, multipart::Multiparts::default()),
         run(keeper, collect::Purge),
+        run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep::default()),
     );
 }
@@ -79,6 +81,20 @@ fn crash_point(name: impl std::fmt::Display) {
         && std::fs::remove_file(std::path::Path::new(&folder).join(name.to_string())).is_ok()
     {
         std::process::exit(1);
+    }
+}
+
+/// Like [`crash_point`], but it writes `held` in the file, and waits until that is removed.
+async fn pause_point(name: &str) {
+    if cfg!(debug_assertions)
+        && let Some(folder) = std::env::var_os("KEELHAUL_CRASH_POINTS")
+        && let file = std::path::Path::new(&folder).join(name)
+        && file.exists()
+        && std::fs::write(&file, "held").is_ok()
+    {
+        while file.exists() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 }
 

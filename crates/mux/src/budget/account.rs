@@ -55,7 +55,13 @@ impl Account {
         Self::new(self.0.budget.clone(), Some(self.clone()), None, self.0.class, weight)
     }
 
-    fn new(budget: Budget, parent: Option<Self>, tenant: Option<Arc<Tenant>>, class: Class, weight: u64) -> Self {
+    fn new(
+        budget: Budget,
+        parent: Option<Self>,
+        tenant: Option<Arc<Tenant>>,
+        class: Class,
+        weight: u64,
+    ) -> Self {
         let (held, alarm, watchers) = Default::default();
         Self(Arc::new(Node { budget, parent, tenant, class, weight, held, alarm, watchers }))
     }

@@ -59,7 +59,8 @@ pub(crate) enum Purpose {
 
 impl Purpose {
     /// Those that may wait in line, most urgent first.
-    const QUEUED: [Self; 5] = [Self::Essential, Self::Progress, Self::ModestStream, Self::Stream, Self::Handshake];
+    const QUEUED: [Self; 5] =
+        [Self::Essential, Self::Progress, Self::ModestStream, Self::Stream, Self::Handshake];
 
     /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
     /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
@@ -289,7 +290,8 @@ impl Budget {
     /// How many more bytes could be taken for `purpose`.
     fn room(&self, purpose: Purpose) -> u64 {
         let (ceiling, overhead_ceiling) = purpose.ceilings();
-        let below = |percent, it: &AtomicU64| self.percent(percent).saturating_sub(it.load(Relaxed));
+        let below =
+            |percent, it: &AtomicU64| self.percent(percent).saturating_sub(it.load(Relaxed));
         below(ceiling, &self.0.used).min(below(overhead_ceiling, &self.0.overhead))
     }
 

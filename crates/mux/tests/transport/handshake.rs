@@ -78,7 +78,7 @@ async fn p6_b_t_2_a_client_that_would_send_early_data_is_not_let() {
 #[tokio::test]
 async fn t_1_a_client_without_our_version_is_not_served() {
     let peer = Peer::start(64 * MIB, Config::default()).await;
-    for offered in [vec![], vec![b"keelhaul/0".to_vec()]] {
+    for offered in [vec![], vec![b"keelhaul/0".to_vec()], vec![b"keelhaul/2".to_vec()]] {
         let mut config = Arc::unwrap_or_clone(tls::client_config(&peer.trust, None).unwrap());
         config.alpn_protocols = offered;
         let tcp = TcpStream::connect(&peer.address).await.unwrap();

@@ -1,0 +1,122 @@
+//! The format of a backup.
+//!
+//! ```text
+//! "KEELHAUL CATALOG" | format u32 | row | row | ... | a row with no key
+//! row     length u32 | protobuf | CRC-32C of the protobuf, XOR the row's number
+//! ```
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use keelhaul_model::checksum::crc32c;
+use prost::Message;
+
+use super::BackupError;
+
+const MAGIC: &[u8; 16] = b"KEELHAUL CATALOG";
+const FORMAT: u32 = 1;
+
+/// As much as a catalog member takes in one request.
+const MAX_ROW_BYTES: u32 = 8 << 20;
+
+/// A key and its value, as an engine has them.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Row {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub(crate) value: Bytes,
+}
+
+pub(crate) struct Writer<W> {
+    out: W,
+    rows: u32,
+}
+
+impl<W: Write> Writer<W> {
+    pub(crate) fn start(mut out: W) -> io::Result<Self> {
+        out.write_all(&[&MAGIC[..], &FORMAT.to_be_bytes()].concat())?;
+        Ok(Self { out, rows: 0 })
+    }
+
+    pub(crate) fn add(&mut self, key: Bytes, value: Bytes) -> io::Result<()> {
+        let row = Row { key, value }.encode_to_vec();
+        self.rows = self.rows.wrapping_add(1);
+        self.out.write_all(&(row.len() as u32).to_be_bytes())?;
+        self.out.write_all(&row)?;
+        self.out.write_all(&(crc32c(&row) ^ self.rows).to_be_bytes())
+    }
+
+    pub(crate) fn finish(mut self) -> io::Result<()> {
+        self.add(Bytes::new(), Bytes::new())
+    }
+}
+
+pub(crate) struct Reader<R> {
+    input: R,
+    rows: u32,
+}
+
+impl<R: Read> Reader<R> {
+    pub(crate) fn start(input: R) -> Result<Self, BackupError> {
+        let (mut reader, mut magic) = (Self { input, rows: 0 }, [0; 16]);
+        reader.fill(&mut magic)?;
+        match reader.number()? {
+            _ if magic != *MAGIC => Err(BackupError::Damaged),
+            FORMAT => Ok(reader),
+            format => Err(BackupError::NewerFormat(format)),
+        }
+    }
+
+    /// `None` at the end mark.
+    pub(crate) fn next(&mut self) -> Result<Option<Row>, BackupError> {
+        let length = Some(self.number()?).filter(|&length| length <= MAX_ROW_BYTES);
+        let mut bytes = vec![0; length.ok_or(BackupError::Damaged)? as usize];
+        self.fill(&mut bytes)?;
+        self.rows = self.rows.wrapping_add(1);
+        if self.number()? != crc32c(&bytes) ^ self.rows {
+            return Err(BackupError::Damaged);
+        }
+        let row = Row::decode(Bytes::from(bytes)).map_err(|_| BackupError::Damaged)?;
+        Ok(Some(row).filter(|row| !row.key.is_empty()))
+    }
+
+    fn number(&mut self) -> Result<u32, BackupError> {
+        let mut bytes = [0; 4];
+        self.fill(&mut bytes).map(|()| u32::from_be_bytes(bytes))
+    }
+
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), BackupError> {
+        self.input.read_exact(bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => BackupError::Damaged,
+            _ => error.into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count(file: &[u8]) -> Result<usize, BackupError> {
+        let mut reader = Reader::start(file)?;
+        std::iter::from_fn(|| reader.next().transpose())
+            .try_fold(0, |sum, row| row.map(|_| sum + 1))
+    }
+
+    #[test]
+    fn a_backup_that_is_cut_damaged_or_of_a_newer_format_is_refused() {
+        let mut file = Vec::new();
+        let mut writer = Writer::start(&mut file).unwrap();
+        ["a", "b"].into_iter().for_each(|key| writer.add(key.into(), "value".into()).unwrap());
+        writer.finish().unwrap();
+        assert_eq!(count(&file).unwrap(), 2);
+        for at in 0..file.len() {
+            let mut damaged = file.clone();
+            damaged[at] ^= 1;
+            assert!(count(&file[..at]).is_err() && count(&damaged).is_err(), "byte {at}");
+        }
+        file[19] += 1;
+        assert!(matches!(count(&file), Err(BackupError::NewerFormat(2))));
+    }
+}

@@ -1,0 +1,71 @@
+//! `keelhaul catalog`: backup and restore. They reach the shards directly, as a keeper does.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use keelhaul_catalog::{Catalog, Options, engine};
+use keelhaul_keeper::Config;
+use keelhaul_mux::tls;
+use keelhaul_node::{Pem, config};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Write the catalog to a file, while the cluster serves. It holds no object's bytes
+    Backup(Args),
+    /// Fill new, empty shards from a backup, while no other node runs. See docs/runbooks.md first
+    Restore(Args),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    file: PathBuf,
+    /// A keeper's config, for its certificate and its list of shards
+    #[arg(long, value_name = "FILE")]
+    keeper_config: PathBuf,
+}
+
+pub(crate) async fn run(command: Command) -> anyhow::Result<()> {
+    let (Command::Backup(Args { file, keeper_config })
+    | Command::Restore(Args { file, keeper_config })) = &command;
+    let config: Config = config::load(keeper_config, &[])?;
+    let catalog = connect(&config)?;
+    if let Command::Backup(_) = command {
+        println!("saved {} objects' records", back_up(&catalog, file).await?);
+        return Ok(());
+    }
+    let file = File::open(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let (cluster_id, shards) = (&config.node.cluster_id, &config.roster.shards);
+    let objects = catalog.restore(BufReader::new(file), cluster_id, shards).await?;
+    println!("restored {objects} objects' records, each with a new version");
+    println!("Later uploads stay on the disks, unnamed, until `keelhaul admin resume-collection`.");
+    Ok(())
+}
+
+/// The file appears whole or not at all, and only its owner can read it.
+async fn back_up(catalog: &Catalog, path: &Path) -> anyhow::Result<u64> {
+    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let draft = tempfile::NamedTempFile::new_in(folder)?;
+    let mut writer = BufWriter::new(draft.as_file());
+    let objects = catalog.back_up(&mut writer).await?;
+    writer.flush()?;
+    drop(writer);
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    File::open(folder)?.sync_all()?;
+    Ok(objects)
+}
+
+fn connect(config: &Config) -> anyhow::Result<Catalog> {
+    let endpoints = config.catalog.endpoints.clone();
+    ensure!(!endpoints.is_empty(), "this catalog is one file: stop the server and copy its folder");
+    let Pem { ca, certificate, key } = Pem::load(&config.node)?;
+    let identity = tls::Identity::from_pem(certificate.as_bytes(), key.as_bytes())?;
+    let tls = tls::client_config(&tls::Trust::from_pem(ca.as_bytes())?, Some(&identity))?;
+    // Long enough for members that have only just been started.
+    let options = Options { patience: Duration::from_secs(60), ..Options::default() };
+    Ok(Catalog::new(Arc::new(engine::Etcd::new(endpoints, &tls)), options))
+}

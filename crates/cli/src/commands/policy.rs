@@ -1,0 +1,126 @@
+//! The `keelhaul admin` commands that change the cluster's policy.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use keelhaul_client::Client;
+use keelhaul_model::cluster::policy_change::Change;
+use keelhaul_model::cluster::{ExpiryRule, Policy, ResumeCollection, Revocation, TenantLimits};
+use keelhaul_model::units::{Size, Time};
+use keelhaul_node::token::Claims;
+
+use crate::remote::{Url, output};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Show the revocations, the tenants' limits and the expiry rules
+    Policy,
+    /// Refuse a token, or all of a subject's, and end the connections that use them
+    Revoke {
+        /// The token itself, its id, or - to read it from standard input
+        #[arg(required_unless_present = "subject", conflicts_with = "subject")]
+        token: Option<String>,
+        /// Refuse every token of this subject, later ones too
+        #[arg(long)]
+        subject: Option<String>,
+        /// The subject's tenant
+        #[arg(long, default_value = "default")]
+        tenant: String,
+        /// Accept them again
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Set the most that a tenant may have of each gateway. A limit that is left out is lifted
+    Limit {
+        tenant: String,
+        #[arg(long, value_name = "N")]
+        connections: Option<u64>,
+        /// Beyond the one that each connection can always have
+        #[arg(long, value_name = "N")]
+        streams: Option<u64>,
+        #[arg(long, value_name = "SIZE")]
+        memory: Option<Size>,
+    },
+    /// Have objects whose names begin with a prefix deleted some time after they were written
+    Expire {
+        /// kh://BUCKET/PREFIX
+        url: Url,
+        /// Such as 12h or 7d
+        #[arg(long, value_name = "TIME", required_unless_present = "never")]
+        after: Option<Time>,
+        /// Remove the rule
+        #[arg(long, conflicts_with = "after")]
+        never: bool,
+        /// Whose bucket it is
+        #[arg(long, default_value = "default")]
+        tenant: String,
+    },
+    /// After a restore, let the keeper delete, for good, all that the backup did not know of
+    ResumeCollection,
+}
+
+pub(crate) async fn run(client: &Client, command: Command) -> anyhow::Result<()> {
+    let change = match command {
+        Command::Policy => return show(&client.admin_policy(None).await?),
+        Command::Revoke { token, subject, tenant, undo } => {
+            let subject = subject.unwrap_or_default();
+            let by_subject = Revocation { tenant, subject, ..Revocation::default() };
+            let entry = token.map_or(Ok(by_subject), revocation_of)?;
+            if undo { Change::Reinstate(entry) } else { Change::Revoke(entry) }
+        }
+        Command::Limit { tenant, connections, streams, memory } => {
+            let memory_bytes = memory.map(|size| size.0);
+            Change::Limit(TenantLimits { tenant, connections, streams, memory_bytes })
+        }
+        Command::Expire { url: Url { bucket, name: prefix }, after, tenant, never } => {
+            let after_ms =
+                after.map_or(0, |time| time.0.as_millis().try_into().unwrap_or(u64::MAX));
+            ensure!(never || after_ms > 0, "--after must be at least 1ms");
+            Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms })
+        }
+        Command::ResumeCollection => Change::ResumeCollection(ResumeCollection {}),
+    };
+    client.admin_policy(Some(change)).await?;
+    Ok(())
+}
+
+/// A bare id does not say when its token expires, so that revocation is kept for good.
+fn revocation_of(mut token: String) -> anyhow::Result<Revocation> {
+    if token == "-" {
+        token = std::io::read_to_string(std::io::stdin())?.trim().to_owned();
+    }
+    if !token.contains('.') {
+        ensure!(!token.is_empty(), "there is no token");
+        return Ok(Revocation { token_id: token, ..Revocation::default() });
+    }
+    let Claims { id, tenant, expires, .. } =
+        Claims::unverified(&token).context("that is not a token")?;
+    Ok(Revocation { token_id: id, tenant, subject: String::new(), expires: Some(expires) })
+}
+
+fn show(policy: &Policy) -> anyhow::Result<()> {
+    for Revocation { token_id, tenant, subject, expires } in &policy.revocations {
+        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+        let left = expires.map(|at| Duration::from_secs(at.saturating_sub(now)));
+        let left =
+            left.map(|left| format!(", which expires in {}", humantime::format_duration(left)));
+        output::line(match token_id.is_empty() {
+            true => format!("revoked  every token of {tenant}/{subject}"),
+            false => format!("revoked  token {token_id}{}", left.unwrap_or_default()),
+        })?;
+    }
+    for TenantLimits { tenant, connections, streams, memory_bytes } in &policy.tenant_limits {
+        let limits = [
+            connections.map(|count| format!("{count} connections")),
+            streams.map(|count| format!("{count} streams")),
+            memory_bytes.map(|bytes| Size(bytes).to_string()),
+        ];
+        let limits: Vec<_> = limits.into_iter().flatten().collect();
+        output::line(format!("limited  {tenant} to {}", limits.join(", ")))?;
+    }
+    for ExpiryRule { tenant, bucket, prefix, after_ms } in policy.expiry_rules.clone() {
+        let (url, after) = (Url { bucket, name: prefix }, Time::millis(after_ms));
+        output::line(format!("expires  {url} of {tenant} after {after}"))?;
+    }
+    Ok(())
+}

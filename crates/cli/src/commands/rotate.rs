@@ -1,0 +1,148 @@
+//! `keelhaul rotate`
+//!
+//! A new authority or token key waits in `DIR/next-KIND` while the rotation lasts. What is in that
+//! folder says which step is due, and each step can be run again if it was cut short.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use keelhaul_node::pki::Authority;
+use keelhaul_node::token::{Claims, Signer};
+use keelhaul_node::{Pem, files};
+
+use crate::deploy;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Give every node a new key and certificate
+    Certificates { dir: PathBuf },
+    /// Replace the certificate authority, and every certificate, in three steps
+    Authority { dir: PathBuf, step: Step },
+    /// Replace the key that signs tokens, in three steps
+    TokenKey { dir: PathBuf, step: Step },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum Step {
+    /// Make the new one, and trust both
+    Begin,
+    /// Sign with the new one
+    Switch,
+    /// Stop trusting the old one
+    Finish,
+}
+
+/// A key that the cluster's trust rests on.
+struct Root {
+    folder: &'static str,
+    private: &'static str,
+    public: &'static str,
+    /// Writes a new pair into the second folder.
+    generate: fn(&Path, &Path) -> anyhow::Result<()>,
+    /// Signs anew whatever the cluster's folder holds.
+    reissue: fn(&Path) -> anyhow::Result<()>,
+}
+
+const AUTHORITY: Root = Root {
+    folder: "next-authority",
+    private: "ca.key",
+    public: "ca.pem",
+    generate: |dir, next| {
+        Ok(Authority::generate(files::read(&dir.join("cluster-id"))?.trim())?.save(next)?)
+    },
+    reissue: reissue_certificates,
+};
+
+const TOKEN_KEY: Root = Root {
+    folder: "next-token-key",
+    private: "token.key",
+    public: "token.pub",
+    generate: |_, next| {
+        let signer = Signer::generate()?;
+        signer.save(&next.join("token.key"))?;
+        Ok(files::write(&next.join("token.pub"), &signer.public_pem())?)
+    },
+    reissue: reissue_own_token,
+};
+
+pub(crate) fn run(command: Command) -> anyhow::Result<()> {
+    let (Command::Certificates { dir }
+    | Command::Authority { dir, .. }
+    | Command::TokenKey { dir, .. }) = &command;
+    ensure!(dir.join("cluster-id").exists(), "there is no cluster in {}", dir.display());
+    match &command {
+        Command::Certificates { .. } => reissue_certificates(dir)?,
+        Command::Authority { step, .. } => AUTHORITY.take(*step, dir)?,
+        Command::TokenKey { step, .. } => TOKEN_KEY.take(*step, dir)?,
+    }
+    let nodes = dir.join("nodes");
+    println!("Copy the folders in {} to their machines. No node needs a restart.", nodes.display());
+    Ok(())
+}
+
+impl Root {
+    fn take(&self, step: Step, dir: &Path) -> anyhow::Result<()> {
+        let next = dir.join(self.folder);
+        let (private, public) = (next.join(self.private), next.join(self.public));
+        match step {
+            Step::Begin => {
+                if !public.exists() {
+                    (self.generate)(dir, &next)?;
+                }
+                let (old, new) = (files::read(&dir.join(self.public))?, files::read(&public)?);
+                self.trust(dir, &(old.replace(&new, "") + &new))
+            }
+            Step::Switch => {
+                let is_trusted =
+                    |new| files::read(&dir.join(self.public)).is_ok_and(|it| it.contains(new));
+                let has_begun = files::read(&public).as_deref().is_ok_and(is_trusted);
+                ensure!(has_begun, "the step `begin` comes first");
+                if private.exists() {
+                    files::write_private(&dir.join(self.private), &files::read(&private)?)?;
+                    (self.reissue)(dir)?;
+                    fs::remove_file(private)?;
+                }
+                Ok(())
+            }
+            Step::Finish => {
+                ensure!(public.exists() && !private.exists(), "the step `switch` comes first");
+                self.trust(dir, &files::read(&public)?)?;
+                Ok(fs::remove_dir_all(next)?)
+            }
+        }
+    }
+
+    /// Replaces the public file of each node that has one, and last the cluster's own.
+    fn trust(&self, dir: &Path, text: &str) -> anyhow::Result<()> {
+        let paths = homes(dir)?.into_iter().chain([dir.into()]).map(|home| home.join(self.public));
+        Ok(paths.filter(|path| path.exists()).try_for_each(|path| files::write(&path, text))?)
+    }
+}
+
+fn homes(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(dir.join("nodes")).context("the cluster has no nodes")?;
+    let homes = entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+    Ok(homes.into_iter().filter(|home| home.join("node.pem").exists()).collect())
+}
+
+fn reissue_certificates(dir: &Path) -> anyhow::Result<()> {
+    let authority = deploy::authority(dir)?;
+    for home in homes(dir)? {
+        let certificate = files::read(&home.join("node.pem"))?;
+        let node = Pem { certificate, ca: String::new(), key: String::new() }.holder()?;
+        authority.issue(node.role, &node.name, &[])?.save(&home, "node")?;
+    }
+    Ok(())
+}
+
+/// The token in `client.toml` keeps its id and its rights.
+fn reissue_own_token(dir: &Path) -> anyhow::Result<()> {
+    let path = dir.join("client.toml");
+    let mut config: toml::Table = keelhaul_node::config::load(&path, &[])?;
+    if let Some(claims) = config.get("token").and_then(|it| Claims::unverified(it.as_str()?)) {
+        config.insert("token".into(), Signer::load(&dir.join("token.key"))?.sign(&claims)?.into());
+        files::write_private(&path, &toml::to_string(&config)?)?;
+    }
+    Ok(())
+}

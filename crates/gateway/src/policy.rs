@@ -1,0 +1,88 @@
+//! An operator's changes to the policy in the cluster map (O-55).
+//!
+//! The gateway makes them itself, by compare-and-swap, so a token can be revoked while no keeper
+//! runs.
+
+use keelhaul_catalog::Catalog;
+use keelhaul_model::Error;
+use keelhaul_model::cluster::policy_change::Change;
+use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, Revocation};
+use keelhaul_model::limits::MAX_NAME_BYTES;
+use prost::Message;
+
+use crate::service::now_ms;
+use crate::validate::{self, invalid};
+
+/// Every node holds the map, and a catalog member takes it in one value.
+pub(crate) const MAX_POLICY_BYTES: usize = 256 << 10;
+
+/// A revocation outlasts its token by this much, for the sake of gateways with slow clocks.
+const CLOCK_SLACK_SECONDS: u64 = 86_400;
+
+/// Makes `change`, if there is one, and gives the policy in force.
+pub(crate) async fn change(catalog: &Catalog, change: Option<Change>) -> Result<Policy, Error> {
+    loop {
+        let current = catalog.refresh_map().await?;
+        let mut next = ClusterMap::clone(&current);
+        change.clone().map_or(Ok(()), |change| apply(change, &mut next))?;
+        let policy = policy_of(&next);
+        if next == *current {
+            return Ok(policy);
+        }
+        validate::at_most("the policy", policy.encoded_len(), MAX_POLICY_BYTES)?;
+        match catalog.update_map(next).await {
+            Ok(_) => return Ok(policy),
+            Err(keelhaul_catalog::Error::Conflict) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+fn policy_of(map: &ClusterMap) -> Policy {
+    Policy {
+        revocations: map.revocations.clone(),
+        tenant_limits: map.tenant_limits.clone(),
+        expiry_rules: map.expiry_rules.clone(),
+    }
+}
+
+fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
+    match change {
+        Change::Revoke(entry) => {
+            if entry.token_id.is_empty() == entry.subject.is_empty() {
+                return Err(invalid("a revocation names either a token or a subject"));
+            }
+            let past = (now_ms() / 1000).saturating_sub(CLOCK_SLACK_SECONDS);
+            let is_over = |old: &Revocation| old.expires.is_some_and(|expires| expires < past);
+            map.revocations.retain(|old| !is_over(old) && !has_same_target(old, &entry));
+            map.revocations.push(entry);
+        }
+        Change::Reinstate(entry) => map.revocations.retain(|old| !has_same_target(old, &entry)),
+        Change::Limit(limits) => {
+            map.tenant_limits.retain(|old| old.tenant != limits.tenant);
+            if limits.connections.or(limits.streams).or(limits.memory_bytes).is_some() {
+                map.tenant_limits.push(limits);
+            }
+        }
+        Change::Expire(rule) => {
+            validate::bucket_name(&rule.bucket)?;
+            validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
+            let place = |it: &ExpiryRule| ExpiryRule { after_ms: 0, ..it.clone() };
+            map.expiry_rules.retain(|old| place(old) != place(&rule));
+            if rule.after_ms > 0 {
+                map.expiry_rules.push(rule);
+            }
+        }
+        Change::ResumeCollection(_) => {
+            if map.restored.take().is_some_and(|restored| !restored.audited) {
+                return Err(invalid("the keeper has yet to audit the restored catalog"));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn has_same_target(a: &Revocation, b: &Revocation) -> bool {
+    a.token_id == b.token_id
+        && (!a.token_id.is_empty() || (&a.tenant, &a.subject) == (&b.tenant, &b.subject))
+}
