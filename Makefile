@@ -7,7 +7,7 @@ GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod sdk/go/*/go
 # Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 
-.PHONY: bench build debug demo test soak fuzz lint format setup clean
+.PHONY: bench build debug demo test soak fuzz licences lint format setup clean
 
 ## Leaves target/release/keelhaul, with keelhaul-catalog beside it.
 build: setup
@@ -42,13 +42,19 @@ soak: debug
 	$(CARGO) run --locked --package keelhaul-faults --bin soak -- --out=$(TARGET)/soak \
 		$(SEED:%=--seed=%) $(DURATION:%=--duration=%) $(FAULTS:%=--faults=%) $(SOAK)
 
-## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers, and `wire` no unsafe code.
+## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers.
 FUZZ_SECONDS ?= 10
 fuzz: setup
 	scripts/setup fuzz
 	@set -e; for target in $$($(CARGO) fuzz list); do \
 		$(CARGO) fuzz run --sanitizer none --debug-assertions $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -print_final_stats=1; done
+	go -C catalog-node test ./internal/clients -fuzz FuzzRequests -fuzztime $(FUZZ_SECONDS)s
+	go -C catalog-node test ./internal/datadir -fuzz FuzzLabel -fuzztime $(FUZZ_SECONDS)s
+
+licences: setup
+	scripts/setup deny
+	$(CARGO) deny --locked check licenses sources
 
 lint: setup
 	scripts/setup rustfmt clippy

@@ -169,6 +169,23 @@ class Transport(Case):
         with self.refused(403, "InvalidAccessKeyId"):
             front.client(self.front.keys).list_buckets()
 
+    def test_a_key_sees_nothing_of_another_tenant(self):
+        self.put("secret", b"ours")
+        token = self.tool("keelhaul", "token", cluster(), "--tenant=guest", "--grant=all:*").strip()
+        keys = self.folder / "keys.toml"
+        keys.write_text(f"[[key]]\naccess_key = 'guest'\nsecret_key = 'one'\ntoken = '{token}'\n")
+        front = Front("--keys", keys)
+        self.addCleanup(front.stop)
+        guest = front.client()
+        self.assertEqual(guest.list_buckets().get("Buckets", []), [])
+        guest.create_bucket(Bucket="mine")
+        with self.refused(404, "NoSuchBucket"):
+            guest.get_object(**self.at("secret"))
+        with self.refused(404, "NoSuchBucket"):
+            guest.list_objects_v2(Bucket=self.bucket)
+        with self.refused(404, "NoSuchBucket"):
+            guest.copy_object(Bucket="mine", Key="loot", CopySource=self.at("secret"))
+
     def test_p5_stalled_requests_hold_back_no_others_and_little_memory(self):
         self.front = Front("--memory=16MiB", "--connections=1")
         self.addCleanup(self.front.stop)

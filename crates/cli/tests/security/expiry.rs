@@ -1,0 +1,58 @@
+//! Expiry rules.
+
+use bytes::Bytes;
+use keelhaul_client::{ErrorKind, PutOptions};
+
+use crate::support::{BUCKET, Farm};
+use crate::until;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_deletes_only_what_is_old_and_under_its_tenant_bucket_and_prefix() {
+    let (farm, body) = (Farm::single().await, Bytes::from("frames"));
+    let guest = farm.client_with(&farm.token(&["--grant=all:*", "--tenant=guest"]));
+    let elsewhere = [(&guest, BUCKET), (&farm.client, "other")];
+    for (client, bucket) in elsewhere {
+        client.create_bucket(bucket).await.unwrap();
+        client.put(bucket, "tmp/a", body.clone(), PutOptions::default()).await.unwrap();
+    }
+    for name in ["tmp", "tmp0", "logs/young", "tmp/a", "tmp/b/c"] {
+        farm.put(name, &body).await;
+    }
+    farm.admin(&["expire", "kh://missing", "--after=1s"]);
+    farm.admin(&["expire", "kh://farm/logs/", "--after=1d"]);
+    farm.admin(&["expire", "kh://farm/tmp/", "--after=1s"]);
+    for name in ["tmp/a", "tmp/b/c"] {
+        until("it expires", async || farm.read(name).await == Err(ErrorKind::NotFound)).await;
+    }
+    for name in ["tmp", "tmp0", "logs/young"] {
+        farm.assert_holds(name, &body).await;
+    }
+    for (client, bucket) in elsewhere {
+        client.head(bucket, "tmp/a", None).await.unwrap();
+    }
+    farm.admin(&["expire", "kh://farm/tmp/", "--never"]);
+    assert!(!farm.admin(&["policy"]).contains("tmp/"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_written_again_while_the_keeper_is_paused_is_spared() {
+    let points = tempfile::tempdir().unwrap();
+    let cluster = keelhaul_testkit::Cluster::builder().gateways(1).storage(3);
+    let cluster = cluster.env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap()).start();
+    let (farm, hold) = (Farm::on(cluster, |_| {}).await, points.path().join("ExpiryListed"));
+    for name in ["tmp/again", "tmp/once"] {
+        farm.put(name, &"old".into()).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(10)).await; // Until both are too old.
+    std::fs::write(&hold, "").unwrap();
+    farm.admin(&["expire", "kh://farm/tmp/", "--after=1ms"]);
+    until("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    farm.put("tmp/again", &"new".into()).await;
+    farm.admin(&["expire", "kh://farm/tmp/", "--never"]);
+    let passes = || crate::passes(&farm.cluster, "expiry_rules");
+    let before = passes();
+    std::fs::remove_file(hold).unwrap();
+    until("the pass has ended", async || passes() > before).await;
+    assert_eq!(farm.read("tmp/once").await, Err(ErrorKind::NotFound));
+    farm.assert_holds("tmp/again", b"new").await;
+}
