@@ -66,6 +66,12 @@ impl Catalog {
         Ok(self.0.follower.latest.borrow().clone())
     }
 
+    /// Whether the root shard holds a map just now.
+    pub async fn has_map(&self) -> Result<bool> {
+        let key = Space::Single.key(EPOCH);
+        self.transact(Place::Root, &mut self.patience(), |view| Ok(view.has(&key))).await
+    }
+
     /// Makes `map` the cluster's first, unless it has one, and returns the map in force.
     ///
     /// Missing stripes, shards and ranges are filled in. After a crash, the next call finishes

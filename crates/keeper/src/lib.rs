@@ -9,6 +9,7 @@
 //!
 //! | It does this | which is safe because |
 //! |---|---|
+//! | makes the first map | every storage node has said that it never served under another |
 //! | changes the map | the change is a compare-and-swap |
 //! | copies a chunk | chunks never change, and a surplus copy is swept up later |
 //! | deletes a chunk | the catalog has proved that nothing can ever name it again |
@@ -18,6 +19,7 @@
 mod compare;
 mod config;
 mod fleet;
+mod founding;
 mod jobs;
 mod metrics;
 mod placement;
@@ -88,9 +90,8 @@ async fn serve(
     shutdown: Shutdown,
 ) -> Result<(), Error> {
     let listener = node.listen()?;
-    let Some(maps) = shutdown.run_until_cancelled(establish_map(&config, &catalog)).await else {
-        return Ok(());
-    };
+    let establishing = founding::establish_map(&config, &node, &catalog);
+    let Some(maps) = shutdown.run_until_cancelled(establishing).await else { return Ok(()) };
     let maps = maps?;
     let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
     node.register(|registry| catalog.register(registry));
@@ -104,23 +105,6 @@ async fn serve(
         keeper.node.set_ready(false);
     });
     Ok(())
-}
-
-/// Makes the cluster's first map unless it has one, waiting for the catalog as long as it takes.
-async fn establish_map(
-    config: &Config,
-    catalog: &Catalog,
-) -> Result<watch::Receiver<Arc<ClusterMap>>, Error> {
-    let first = placement::first_map(&config.node.cluster_id, &config.roster)?;
-    loop {
-        match catalog.create_map(first.clone()).await {
-            Ok(map) if map.cluster_id == first.cluster_id => return Ok(catalog.watch_map().await),
-            Ok(map) => return Err(Error::WrongCluster(map.cluster_id.clone())),
-            Err(error @ keelhaul_catalog::Error::Invalid(_)) => return Err(error.into()),
-            Err(error) => tracing::warn!(%error, "waiting for the catalog"),
-        }
-        tokio::time::sleep(Duration::from_millis(250)).await;
-    }
 }
 
 /// What the jobs and the report work with.

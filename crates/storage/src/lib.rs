@@ -134,6 +134,10 @@ impl Storage {
             let mut maps = maps.await;
             loop {
                 service.learn(Arc::clone(&maps.borrow_and_update()));
+                // A disk that cannot take the mark may still be read.
+                if let Err(error) = store.mark_served().await {
+                    tracing::warn!(%error, "cannot record that this disk has served");
+                }
                 node.set_ready(!shutdown.is_cancelled());
                 if maps.changed().await.is_err() {
                     break;

@@ -1,6 +1,7 @@
 //! The keeper, on real clusters.
 
 mod collection;
+mod founding;
 mod harness;
 mod repair;
 mod report;

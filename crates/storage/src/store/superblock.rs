@@ -33,6 +33,9 @@ pub(super) struct Superblock {
     /// For each fenced group, the earliest epoch at which it may be sealed into.
     #[prost(btree_map = "uint32, uint64", tag = "4")]
     pub(super) fences: BTreeMap<u32, u64>,
+    /// The node has read a cluster map, so a catalog that has none is not new, but lost.
+    #[prost(bool, tag = "5")]
+    pub(super) has_served: bool,
 }
 
 impl Superblock {

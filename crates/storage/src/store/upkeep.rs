@@ -14,7 +14,7 @@ use super::heap::Slot;
 use super::index::Sealed;
 use super::read::mismatch;
 use super::record::{self, Head};
-use super::{Core, Error, Store, segment};
+use super::{Core, Error, Store, Superblock, segment};
 
 const MAX_DAMAGE_LISTED: usize = 1000;
 
@@ -47,6 +47,7 @@ impl Store {
         };
         NodeStatus {
             disk_id: core.disk_id,
+            has_served: core.superblock.lock().has_served,
             map_epoch: core.epochs.map_epoch().unwrap_or(0),
             capacity_bytes: core.space.limit(),
             used_bytes: core.space.used(),
@@ -116,6 +117,14 @@ impl Store {
         self.blocking(move |core| core.fence(&fences)).await
     }
 
+    /// Durably records that this disk has served under a cluster map.
+    pub(crate) async fn mark_served(&self) -> Result<(), Error> {
+        if self.core.superblock.lock().has_served {
+            return Ok(());
+        }
+        self.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
+    }
+
     /// Durably deletes those of the chunks that are here.
     pub(crate) async fn remove(&self, group: u32, keys: Vec<Key>) -> Result<(), Error> {
         self.blocking(move |core| core.remove(group, &keys)).await
@@ -171,13 +180,19 @@ impl Core {
 
     fn fence(&self, fences: &BTreeMap<u32, u64>) -> Result<(), Error> {
         self.epochs.shut_out(fences);
+        self.edit_superblock(|next| {
+            for (&group, &epoch) in fences {
+                let fence = next.fences.entry(group).or_default();
+                *fence = epoch.max(*fence);
+            }
+        })
+    }
+
+    fn edit_superblock(&self, edit: impl FnOnce(&mut Superblock)) -> Result<(), Error> {
         let _alone = self.alone()?;
         let current = self.superblock.lock().clone();
         let mut next = current.clone();
-        for (&group, &epoch) in fences {
-            let fence = next.fences.entry(group).or_default();
-            *fence = epoch.max(*fence);
-        }
+        edit(&mut next);
         if next != current {
             self.noting_failure(next.save(&*self.files.disk))?;
             *self.superblock.lock() = next;

@@ -1,0 +1,93 @@
+//! Makes a cluster's first map, and never a second.
+//!
+//! A root shard with no map is either new or lost, and cannot tell which. A new map in a lost one
+//! would make every object "not found", and every chunk an orphan for the sweep to delete. The
+//! storage nodes can tell, so all of them are asked. Until there is a map, requests fail as
+//! unavailable and no job runs.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelhaul_catalog::Catalog;
+use keelhaul_model::chunk::{NodeStatus, Status};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_node::Node;
+use tokio::sync::watch;
+
+use crate::fleet::Fleet;
+use crate::survey::Survey;
+use crate::{Config, Error, placement};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
+
+/// Why there is no map to work with yet.
+#[derive(Debug, thiserror::Error)]
+enum Obstacle {
+    #[error("waiting for the catalog: {0}")]
+    Catalog(#[from] keelhaul_catalog::Error),
+    #[error("a new cluster needs an answer from every storage node, and {0} gives none: {1}")]
+    Silent(String, keelhaul_model::Error),
+    #[error(
+        "the catalog has no cluster map, but {0} has served under one. Restore the catalog's \
+         data, or, to give up every object, empty the data folders of all nodes"
+    )]
+    CatalogLost(String),
+}
+
+/// Follows the cluster's map, after making it if the cluster is new. It waits as long as it takes.
+pub(crate) async fn establish_map(
+    config: &Config,
+    node: &Node,
+    catalog: &Catalog,
+) -> Result<watch::Receiver<Arc<ClusterMap>>, Error> {
+    let first = Arc::new(placement::first_map(&config.node.cluster_id, &config.roster)?);
+    let (_sender, only_first) = watch::channel(first.clone());
+    let fleet = Fleet::new(node, only_first);
+    let mut explained = Instant::now();
+    loop {
+        match find_or_make(catalog, &fleet, &first).await {
+            Ok(map) if map.cluster_id == first.cluster_id => return Ok(catalog.watch_map().await),
+            Ok(map) => return Err(Error::WrongCluster(map.cluster_id.clone())),
+            Err(Obstacle::Catalog(error @ keelhaul_catalog::Error::Invalid(_))) => {
+                return Err(error.into());
+            }
+            // Not at once: nodes start in any order, and another keeper may just have made the map.
+            Err(obstacle) if explained.elapsed() >= EXPLAIN_EVERY => {
+                tracing::warn!("{obstacle}");
+                explained = Instant::now();
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn find_or_make(
+    catalog: &Catalog,
+    fleet: &Fleet,
+    first: &Arc<ClusterMap>,
+) -> Result<Arc<ClusterMap>, Obstacle> {
+    if catalog.has_map().await? {
+        return Ok(catalog.refresh_map().await?);
+    }
+    check_all_unused(&Survey::take(fleet, first.clone(), &Status::default()).await)?;
+    Ok(catalog.create_map(ClusterMap::clone(first)).await?)
+}
+
+/// Most will not do: whatever emptied the catalog may have emptied the nodes that answer, too.
+fn check_all_unused(survey: &Survey) -> Result<(), Obstacle> {
+    let nodes = &survey.map.storage_nodes;
+    if let Some(used) = nodes.iter().find(|node| survey.status(node.id).is_some_and(is_used)) {
+        return Err(Obstacle::CatalogLost(used.name.clone()));
+    }
+    nodes.iter().try_for_each(|node| match survey.statuses.get(&node.id) {
+        Some(Err(error)) => Err(Obstacle::Silent(node.name.clone(), error.clone())),
+        _ => Ok(()),
+    })
+}
+
+/// The mark alone would miss a disk that failed to record it.
+fn is_used(status: &NodeStatus) -> bool {
+    status.has_served || status.map_epoch > 0 || status.chunks + status.damaged_chunks > 0
+}
