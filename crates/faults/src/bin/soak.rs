@@ -7,6 +7,9 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use keelhaul_faults::{Deck, Kind, Plan, Suite};
 
+const SHARDS: usize = 2;
+const HANDS_BETWEEN_MOVES: usize = 3;
+
 /// Runs a cluster under load and seeded faults, and checks every promise
 #[derive(Parser)]
 struct Args {
@@ -25,6 +28,9 @@ struct Args {
     /// Only these kinds
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     only: Vec<Kind>,
+    /// After every few faults, add a catalog shard or remove it again, so that ranges keep moving
+    #[arg(long)]
+    reshard: bool,
     /// Workloads by name, or recorders by their full path [default: contention,mixed]
     #[arg(long, value_name = "LOAD,...", value_delimiter = ',')]
     load: Vec<String>,
@@ -40,7 +46,7 @@ fn main() -> ExitCode {
     println!("seed {seed}; records are in {}", out.display());
 
     let mut plan = Plan { seed, out: Some(out), round: Duration::from_secs(60), ..Plan::default() };
-    plan.cluster = plan.cluster.catalog_shards(2);
+    plan.cluster = plan.cluster.catalog_shards(SHARDS);
     if !args.load.is_empty() {
         plan.loads = args.load;
     }
@@ -59,10 +65,25 @@ fn main() -> ExitCode {
     let tally = Suite::run(&plan, |suite| {
         let (start, mut deck) = (Instant::now(), Deck::new(suite.lab(), &kinds, seed));
         while start.elapsed() < duration && suite.tally().faults.values().sum::<usize>() < faults {
-            suite.endure(&deck.draw_hand(args.together));
+            for _ in 0..if args.reshard { HANDS_BETWEEN_MOVES } else { 1 } {
+                suite.endure(&deck.draw_hand(args.together));
+            }
+            if args.reshard {
+                reshard(suite);
+            }
         }
     });
     let Some(tally) = tally else { return ExitCode::FAILURE };
     println!("{:?}\nno violation: {tally}", tally.faults);
     ExitCode::SUCCESS
+}
+
+fn reshard(suite: &mut Suite) {
+    let members = suite.lab().names("catalog");
+    // Members are called catalog-SHARD-N.
+    let shards = members.iter().filter_map(|name| name.split('-').nth(1)?.parse::<usize>().ok());
+    match shards.max().filter(|&last| last >= SHARDS) {
+        Some(last) => suite.change(&["remove", &format!("shard-{last}")]),
+        None => suite.change(&["add", "shard"]),
+    }
 }
