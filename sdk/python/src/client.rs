@@ -1,6 +1,7 @@
 //! The pool of connections, and the operations on it.
 
 use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,10 +42,12 @@ impl At {
     }
 }
 
-#[pyclass(module = "keelhaul._native")]
+/// Frozen, since a `&mut self` is held while arguments are read, and that can let other threads run.
+#[pyclass(frozen, module = "keelhaul._native")]
 pub(crate) struct Client {
     config: Config,
-    pool: Local<client::Client>,
+    /// Locked only with the GIL, and never while Python code runs, so no child finds it locked.
+    pool: Mutex<Local<client::Client>>,
 }
 
 #[pymethods]
@@ -61,21 +64,21 @@ impl Client {
         }
         // A child may connect again from another working directory.
         config.ca = std::path::absolute(&config.ca)?;
-        Ok(Self { pool: connect(py, &config)?, config })
+        Ok(Self { pool: Mutex::new(connect(py, &config)?), config })
     }
 
-    fn close(&mut self) {
-        self.pool.close();
+    fn close(&self) {
+        self.lock().close();
     }
 
-    fn put(&mut self, py: Python, at: At, body: PyBackedBytes, how: Options) -> PyResult<Call> {
+    fn put(&self, py: Python, at: At, body: PyBackedBytes, how: Options) -> PyResult<Call> {
         let (client, body) = (self.pool(py)?, Bytes::from_owner(body));
         Call::spawned(py, how.subject(at.url()), async move {
             Ok(convert::written(client.put_parallel(&at.0, &at.1, body, how.for_put()).await?))
         })
     }
 
-    fn put_file(&mut self, py: Python, at: At, path: PathBuf, how: Options) -> PyResult<Call> {
+    fn put_file(&self, py: Python, at: At, path: PathBuf, how: Options) -> PyResult<Call> {
         let client = self.pool(py)?;
         Call::spawned(py, how.subject(at.url()), async move {
             let file = FileSource::open(path).await?;
@@ -85,14 +88,14 @@ impl Client {
         })
     }
 
-    fn upload(&mut self, py: Python, at: At, size: Option<u64>, how: Options) -> PyResult<Upload> {
+    fn upload(&self, py: Python, at: At, size: Option<u64>, how: Options) -> PyResult<Upload> {
         let client = self.pool(py)?;
         Upload::new(py, how.subject(at.url()), || client.upload(&at.0, &at.1, size, how.for_put()))
     }
 
     /// A negative `start` counts from the end.
     fn get(
-        &mut self,
+        &self,
         py: Python,
         at: At,
         start: i64,
@@ -113,7 +116,7 @@ impl Client {
         })
     }
 
-    fn head(&mut self, py: Python, at: At) -> PyResult<Call> {
+    fn head(&self, py: Python, at: At) -> PyResult<Call> {
         let client = self.pool(py)?;
         Call::new(
             py,
@@ -122,13 +125,13 @@ impl Client {
         )
     }
 
-    fn delete(&mut self, py: Python, at: At, how: Options) -> PyResult<Call> {
+    fn delete(&self, py: Python, at: At, how: Options) -> PyResult<Call> {
         let client = self.pool(py)?;
         let options = DeleteOptions { key: how.key(), condition: how.condition() };
         Call::new(py, at.url(), async move { Ok(client.delete(&at.0, &at.1, options).await?) })
     }
 
-    fn copy(&mut self, py: Python, from: At, to: At, how: Options) -> PyResult<Call> {
+    fn copy(&self, py: Python, from: At, to: At, how: Options) -> PyResult<Call> {
         let (client, key, condition) = (self.pool(py)?, how.key(), how.condition());
         let subject = how.subject(format!("{} to {}", from.url(), to.url()));
         let metadata = how.metadata();
@@ -139,7 +142,7 @@ impl Client {
     }
 
     fn list_page(
-        &mut self,
+        &self,
         py: Python,
         at: At,
         delimiter: String,
@@ -157,21 +160,21 @@ impl Client {
         })
     }
 
-    fn create_bucket(&mut self, py: Python, bucket: String) -> PyResult<Call> {
+    fn create_bucket(&self, py: Python, bucket: String) -> PyResult<Call> {
         let client = self.pool(py)?;
         Call::new(py, format!("kh://{bucket}"), async move {
             Ok(client.create_bucket(&bucket).await.map(drop)?)
         })
     }
 
-    fn delete_bucket(&mut self, py: Python, bucket: String) -> PyResult<Call> {
+    fn delete_bucket(&self, py: Python, bucket: String) -> PyResult<Call> {
         let client = self.pool(py)?;
         Call::new(py, format!("kh://{bucket}"), async move {
             client.delete_bucket(&bucket).await.map_err(Failure::from)
         })
     }
 
-    fn list_buckets(&mut self, py: Python) -> PyResult<Call> {
+    fn list_buckets(&self, py: Python) -> PyResult<Call> {
         let client = self.pool(py)?;
         Call::new(py, "kh://".to_owned(), async move {
             let buckets = client.list_buckets().await?;
@@ -182,14 +185,19 @@ impl Client {
 
 impl Client {
     /// The pool, which a forked child makes afresh.
-    fn pool(&mut self, py: Python) -> PyResult<client::Client> {
-        if self.pool.is_closed() {
+    fn pool(&self, py: Python) -> PyResult<client::Client> {
+        let mut pool = self.lock();
+        if pool.is_closed() {
             return Err(crate::process::closed());
         }
-        if self.pool.is_inherited() {
-            self.pool = connect(py, &self.config)?;
+        if pool.is_inherited() {
+            *pool = connect(py, &self.config)?;
         }
-        self.pool.get().cloned()
+        pool.get().cloned()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Local<client::Client>> {
+        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -5,7 +5,7 @@ import multiprocessing
 import os
 import signal
 import threading
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -120,3 +120,16 @@ def test_clients_survive_a_fork_and_streams_stay_with_the_parent(client, bucket)
         assert process.exitcode == 0
         assert not fs.exists(f"{bucket}/shared")
     assert writer.commit().size == MIB
+
+
+def test_a_client_can_be_used_while_another_thread_is_entering_a_call(client, bucket):
+    class Size:
+        """Reading an argument may run Python code, and so let any other thread in."""
+
+        def __index__(self):
+            with ThreadPoolExecutor() as pool:
+                return pool.submit(client.put, bucket, "other", b"abc").result().size
+
+    with client.writer(bucket, "a", size=Size()) as writer:
+        writer.write(b"xyz")
+    assert client.get(bucket, "a") == b"xyz"
