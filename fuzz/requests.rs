@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_catalog::Catalog;
+use keelhaul_model::ErrorKind;
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{CreateBucket, Hello, IdempotencyKey, Put, PutEnd, Request};
-use keelhaul_model::ErrorKind;
 use keelhaul_mux::{Budget, Connection, Credit, Error, Open};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};

@@ -29,5 +29,3 @@ So a backup is the live records, and a restore rewrites them. Adding a constant 
 microseconds does not, and stays below 2^53 for JSON's sake. This is one place where a clock does decide safety. The horizon moves to the present, which refuses
 old retries, but also fences every earlier upload and so would let the sweep act *at once*. Hence the hold on collection, which only an operator lifts. Groups that
 had moved since the backup needed no code: their new holders look like strays, and repair copies before it drops.
-
-Still open: a keeper that is started on a newly made, empty catalog cannot tell that the storage nodes had a life before it. Only the runbook prevents that.
