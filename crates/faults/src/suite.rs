@@ -105,7 +105,7 @@ impl<'a> Suite<'a> {
     /// Runs `faults` under load. Then reads every key back, as it is and again after a power cut
     /// of the whole cluster. Gives `None` if there can be no [`Lab`] here.
     pub fn run(plan: &Plan, faults: impl FnOnce(&mut Suite) + Send) -> Option<Tally> {
-        Lab::run(plan.cluster.clone(), |lab| {
+        Lab::run(plan.cluster.clone().busy(), |lab| {
             let mut suite = Suite::new(lab, plan);
             faults(&mut suite);
             suite.finish()

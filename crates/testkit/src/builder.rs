@@ -8,6 +8,7 @@ use crate::Cluster;
 pub struct Builder {
     pub(crate) arguments: Vec<String>,
     pub(crate) environment: Vec<(String, String)>,
+    pub(crate) is_busy: bool,
 }
 
 impl Builder {
@@ -40,6 +41,11 @@ impl Builder {
     pub fn env(mut self, name: &str, value: &str) -> Self {
         self.environment.push((name.into(), value.into()));
         self
+    }
+
+    /// Its load needs more than a core, so a small machine runs one such cluster at a time.
+    pub fn busy(self) -> Self {
+        Self { is_busy: true, ..self }
     }
 
     /// Starts the cluster, and returns once it serves.

@@ -90,13 +90,13 @@ impl Cluster {
 
     pub(crate) fn up(builder: Builder) -> Self {
         build_catalog();
-        let cluster = Self::empty(builder.environment);
+        let cluster = Self::empty(&builder);
         stdout_of(cluster.control("up").arg("--detach").args(builder.arguments));
         cluster
     }
 
     pub(crate) fn serve(builder: Builder) -> Self {
-        let mut cluster = Self::empty(builder.environment);
+        let mut cluster = Self::empty(&builder);
         let log = File::options().create(true).append(true).open(cluster.dir.join("log"));
         let mut command = cluster.command();
         command.arg("serve").arg(&cluster.dir).args(builder.arguments);
@@ -110,8 +110,9 @@ impl Cluster {
         cluster
     }
 
-    fn empty(environment: Vec<(String, String)>) -> Self {
-        let seat = Seat::take();
+    fn empty(builder: &Builder) -> Self {
+        let seat = Seat::take(builder.is_busy);
+        let environment = builder.environment.clone();
         let dir = tempfile::Builder::new().prefix("keelhaul-test-").tempdir();
         let dir = dir.expect("a temporary folder").keep();
         let mut janitor = Command::new("sh");

@@ -15,10 +15,10 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
-    pub(crate) fn take() -> Self {
+    pub(crate) fn take(is_busy: bool) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        // At least two: a light test can then overlap a slow one, even on a laptop.
-        let seats = (cores / CORES_PER_CLUSTER).max(2);
+        // Even a laptop has a second seat, so that a light test can overlap a slow one.
+        let seats = (cores / CORES_PER_CLUSTER).max(if is_busy { 1 } else { 2 });
         loop {
             for seat in 0..seats {
                 let path = keelhaul().with_file_name(format!(".cluster-seat-{seat}"));
