@@ -17,6 +17,10 @@ use crate::link::{Lane, Link, Linker};
 /// Of the 1,024 slots on a bulk link. When the disk is behind, writes would otherwise take them
 /// all, and reads that the cache could serve would wait for the disk too.
 const MAX_BULK_WRITES: usize = 256;
+
+/// Enough to keep a node busy. More would only hold memory while they queued, until every stream's
+/// share was a page or two and each byte cost twice as much to read.
+const MAX_BULK_READS: usize = 48;
 use crate::waits::{Call, Latency};
 
 pub(crate) struct Node {
@@ -32,6 +36,8 @@ pub(crate) struct Node {
     links: [Arc<Link>; 2],
     writes_in_flight: AtomicU32,
     bulk_writes: Semaphore,
+    /// Turns for the bulk reads that will ask this node first.
+    pub(crate) bulk_reads: Arc<Semaphore>,
     bulk_write_us: AtomicU64,
 }
 
@@ -50,6 +56,7 @@ impl Node {
             links: [Lane::Small, Lane::Bulk].map(link),
             writes_in_flight: AtomicU32::new(0),
             bulk_writes: Semaphore::new(MAX_BULK_WRITES),
+            bulk_reads: Arc::new(Semaphore::new(MAX_BULK_READS)),
             bulk_write_us: AtomicU64::new(0),
         }
     }

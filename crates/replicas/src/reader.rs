@@ -1,6 +1,7 @@
 //! Reading a range of an object of any size, a little at a time.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -10,6 +11,7 @@ use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error};
 use keelhaul_mux::{Account, Block, Lease};
+use tokio::sync::{OwnedSemaphorePermit as Turn, Semaphore};
 
 use crate::Replicas;
 use crate::layout::Seeker;
@@ -112,8 +114,20 @@ impl Reader {
     /// is more to read and nothing is promised. Cancel-safe.
     pub async fn fetch(&mut self, max_blocks: u32) -> Result<(), Error> {
         let (start, chunk) = self.seeker.seek(self.asked_to, &self.replicas, &self.account).await?;
-        let lease = self.account.lease(self.blocks_left(start, &chunk).min(max_blocks)).await;
-        self.start_read(start, chunk, lease);
+        let blocks = self.blocks_left(start, &chunk).min(max_blocks);
+        let turn = match self.line(&chunk) {
+            Some(line) => line.acquire_owned().await.ok(),
+            None => None,
+        };
+        match self.account.try_lease(blocks) {
+            Some(lease) => self.start_read(start, chunk, lease, turn),
+            None => {
+                // Memory may be waiting on our client, for whom other streams must not (P5.e).
+                drop(turn);
+                let lease = self.account.lease(blocks).await;
+                self.start_read(start, chunk, lease, None);
+            }
+        }
         Ok(())
     }
 
@@ -121,10 +135,11 @@ impl Reader {
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
+            && let Ok(turn) = self.line(&chunk).map(Semaphore::try_acquire_owned).transpose()
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {
-            self.start_read(start, chunk, lease);
+            self.start_read(start, chunk, lease, turn);
             return true;
         }
         false
@@ -166,7 +181,15 @@ impl Reader {
         ((end - self.asked_to).div_ceil(BLOCK_BYTES) as u32).min(MAX_TRANSFER_BLOCKS)
     }
 
-    fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease) {
+    /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
+    fn line(&self, chunk: &Chunk) -> Option<Arc<Semaphore>> {
+        if self.lane == Lane::Small {
+            return None;
+        }
+        Some(self.replicas.topology().readers(chunk).ok()?.first()?.bulk_reads.clone())
+    }
+
+    fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, turn: Option<Turn>) {
         let (count, within) = (lease.pages(), self.asked_to - start);
         self.promised += count;
         self.asked_to = start + (within + u64::from(count) * BLOCK_BYTES).min(chunk.size.into());
@@ -176,6 +199,7 @@ impl Reader {
         let (replicas, account) = (self.replicas.clone(), self.account.clone());
         let (lane, request_id) = (self.lane, self.request_id);
         self.reads.push_back(Box::pin(async move {
+            let _turn = turn;
             let wanted = Wanted { chunk: &chunk, first_block, lane, request_id };
             let blocks = replicas.read_any(wanted, lease, &account).await?;
             Ok(Fetched { blocks, count, stored_at })
