@@ -96,6 +96,10 @@ func TestP4f_AMemberDoesNotCompareWithADamagedRow(t *testing.T) {
 	leader, victim, _ := s.roles()
 	value := []byte("the value that is compared")
 	s.eventually("it is written", func() bool { return leader.put("guard", value) == nil })
+	// An open commit may hold its own copy of the last page of rows, and would undo the damage.
+	for range 8 {
+		s.eventually("the page is left behind", func() bool { return leader.put("filler", make([]byte, 4096)) == nil })
+	}
 	victim.settle("all is on the disk")
 	victim.flip(string(value), 3)
 
