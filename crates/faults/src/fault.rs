@@ -155,6 +155,12 @@ impl Fault {
         let stops = matches!(self.kind, Kill | Terminate | PowerCut | FullDisk | FailedSync);
         self.kind == Blackout || node == self.node && (stops || self.kind.destroys())
     }
+
+    /// Whether `node` may also die as it starts. Only a catalog member's database does that, when
+    /// it is damaged. After any other fault it would be a bug in recovery.
+    pub(crate) fn may_spoil_start(&self, node: &str) -> bool {
+        self.kind == Kind::FlippedBits && node == self.node && node.starts_with("catalog")
+    }
 }
 
 impl fmt::Display for Fault {

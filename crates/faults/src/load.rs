@@ -124,8 +124,8 @@ fn generator(lab: &Lab, workload: &str) -> Command {
 pub(crate) fn reasons(report: &Value) -> String {
     let classes = report["classes"].as_object().into_iter().flatten();
     let lines = classes.flat_map(|(name, class)| {
-        let reasons = class["reasons"].as_array().into_iter().flatten();
-        reasons.map(move |reason| format!("  {name}: {reason}\n"))
+        let reasons = class["reasons"].as_object().into_iter().flatten();
+        reasons.map(move |(reason, count)| format!("  {name}: {count} x {reason}\n"))
     });
     lines.collect()
 }

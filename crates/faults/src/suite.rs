@@ -154,7 +154,7 @@ impl<'a> Suite<'a> {
         self.lab.network().heal();
 
         let ended = Instant::now();
-        self.recover(|node| faults.iter().any(|fault| fault.may_stop(node)));
+        self.recover(faults);
         self.watch.sample(self.lab);
         if !faults.is_empty() {
             self.note(format!("  back after {:.1?}", ended.elapsed()));
@@ -215,13 +215,18 @@ impl<'a> Suite<'a> {
     }
 
     /// Does what a service manager would, but only for nodes that have reason to be down.
-    fn recover(&self, may_stop: impl Fn(&str) -> bool) {
+    fn recover(&self, faults: &[Fault]) {
         let revive = || {
             let dead = self.lab.nodes().into_iter().filter(|node| node.pid.is_none());
             thread::scope(|scope| {
-                for node in dead {
-                    assert!(may_stop(&node.name), "{} has stopped by itself", node.name);
-                    scope.spawn(move || self.lab.try_start_node(&node.name));
+                for NodeStatus { name, .. } in dead {
+                    let has_reason = faults.iter().any(|fault| fault.may_stop(&name));
+                    assert!(has_reason, "{name} has stopped by itself");
+                    if faults.iter().any(|fault| fault.may_spoil_start(&name)) {
+                        scope.spawn(move || self.lab.try_start_node(&name));
+                    } else {
+                        scope.spawn(move || self.lab.start_node(&name));
+                    }
                 }
             });
         };

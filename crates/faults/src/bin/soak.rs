@@ -25,6 +25,9 @@ struct Args {
     /// Faults at a time. Over 1, calls may fail, and blackouts join in. 0 shows creep best
     #[arg(long, value_name = "N", default_value_t = 1)]
     together: usize,
+    /// Wait for health after every fault, so that no later restart can hide a repair that is stuck
+    #[arg(long)]
+    settle: bool,
     /// Only these kinds
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     only: Vec<Kind>,
@@ -67,6 +70,9 @@ fn main() -> ExitCode {
         while start.elapsed() < duration && suite.tally().faults.values().sum::<usize>() < faults {
             for _ in 0..if args.reshard { HANDS_BETWEEN_MOVES } else { 1 } {
                 suite.endure(&deck.draw_hand(args.together));
+                if args.settle {
+                    suite.lab().wait_healthy();
+                }
             }
             if args.reshard {
                 reshard(suite);
