@@ -75,7 +75,7 @@ impl Destination {
             let Err(error) = self.replicas.seal(terms, seals).await else { return Ok(chunk) };
             tries += 1;
             if tries == MAX_TRIES {
-                return Err(error);
+                return Err(topology.explain(chunk.group, error));
             }
             if error.kind == ErrorKind::StaleEpoch {
                 Box::pin(self.replicas.await_map_after(topology.map.epoch)).await;
@@ -194,7 +194,9 @@ impl OpenChunk {
     /// Drives the appends. Returns whether that has made room for another.
     pub(crate) fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
         self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
-        let progressed = self.copies.drive(&self.destination.replicas, context)?;
+        let replicas = &self.destination.replicas;
+        let explain = |error| replicas.topology().explain(self.chunk.group, error);
+        let progressed = self.copies.drive(replicas, context).map_err(explain)?;
         if progressed && self.copies.in_flight() == 0 {
             self.send_held();
         }
@@ -226,7 +228,7 @@ impl OpenChunk {
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries < MAX_TRIES => {
                     replicas.await_map_after(topology.map.epoch).await;
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(topology.explain(self.chunk.group, error)),
             }
         }
         self.sealed = true;

@@ -9,10 +9,12 @@ use bytes::Bytes;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Block, Credit, Open, Stream};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::health::{Conduct, Health};
 use crate::link::{Lane, Link, Linker};
+use crate::waits::{Call, Latency};
 
 /// Of the 1,024 slots on a bulk link. When the disk is behind, writes would otherwise take them
 /// all, and reads that the cache could serve would wait for the disk too.
@@ -21,7 +23,9 @@ const MAX_BULK_WRITES: usize = 256;
 /// Enough to keep a node busy. More would only hold memory while they queued, until every stream's
 /// share was a page or two and each byte cost twice as much to read.
 const MAX_BULK_READS: usize = 48;
-use crate::waits::{Call, Latency};
+
+/// How long a node counts as full after it has refused a write for lack of room.
+const FULL_FOR: Duration = Duration::from_secs(5);
 
 pub(crate) struct Node {
     pub(crate) id: u32,
@@ -39,6 +43,7 @@ pub(crate) struct Node {
     /// Turns for the bulk reads that will ask this node first.
     pub(crate) bulk_reads: Arc<Semaphore>,
     bulk_write_us: AtomicU64,
+    last_full: Mutex<Option<Instant>>,
 }
 
 impl Node {
@@ -58,6 +63,7 @@ impl Node {
             bulk_writes: Semaphore::new(MAX_BULK_WRITES),
             bulk_reads: Arc::new(Semaphore::new(MAX_BULK_READS)),
             bulk_write_us: AtomicU64::new(0),
+            last_full: Mutex::default(),
         }
     }
 
@@ -77,6 +83,15 @@ impl Node {
     /// How long its bulk writes have taken of late, queueing included.
     pub(crate) fn write_time(&self) -> Duration {
         Duration::from_micros(self.bulk_write_us.load(Relaxed))
+    }
+
+    pub(crate) fn had_no_room(&self) {
+        *self.last_full.lock() = Some(Instant::now());
+        self.writes.failed();
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.last_full.lock().is_some_and(|at| at.elapsed() < FULL_FOR)
     }
 
     fn reachability(&self) -> Health {

@@ -91,7 +91,8 @@ impl Replicas {
         tracing::debug!(%error, "a replica did not accept a write");
         match error.kind {
             ErrorKind::StaleEpoch => self.0.map_doubted.notify_one(),
-            ErrorKind::StorageFull | ErrorKind::Internal => node.writes.failed(),
+            ErrorKind::StorageFull => node.had_no_room(),
+            ErrorKind::Internal => node.writes.failed(),
             // If the link was lost, it is already finding out whether the node is too.
             _ => node.writes.was_late(),
         }

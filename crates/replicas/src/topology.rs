@@ -83,6 +83,19 @@ impl Topology {
         if up.len() >= self.quorum() { up } else { members().collect() }
     }
 
+    /// Why a chunk of this group has failed, given the `error` of the copy that ended its hopes.
+    ///
+    /// `StorageFull` makes a client give up. That is right only if too few members have room, and
+    /// not if one is full while another is away.
+    pub(crate) fn explain(&self, group: u32, error: Error) -> Error {
+        let members = self.group(group).map_or(&[][..], |group| &group.members);
+        let with_room = || self.nodes(members).filter(|node| !node.is_full()).count();
+        if error.kind == ErrorKind::StorageFull && with_room() >= self.quorum() {
+            return Error { kind: ErrorKind::Unavailable, ..error };
+        }
+        error
+    }
+
     /// The nodes that may hold `chunk`, in the order in which to ask them.
     ///
     /// While all are healthy, every gateway asks the same one first, so a hot chunk fills one

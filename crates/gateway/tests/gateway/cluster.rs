@@ -35,7 +35,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) struct Plan {
     /// Every three of them make a group.
     pub(crate) storage_nodes: u32,
-    pub(crate) capacity: Option<Size>,
+    /// Of the first so many storage nodes. The others have no limit.
+    pub(crate) capacities: Vec<Size>,
     pub(crate) memory: Size,
     pub(crate) max_chunk_age: Time,
     pub(crate) replica_lag: Time,
@@ -44,7 +45,13 @@ pub(crate) struct Plan {
 impl Default for Plan {
     fn default() -> Self {
         let (memory, max_chunk_age) = (Size::mib(256), Time::secs(60));
-        Self { storage_nodes: 3, capacity: None, memory, max_chunk_age, replica_lag: Time::secs(2) }
+        Self {
+            storage_nodes: 3,
+            capacities: Vec::new(),
+            memory,
+            max_chunk_age,
+            replica_lag: Time::secs(2),
+        }
     }
 }
 
@@ -79,7 +86,7 @@ impl Cluster {
             let name = format!("storage-{id}");
             let node = provision(Role::Storage, &name);
             let mut config = keelhaul_storage::Config::new(node, dir.path().join(&name));
-            config.capacity = plan.capacity;
+            config.capacity = plan.capacities.get(id as usize).copied();
             let storage = Storage::start(config).await.unwrap();
             let relay = Relay::to(storage.address()).await;
             let address = relay.address.to_string();

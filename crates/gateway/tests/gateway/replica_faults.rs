@@ -88,7 +88,7 @@ async fn p5_e_new_chunks_avoid_a_paused_node_until_it_is_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_e_a_full_cluster_never_says_saved() {
     let (_cluster, peer) =
-        Cluster::start(Plan { capacity: Some(Size::mib(64)), ..Plan::default() }).await;
+        Cluster::start(Plan { capacities: vec![Size::mib(64); 3], ..Plan::default() }).await;
     let body = random_bytes(8 * MIB);
     let mut saved = 0;
     let error = loop {
@@ -103,6 +103,20 @@ async fn p1_e_a_full_cluster_never_says_saved() {
     for name in 0..saved {
         peer.expect(&name.to_string(), &body).await;
     }
+}
+
+/// `StorageFull` would make the client give up, though the dead node may be back in a moment.
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_e_one_full_disk_is_not_a_full_cluster() {
+    let (cluster, peer) =
+        Cluster::start(Plan { capacities: vec![Size::mib(1)], ..Plan::default() }).await;
+    let body = random_bytes(4 * MIB);
+    cluster.relays[1].set(State::Dead);
+    for _ in 0..3 {
+        assert_eq!(peer.put("a", &body).await, Err(ErrorKind::Unavailable));
+    }
+    cluster.relays[1].set(State::Running);
+    eventually("it is saved", async || peer.put("a", &body).await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
