@@ -37,6 +37,9 @@ struct Args {
     /// Workloads by name, or recorders by their full path [default: contention,mixed]
     #[arg(long, value_name = "LOAD,...", value_delimiter = ',')]
     load: Vec<String>,
+    /// Set a config field, such as `keeper.retention=2m`; may be repeated
+    #[arg(long, value_name = "ROLE.FIELD=VALUE")]
+    set: Vec<String>,
     /// Where to leave the records, in a folder named after the seed
     #[arg(long, value_name = "DIR", default_value = "target/soak")]
     out: PathBuf,
@@ -49,7 +52,8 @@ fn main() -> ExitCode {
     println!("seed {seed}; records are in {}", out.display());
 
     let mut plan = Plan { seed, out: Some(out), round: Duration::from_secs(60), ..Plan::default() };
-    plan.cluster = plan.cluster.catalog_shards(SHARDS);
+    let cluster = plan.cluster.catalog_shards(SHARDS);
+    plan.cluster = args.set.iter().fold(cluster, |cluster, setting| cluster.set(setting));
     if !args.load.is_empty() {
         plan.loads = args.load;
     }
