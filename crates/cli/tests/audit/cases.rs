@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_client::{Client, Config, ErrorKind, GetOptions, PutOptions};
-use keelhaul_testkit::{CLIENTS, Cluster, Lab, Loss, PATIENCE};
+use keelhaul_testkit::{CLIENTS, Cluster, Lab, Loss, PATIENCE, wait_until};
 use rand::RngCore;
 use tokio::runtime::Runtime;
 
@@ -66,6 +66,26 @@ fn p1_e_a_write_that_too_few_disks_can_sync_fails_and_one_that_enough_can_is_kep
         lab.lose_disk("storage-2");
         lab.start_all();
         assert!(objects.iter().all(|(name, body)| user.holds(name, body)));
+    });
+}
+
+#[test]
+fn p4_d_a_wrong_clock_does_not_shorten_the_grace_time() {
+    Lab::run(small(1).set("keeper.grace=1h"), |lab| {
+        let (user, first) = (User::of(lab), random_bytes(1000));
+        user.put("name", &first, PATIENCE).unwrap();
+        user.put("name", &random_bytes(1000), PATIENCE).unwrap();
+
+        // A new leader begins with a pass.
+        lab.names("keeper").iter().for_each(|keeper| lab.terminate(keeper));
+        lab.skew_clock("keeper-0", 2 * 3600 * 1000);
+        lab.start_node("keeper-0");
+        let passes = r#"keelhaul_keeper_passes_total{task="collect"}"#;
+        wait_until("it has made one", || lab.metric("keeper-0", passes) > 0.0);
+
+        let pinned = GetOptions { version: Some(1), ..GetOptions::default() };
+        let read = async { user.client.get(BUCKET, "name", pinned).await?.bytes().await };
+        assert_eq!(user.runtime.block_on(read).map_err(|error| error.kind()), Ok(first));
     });
 }
 

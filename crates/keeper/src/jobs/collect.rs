@@ -1,5 +1,6 @@
 //! The jobs that work through the catalog: garbage notes, abandoned checkpoints, and old records.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,25 @@ const NOTES_PER_ROUND: usize = 2048;
 const HURRIED_PROOFS: usize = 512;
 
 /// Deletes the chunks of replaced and deleted versions, and of attempts that lost.
-pub(super) struct Collect;
+#[derive(Default)]
+pub(super) struct Collect {
+    /// Replaced versions, by a hash, since names can be long.
+    waiting: Lingering<u64>,
+    hasher: RandomState,
+}
+
+impl Collect {
+    /// Only a version can have readers to wait for. The time in its note is by a gateway's clock,
+    /// and is trusted only when there are too many to count, or the disks would fill.
+    fn is_due(&mut self, note: &Garbage, grace: Duration) -> bool {
+        let Garbage { owner, since_ms, version: Some(version), .. } = note else { return true };
+        let key = self.hasher.hash_one((owner.bucket_id, &owner.name, version, since_ms));
+        match self.waiting.try_see(key) {
+            Some(waited) => waited >= grace,
+            None => lateness_ms(note, grace).is_some(),
+        }
+    }
+}
 
 impl Job for Collect {
     const NAME: &str = "collect";
@@ -32,19 +51,20 @@ impl Job for Collect {
         let mut failure = None;
         // If the scan fails, what is condemned and not yet deleted waits for the sweep.
         while let Some(notes) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
-            due.extend(notes.into_iter().filter(|note| lateness_ms(note, grace).is_some()));
+            due.extend(notes.into_iter().filter(|note| self.is_due(note, grace)));
             if scan.has_ended() || due.len() >= NOTES_PER_ROUND {
                 // The catalog works on this round while the disks work on the last.
                 let proofs = condemn(keeper, std::mem::take(&mut due), &mut failure);
                 (condemned, ()) = tokio::join!(proofs, delete(keeper, condemned));
             }
         }
+        self.waiting.end_pass();
         delete(keeper, condemned).await;
         failure.map_or(Ok(rest_for(grace)), Err)
     }
 }
 
-/// `None` if it is not yet due. Only a version can have readers to wait for.
+/// By the wall clocks. `None` if it is not yet due.
 fn lateness_ms(note: &Garbage, grace: Duration) -> Option<u64> {
     let wait_ms = if note.version.is_some() { millis(grace) } else { 0 };
     now_ms().checked_sub(note.since_ms.saturating_add(wait_ms))

@@ -40,7 +40,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, audit::Audit { observations: observations.clone() }),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
-        run(keeper, collect::Collect),
+        run(keeper, collect::Collect::default()),
         run(keeper, collect::Expire::default()),
         run(keeper, multipart::Multiparts::default()),
         run(keeper, collect::Purge),
