@@ -72,7 +72,7 @@ impl StorageService {
 async fn send_result(stream: &Stream, result: impl Message) -> Result<(), Error> {
     let mut position = Position { salt: 0, offset: 0 };
     for bytes in result.encode_to_vec().chunks(BLOCK_SIZE) {
-        for mut page in pages_to_send(stream, 1).await? {
+        for mut page in pages_to_send(stream, stream.account(), 1).await? {
             page.extend(bytes);
             stream.send(page.into_block(position.checksum(bytes))).map_err(cancelled)?;
         }

@@ -4,7 +4,7 @@ use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Append, Read};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{Block, Page, Stream};
+use keelhaul_mux::{Account, Block, Page, Stream};
 
 use super::{StorageService, cancelled};
 use crate::store::{Draft, Key, Label, Urgency, block_count};
@@ -27,6 +27,9 @@ impl StorageService {
             return Err(Error::new(ErrorKind::Invalid, "the seal is for another chunk"));
         }
 
+        if urgency == Urgency::Small {
+            stream.expect_small_body();
+        }
         let mut blocks = self.receive(stream).await?;
         if let Some((label, epoch)) = &seal
             && (append.first_block, position) == (0, label.position)
@@ -78,9 +81,13 @@ impl StorageService {
             return Err(ErrorKind::BadRange.into());
         }
 
+        let account = match urgency {
+            Urgency::Small => &stream.small_account(),
+            Urgency::Bulk | Urgency::Background => stream.account(),
+        };
         let mut next = read.first_block;
         while next < end {
-            let pages = pages_to_send(stream, end - next).await?;
+            let pages = pages_to_send(stream, account, end - next).await?;
             let count = pages.len() as u32;
             for (mut page, filled) in self.store.read(read.group, key, next, pages, urgency).await?
             {
@@ -95,7 +102,11 @@ impl StorageService {
 }
 
 /// Waits for between one and `most` pages whose blocks could leave soon.
-pub(super) async fn pages_to_send(stream: &Stream, most: u32) -> Result<Vec<Page>, Error> {
+pub(super) async fn pages_to_send(
+    stream: &Stream,
+    account: &Account,
+    most: u32,
+) -> Result<Vec<Page>, Error> {
     let room = loop {
         match stream.room(0).await.map_err(cancelled)? {
             0 => stream.flushed().await.map_err(cancelled)?,
@@ -104,7 +115,7 @@ pub(super) async fn pages_to_send(stream: &Stream, most: u32) -> Result<Vec<Page
     };
     tokio::select! {
         biased;
-        mut lease = stream.account().lease(most.min(room)) => {
+        mut lease = account.lease(most.min(room)) => {
             Ok(std::iter::from_fn(|| lease.page()).collect())
         }
         error = stream.closed() => Err(cancelled(error)),
