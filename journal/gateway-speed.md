@@ -1,7 +1,7 @@
 # The gateway: wake-ups, threads and overload
 
-At the baseline (`eff39bb`), `farm-mix` cost 27 CPU-seconds a gigabyte, about eight times what its
-TLS should. With too little CPU it did not slow down but collapsed: small operations took seconds,
+At the baseline (`eff39bb`), `farm-mix` cost 27 CPU-seconds a gigabyte, of which TLS was a small part.
+With too little CPU it did not slow down but collapsed: small operations took seconds,
 and fewer bytes were delivered than under a lighter load.
 
 **About the figures.** "The large machine" is an idle 32-core VM, and "the small one" an 8-core VM
@@ -58,15 +58,17 @@ Each of these was found by running `farm-mix` at two to four times its bytes on 
 
 | `farm-mix`, scale 4 | Before | With turns (**kept**) |
 |---|---|---|
-| MB/s | 787, 702, 769 | 1,262, 985 |
-| CPU, s/GB | 7.7, 9.1, 8.2 | 4.5, 6.1 |
-| small get p99, ms | 93, 132, 92 | 51, 95 |
-| small put p99, ms | 217, 233, 134 | **545, 958** |
+| MB/s | 787, 702, 769 | 1,262, 985, 792, 1,026 |
+| CPU, s/GB | 7.7, 9.1, 8.2 | 4.5, 6.1, 7.8, 5.9 |
+| small get p99, ms | 93, 132, 92 | 51, 95, 113, 128 |
+| small put p99, ms | 217, 233, 134 | 545, 958, 238, 287 |
 | at scale 2: least class delivered | 94.3% | 99.5% |
 | at scale 2: small get and put p99, ms | 93, 285 | 44, 77 |
 
-Deep in overload, small puts got worse, and we have not found why. We kept it for the last two rows,
-which are where a farm would run.
+Deep in overload, small puts got worse. We guessed that they were now waiting for the *storage
+nodes'* memory, and gave them the reserve for small requests there too. In three more runs their p99
+was 213 to 236 ms, beside 238 and 287 without, so the guess is unproved. The turns are kept for the
+last two rows, which are where a farm would run.
 
 ## One stream alone
 

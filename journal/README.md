@@ -1,0 +1,54 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and the guesses
+that were wrong. Each describes the code as it was then, and names the commits of the losers.
+
+## The transport
+
+| | |
+|---|---|
+| [Why not HTTP/2 or QUIC](why-not-http2-or-quic.md) | Neither can take credit back, so a stalled stream either freezes its connection or pins memory. |
+| [The credit design](credit.md) | Credit is counted in blocks, each backed by a page. No floor; a reserve for streams that can move. |
+| [Where the specification fell short](specification-gaps.md) | A client written from the text alone found thirteen gaps, none in the credit rules. |
+
+## Storing objects
+
+| | |
+|---|---|
+| [Credit and replication](credit-and-replication.md) | Bounded appends share the client's pages. A late third copy gets a short margin, then is left behind. |
+| [The storage layout](storage-layout.md) | Blocks in order of arrival; segments with a table at the front, and no log to replay. |
+| [The catalog and its receipts](catalog-receipts.md) | A commit is a pure function of the keys that it read, and its receipt lives in the record. |
+| [Multipart uploads](multipart.md) | A part is an ordinary write, and completing moves no bytes. |
+
+## Surviving failures
+
+| | |
+|---|---|
+| [A catalog member with an old disk](catalog-rejoin.md) | It asks both others how far they are, and may not vote until it has caught up. |
+| [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
+| [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
+| [Collection](collection.md) | Fence the upload first, then look for references. No clock decides. |
+| [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
+| [The fault suite](fault-suite.md) | Faults come from outside the processes. The bugs that it found were in the catalog member. |
+
+## Speed
+
+| | |
+|---|---|
+| [The load generator](load-generator.md) | Contents are a pad and a mask, and arrivals have a thread of their own. |
+| [The gateway](gateway-speed.md) | Wake-ups cost more than TLS. Slow uploads are gathered, and work-stealing stays. |
+| [Storage nodes](storage-speed.md) | Direct writes beat buffered ones, and fan-out beat a chain. Bulk has its own threads. |
+| [Tuning the catalog member](catalog-node-tuning.md) | Few threads, and a tie-break that shortens elections. |
+| [Reads in one round trip](catalog-reads.md) | The leader answers, and one follower vouches for its term. |
+| [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |
+| [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. |
+
+## Growing, running and using it
+
+| | |
+|---|---|
+| [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
+| [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
+| [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
+| [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |
+| [The Go client](go-client.md) | Written from the specification, and about as fast as the Rust command line. |
