@@ -146,7 +146,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
 /// Whether the leader is about to move or add groups.
 fn groups_are_due(survey: &Survey) -> bool {
     let standing = |node: &StorageNode| match survey.status(node.id) {
-        _ if node.draining => Standing::Draining,
+        _ if node.draining || node.broken => Standing::Draining,
         Some(status) if status.health() == Health::Good => Standing::Fit,
         _ => Standing::Unfit,
     };

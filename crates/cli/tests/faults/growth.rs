@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use keelhaul_faults::{Plan, Suite};
+use keelhaul_faults::{Kind, Plan, Suite};
 use keelhaul_testkit::{Lab, wait_until};
 
 /// The two steps after `Released` are left for later moves: a waiting gateway takes them.
@@ -101,5 +101,17 @@ fn p1_b_every_member_of_the_root_shard_is_replaced_and_then_everything_restarts(
         let before = lab.nodes();
         suite.change(&["restart"]);
         assert!(before.iter().zip(lab.nodes()).all(|(old, new)| old.pid != new.pid));
+    });
+}
+
+/// The commands here wait for all moves, and none will come to a node whose disk has failed.
+#[test]
+fn a_node_that_a_failing_disk_has_emptied_keeps_no_change_waiting() {
+    Suite::run(&crate::plan(), |suite| {
+        let lab = suite.lab();
+        suite.endure(&[crate::briefly(Kind::FailedSync, "storage-0")]);
+        lab.wait_healthy();
+        lab.wait_status("no change is under way", |it| it["changes"][0].is_null());
+        assert_eq!(chunks_on(lab, "storage-0"), Some(0));
     });
 }

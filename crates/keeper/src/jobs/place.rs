@@ -41,7 +41,12 @@ impl Place {
         placement::begin_moves(map, |id| *standings.get(&id).unwrap_or(&Standing::Silent));
     }
 
-    fn standing(&mut self, node: &StorageNode, seen: &Observation, config: &Config) -> Standing {
+    fn standing(
+        &mut self,
+        node: &mut StorageNode,
+        seen: &Observation,
+        config: &Config,
+    ) -> Standing {
         let patience = config.dead_after.0;
         let Some(status) = seen.survey.status(node.id) else {
             let is_dead = node.down && seen.silences.get(&node.id) >= Some(&patience);
@@ -49,11 +54,11 @@ impl Place {
         };
         let known = self.failing.remove(&node.id).filter(|(run, _)| *run == status.incarnation);
         let since = known.map_or_else(Instant::now, |(_, since)| since);
-        let is_broken = known.is_some() && since.elapsed() >= patience;
-        if is_broken || status.health() == Health::Failing {
+        node.broken = known.is_some() && since.elapsed() >= patience;
+        if node.broken || status.health() == Health::Failing {
             self.failing.insert(node.id, (status.incarnation, since));
         }
-        if is_broken || node.draining {
+        if node.broken || node.draining {
             Standing::Draining
         } else if status.map_epoch > 0 && status.health() == Health::Good {
             Standing::Fit
