@@ -29,3 +29,9 @@ So a backup is the live records, and a restore rewrites them. Adding a constant 
 microseconds does not, and stays below 2^53 for JSON's sake. This is one place where a clock does decide safety. The horizon moves to the present, which refuses
 old retries, but also fences every earlier upload and so would let the sweep act *at once*. Hence the hold on collection, which only an operator lifts. Groups that
 had moved since the backup needed no code: their new holders look like strays, and repair copies before it drops.
+
+## Fuzzing
+
+Each of the thirteen targets ran for at least 10 CPU-minutes, with debug assertions and no sanitizer: from 1 million inputs (two honest peers) and 4.8 million
+(requests to a whole server) up to 274 million (layouts). **None found anything,** so there are no cases to keep. That is weaker evidence than it sounds: the
+request target has no admin token and sends only one short body, and the disk target stops at a segment's table and records, short of a whole recovery.
