@@ -43,14 +43,15 @@ soak: debug
 		$(SEED:%=--seed=%) $(DURATION:%=--duration=%) $(FAULTS:%=--faults=%) $(SOAK)
 
 ## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers.
+## Go gets a count of runs instead, since it can take its own deadline for a failure.
 FUZZ_SECONDS ?= 10
 fuzz: setup
 	scripts/setup fuzz
 	@set -e; for target in $$($(CARGO) fuzz list); do \
 		$(CARGO) fuzz run --sanitizer none --debug-assertions $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -print_final_stats=1; done
-	go -C catalog-node test ./internal/clients -fuzz FuzzRequests -fuzztime $(FUZZ_SECONDS)s
-	go -C catalog-node test ./internal/datadir -fuzz FuzzLabel -fuzztime $(FUZZ_SECONDS)s
+	go -C catalog-node test ./internal/clients -fuzz FuzzRequests -fuzztime $(FUZZ_SECONDS)0000x
+	go -C catalog-node test ./internal/datadir -fuzz FuzzLabel -fuzztime $(FUZZ_SECONDS)0000x
 
 licences: setup
 	scripts/setup deny
