@@ -34,8 +34,11 @@ const MAX_APPENDS: usize = 4;
 /// storage is, the larger its requests are, and an idle stream's blocks still leave at once.
 const WORTH_AN_APPEND: usize = 32;
 
-/// How many groups a whole chunk is offered to, and how many maps a seal is tried under.
+/// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
+
+/// Long enough for a node to finish sealing a chunk.
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
 /// How long a request that nobody waits for is kept up.
 const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
@@ -227,6 +230,10 @@ impl OpenChunk {
                 Ok(()) => break,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries < MAX_TRIES => {
                     replicas.await_map_after(topology.map.epoch).await;
+                }
+                // Repair may be copying this very chunk from a replica that sealed it first.
+                Err(error) if error.kind == ErrorKind::Busy && tries < MAX_TRIES => {
+                    sleep(BUSY_PAUSE).await;
                 }
                 Err(error) => return Err(topology.explain(self.chunk.group, error)),
             }
