@@ -11,7 +11,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import drills, faults, limit, sizes, tables
+from . import drills, faults, limit, sizes, tables, thumbnails
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
 from .processes import Failed, run
@@ -89,6 +89,13 @@ def alone(_: argparse.Namespace, rig: Rig) -> int:
     return 0
 
 
+def copy(options: argparse.Namespace, rig: Rig) -> int:
+    """Times `keelhaul cp -r` of 20,000 thumbnails, and the aws CLI and rclone on Ceph."""
+    for tool, seconds in thumbnails.race(rig, options.tools):
+        print(f"{tool}_s={number(seconds)}", flush=True)
+    return 0
+
+
 def draw(options: argparse.Namespace, _: Rig) -> int:
     """Writes the page's tables and plots from the saved results."""
     from . import plots  # Nothing else needs matplotlib.
@@ -154,6 +161,8 @@ def parser() -> argparse.ArgumentParser:
     command(drill).add_argument("name", choices=drills.DRILLS)
     command(endure).add_argument("--only", nargs="+", choices=faults.SCENARIOS)
     command(alone)
+    tools = list(thumbnails.TOOLS)
+    command(copy).add_argument("--tools", nargs="+", choices=tools, default=tools)
     command(draw, page)
     return top
 

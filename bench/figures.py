@@ -85,10 +85,22 @@ FIGURES = {
 }
 
 
+def digest(trial: dict) -> dict:
+    """What is kept of a run: its figures, each role's busy cores, and its commonest error."""
+    read = {key: figure.read(trial) for key, figure in FIGURES.items()}
+    figures = {key: value for key, value in read.items() if value is not None}
+    figures |= {f"{role}_cpu": per_second(trial, s) for role, s in trial["server_cpu_s"].items()}
+    classes = trial["report"]["classes"].items()
+    errors = [(n, name, why) for name, row in classes for why, n in row["reasons"].items()]
+    if not errors:
+        return {"figures": figures}
+    count, name, why = max(errors)
+    return {"figures": figures, "commonest_error": f"{count} x `{why}` in {name}"}
+
+
 def values(trials: list[dict], key: str) -> list[float]:
     """A figure from each of `trials` that has it."""
-    read = [FIGURES[key].read(trial) for trial in trials if "failure" not in trial]
-    return [value for value in read if value is not None]
+    return [trial["figures"][key] for trial in trials if key in trial.get("figures", {})]
 
 
 def number(value: float) -> str:
@@ -101,6 +113,4 @@ def one_line(trial: dict) -> str:
     prefix = "control_" if trial["control"] else ""
     if "failure" in trial:
         return f"{prefix}failure: {trial['failure']}"
-    pairs = [(key, value) for key in FIGURES for value in values([trial], key)]
-    pairs += [(f"{role}_cpu", per_second(trial, s)) for role, s in trial["server_cpu_s"].items()]
-    return " ".join(f"{prefix}{key}={number(value)}" for key, value in pairs)
+    return " ".join(f"{prefix}{key}={number(value)}" for key, value in trial["figures"].items())

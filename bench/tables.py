@@ -72,12 +72,8 @@ def troubles(trials: list[dict]) -> list[str]:
         run += ", control" if trial["control"] else ""
         if "failure" in trial:
             lines.append(f"- {run}, failed: `{' '.join(trial['failure'].split())[:200]}`")
-            continue
-        classes = trial["report"]["classes"].items()
-        errors = [(n, name, why) for name, row in classes for why, n in row["reasons"].items()]
-        if errors:
-            count, name, why = max(errors)
-            lines.append(f"- {run}: {count} x `{why}` in {name}")
+        elif "commonest_error" in trial:
+            lines.append(f"- {run}: {trial['commonest_error']}")
     return lines
 
 

@@ -37,7 +37,7 @@ class Usage(unittest.TestCase):
 class Tables(unittest.TestCase):
     def test_a_cell_has_the_worst_run_and_a_failure_is_told(self):
         run = {"system": "ceph", "control": False, "round": 1}
-        trials = [run | {"report": {"peak_streams": n, "classes": {}}} for n in (700, 100, 200)]
+        trials = [run | {"figures": {"streams": n}} for n in (700, 100, 200)]
         trials.append(run | {"failure": "out of memory"})
         self.assertEqual(tables.cell(trials, "streams"), "200 (100 to 700)")
         self.assertEqual(tables.cell(trials[3:], "streams"), "failed")

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import usage
+from .figures import digest
 from .plans import Plan
 from .processes import Failed, pinned
 from .systems import SYSTEMS
@@ -44,9 +45,8 @@ def trial(rig: Rig, system: str, plan: Plan, control: bool, show: bool = False) 
         flags = [plan.file, *(plan.control if control else ()), *rig.flags]
         try:
             with SYSTEMS[system].start(setup) as cluster:
-                return (
-                    result | {"version": cluster.version} | load(rig, cluster, flags, folder, show)
-                )
+                measured = load(rig, cluster, flags, folder, show)
+                return result | {"version": cluster.version} | digest(measured)
         except Failed as failure:
             return result | {"failure": str(failure)}
 
@@ -75,7 +75,7 @@ def load(rig: Rig, cluster: Cluster, flags: list, folder: Path, show: bool) -> d
         if not all(map(is_alive, pids)):
             raise Failed(f"a {role} process died")
 
-    report = json.loads(report_file.read_text(), object_hook=without_detail)
+    report = json.loads(report_file.read_text())
     start = report["start_unix_s"]
     cpu = watch.cpu_seconds(start, start + report["duration_s"])
     return {
@@ -103,8 +103,3 @@ def is_alive(pid: int) -> bool:
         return usage.status_bytes(pid, "VmRSS") > 0
     except OSError:
         return False
-
-
-def without_detail(fields: dict) -> dict:
-    """Leaves out the histograms and the seconds, which are most of a report's size."""
-    return {k: v for k, v in fields.items() if not k.endswith("_us") and k != "seconds"}
