@@ -7,6 +7,11 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use keelhaul_faults::{Deck, Kind, Plan, Suite};
 
+/// The disks are pages on the heap, and each mount has a new thread. The C library's allocator keeps
+/// what every one of them has freed, which came to 26 GiB in twenty minutes.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const SHARDS: usize = 2;
 const HANDS_BETWEEN_MOVES: usize = 3;
 
