@@ -93,4 +93,5 @@ ledger cannot see. The two worst:
 
 - Bytes that TCP has sent and not had acknowledged are not charged. On a local network they are few;
   on a long, fast path they can reach the system's limit for a send buffer.
-- Slots cannot be taken back, so few are given on a guess when the budget is full.
+- Slots cannot be taken back, so few are given on a guess when the budget is full. How tenants share
+  them came later, in [trust.md](trust.md).
