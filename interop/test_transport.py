@@ -48,6 +48,16 @@ class Transport(Case):
         connection.sendall(head.encode())
         return connection
 
+    def test_a_form_may_be_cut_anywhere(self):
+        # Wherever a read ends in this, it ends in what may be the start of a boundary.
+        body, form = b"\r" * (4 * MIB), self.s3.generate_presigned_post(self.bucket, "form")
+        part = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
+        fields = "".join(f"{part.format(name)}{it}\r\n" for name, it in form["fields"].items())
+        sent = (fields + part.format("file")).encode() + body + b"\r\n--edge--\r\n"
+        headers = {"Content-Type": "multipart/form-data; boundary=edge"}
+        self.assertEqual(fetch("POST", form["url"], sent, headers), (204, b""))
+        self.assert_holds("form", body)
+
     def test_a_presigned_url_does_what_was_signed_and_no_more(self):
         self.put("secret", b"secret")
         put, get = self.url("a b+é", "PUT"), self.url("a b+é")

@@ -21,6 +21,9 @@ use crate::{Config, body};
 /// Enough for a completion of 10,000 parts, with checksums.
 const MAX_XML_BYTES: usize = 4 << 20;
 
+/// `s3s` refuses a form if a piece of 64 KiB follows one that ends as a boundary might begin.
+const MAX_FORM_PIECE_BYTES: usize = 32 << 10;
+
 pub(crate) struct Edge {
     service: S3Service,
     /// Bytes, for what requests hold beyond their connections' own buffers.
@@ -53,7 +56,8 @@ impl Edge {
         let waits_to_send = request.headers().contains_key(EXPECT);
         let is_empty = request.body().is_end_stream();
         let meter = Arc::new(Meter::new(self.memory.clone()));
-        let mut request = request.map(|body| meter.clone().wrap(body));
+        let max_piece = if method == Method::POST { MAX_FORM_PIECE_BYTES } else { usize::MAX };
+        let mut request = request.map(|body| meter.clone().wrap(body, max_piece));
         request.extensions_mut().insert(meter.clone());
 
         let outcome = match check_digests(&mut request).await {

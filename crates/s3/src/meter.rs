@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use std::{io, iter};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
@@ -51,8 +52,8 @@ impl Meter {
         }
     }
 
-    /// `body`, counted as it is read.
-    pub(crate) fn wrap(self: Arc<Self>, body: Incoming) -> Body {
+    /// `body`, counted as it is read, in pieces of at most `max_piece` bytes.
+    pub(crate) fn wrap(self: Arc<Self>, body: Incoming, max_piece: usize) -> Body {
         if body.is_end_stream() {
             return Body::empty();
         }
@@ -61,11 +62,15 @@ impl Meter {
                 Ok(piece) => Ok(piece.map(|piece| (piece, (meter, body)))),
                 Err(error) => {
                     *meter.failure.lock() = Some(error);
-                    Err(std::io::Error::other("the body was refused"))
+                    Err(io::Error::other("the body was refused"))
                 }
             }
         });
-        Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data)))
+        let divide = move |mut rest: Bytes| {
+            let next = move || (!rest.is_empty()).then(|| rest.split_to(max_piece.min(rest.len())));
+            stream::iter(iter::from_fn(next).map(|it| Ok::<_, io::Error>(Frame::data(it))))
+        };
+        Body::http_body_unsync(StreamBody::new(pieces.map_ok(divide).try_flatten()))
     }
 
     /// Whether all of the body has been read.
