@@ -1,0 +1,20 @@
+# What the first whole runs of the tests found
+
+Each part had passed alone. These failed once all of `.ci/run` was run, on a busy machine and pinned to two cores.
+
+**A form upload failed now and then with "failed to read file stream".** It looked like a flaky test, and was a bug that users would
+have met. When a read ends in a carriage return, `s3s` keeps that byte in case it begins a boundary, and gives up if the next read is
+over 64 KiB. With random bytes that is one read in 256. Forms now reach it in pieces of 32 KiB. A form of nothing but carriage returns
+failed at the first try, and is now a test.
+
+**A catalog member did not notice a flipped bit.** We first took this for a rare race with a commit. It was not rare: in 141 runs of 150
+the file had a good copy of the row again straight after the flip, so there was nothing to notice. The row was in the last page, which
+the open commit rewrites, and of which it evidently had its own copy. The test now writes 32 KiB after the row, and asserts what it did
+before. It then passed 142 runs of 142, each well before the first scrub, so it is the comparison that finds the damage.
+
+**Three fault tests missed their share of answered calls** (96.8% to 98.7%), with no violation and no failed call in the reports. The three
+separate clusters all missed in the same round, while the load average on 32 cores was about 200. A call that is still waiting 10 s after its
+round counts as unanswered, so these tests do need processor time: a run of the suite takes 1.4 cores. We changed no limit. A machine with
+fewer than eight cores now runs one such cluster at a time, and all pass on two. On a starved machine they will still fail.
+
+**Go's fuzzer is given a count of runs.** We did not see it fail, but its source has a race in which its own time limit is reported as an error.
