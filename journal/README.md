@@ -29,7 +29,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
 | [Collection](collection.md) | Fence the upload first, then look for references. No clock decides. |
 | [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
-| [The fault suite](fault-suite.md) | Faults come from outside the processes. The bugs that it found were in the catalog member. |
+| [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
 | [Flaky tests](flaky-tests.md) | One was a bug in form uploads, one damaged nothing, and three need a machine that is not starved. |
 
 ## Speed

@@ -62,23 +62,45 @@ failed sync and a restart it took pages that were only in the cache for durable;
 as a limit. But a member whose place was 256 too high skipped 255 of 305 saved writes, passed every check, and served. The place is
 now saved twice in each commit (`place.go`), and a member whose copies differ is refilled.
 
+**8. A keeper took a lost catalog for a new one** (`acc1d25`). In bug 1 it found the root shard empty and made a new map, under which
+every object is "not found" and every chunk an orphan for the sweep. Three members started with `--create` on the wrong folders would do the same.
+Now a storage node records on its disk that it has served, and a first map needs every node's word that it has not. Counting chunks would miss
+a cluster of empty objects, and a majority would not do, since whatever emptied the catalog may have emptied those nodes too.
+The price is that a new cluster waits for all its storage nodes.
+
+**9. One full disk passed for a full cluster** (`94cc4eb`). A chunk failed with the error of its last copy. If one node was away and another
+full for a second, that was `StorageFull`, which tells a client not to retry. It now takes too few members with room.
+
+**10. A wrong clock cut the grace time short** (`f5cda6e`). A garbage note carries a gateway's time, and the keeper compared that with its own,
+so a download could end in "that version no longer exists" seconds after an overwrite. The keeper now counts how long it has seen the note.
+A new leader counts afresh, which only delays collection. Beyond 500,000 notes it goes by the wall clocks again, or it could not keep up.
+
 Gateways, storage nodes and keepers gave no wrong answer in any run.
 
 ### Not mended
 
-- A gateway whose clock is behind, or a keeper's that is ahead, shortens the grace time, since a garbage note carries the gateway's time.
-  A stalled download then ends in "that version no longer exists". We saw it once, during a skew. It is an error and never a wrong answer.
-- A keeper that finds the root shard empty makes a new map without asking why. Only a bug like the first can lead there.
+- At a start, bbolt makes a map entry for each page that a page's header says it spans. By our reading, a flipped high bit there could use up
+  a machine's memory before the crash that gets the member refilled. No run has shown it.
 
 ## Mistakes in the suite itself
 
-It first waited for `healthy` after every fault. That was slow (30 s after a failed sync, by design) and too kind, since no fault ever
-met a repair in progress. Now only those that destroy data wait. It also failed a run if a node died as it was started; a member with
-flipped bits may now do that, as it would under a service manager, but must still be serving in time.
+Three changes were made to tests after they had been written, and were reviewed by someone who had no part in them.
+
+| Change | Verdict |
+|---|---|
+| `67005fe`: wait for `healthy` only before a fault that destroys data, not after every one | Harsher, since faults now meet repairs in progress, and right, since one bad disk at a time is the promise. But a repair that is stuck could be freed by a later restart, unseen. `--settle` brings the old check back, as a run of its own |
+| `f0c57e4`: a node that a fault may stop may also die as it starts | **Too lax.** It excused a crash in recovery after a plain kill or a power cut, for any role. Only a catalog member with flipped bits has cause, and since `7579b7a` only that is excused. It had hidden no panic: all 31 in 2,005 faults were of that kind |
+| `b81b768`: a Go test stops a member while it flips a bit in its file | As strict. No assertion changed, and a flip that misses fails the test. SIGSTOP is not instant, so the race is narrowed, not closed. Flips under a running member are left to this suite |
+
+The suite also never printed why calls had failed, because it read a map as a list. And its disks live on its heap, which grew to 25 GiB in
+twenty minutes with about 4 GiB on them. We blamed the C library's arenas, and moved to jemalloc. That gives memory back, but the peak was still 20 to 23 GiB, so it is
+at most half of the answer.
 
 ## Figures
 
-All are from debug builds, on 32 cores that other work kept at a load average of 100 to 400. The clusters ran side by side, each with
+### On a busy machine
+
+All figures are from debug builds. These are from 32 cores that other work kept at a load average of 100 to 400. The clusters ran side by side, each with
 2 gateways, 4 storage nodes, 2 shards and 2 keepers, and about 480 calls a second.
 
 | Build | Seeds | At a time | Faults | Calls answered | Outcome |
@@ -89,12 +111,35 @@ All are from debug builds, on 32 cores that other work kept at a load average of
 | `c7b8667`, as it was before a rebase | 31 to 35 | 1 | 261 | 940,569 of 951,921 (98.8%) | No violation, and every read-back passed. **All five missed 99.9%** |
 | The same | 21 | 3 | 66 | 169,006 of 172,564 | No violation |
 
-So the target, 500 faults on one build with no violation and 99.9% answered, **is not yet shown.** The fixed build has had 327.
-
 Of the 11,352 calls that the five runs missed, 11,341 fell in their first three rounds, while the load average was 300 to 400. In the one report that we
 opened, none had failed: they were puts still queued in the generator when the round ended, in a class whose eight streams cannot keep up once
-a put takes over half a second. The later rounds, at a load average of 200 to 300, missed 11 of 523,577 through 156 faults. We take that for a starved
-machine and not for the faults, but have not proved it. `make soak FAULTS=500` on a quiet one would.
+a put takes over half a second. We suspected a starved machine.
+
+### On quiet ones
+
+The same limits, timing and workloads, with a virtual machine of 8 cores and 32 GiB for each run. The seeds that had failed come first.
+
+| Build | Seeds | At a time | Faults | Calls answered | Outcome |
+|---|---|---|---|---|---|
+| `e094ad2` | 31 to 35 | 1 | 2,005 | 3,813,863 of 3,813,876 | No violation. The worst run answered 99.9989% |
+| The same | 21 | 3 | 349 | 465,701 of 465,705 | **Failed** in round 17, with no violation: a member was not back in two minutes |
+| `6d2273d`, with bugs 8 to 10 mended | 11, 31, 34, 35 | 1 | 733 | All 1,405,351 | No violation |
+| The same, with `--settle` | 32 | 1 | 106 | All 294,267 | No violation |
+| The same | 21 | 3 | 405 | All 524,145 | No violation |
+
+So the target, 500 faults on one build with no violation and 99.9% answered, **is shown,** on both builds. Every run that passed ended with its
+read-backs, before and after a power cut of every node.
+
+**The 13 misses** of the first row were bug 9 (10) and bug 10 (3). Eleven are in the histories that we kept, and two we put down to bug 9 from the gateways' logs.
+
+**The failure of seed 21** was of our making: it shared its machine with a second run, and the two suites' heaps filled its memory. For three minutes
+the kernel did little but reclaim pages, and the other run, which had no faults at all, lost 17,986 calls.
+
+**Was it starvation?** Very probably. With no fault, and held to one core of the busy machine, a round answered 95.5%, and 1,221 of its 1,274 misses were
+those same queued puts. But 88 spinning processes on a quiet machine, at a load average over 100, cost no call in two minutes, with faults or without. So the load
+average alone does not explain it, and the build had changed too.
+
+### Other figures
 
 **Wiping in turn.** All four storage nodes and three members, under load, then a power cut: nothing lost. This is in `make test`.
 
@@ -104,5 +149,17 @@ machine and not for the faults, but have not proved it. `make soak FAULTS=500` o
 and 4,106 from 30 s on: 1.28 times three copies, with no need of the 256 MiB a node. That was on tmpfs, with a grace time of 5 s, and the
 machine was too busy to take more than a quarter of the small puts.
 
-**Creep.** Over eleven minutes, gateways and keepers stayed at about 25 and 5 MiB each, storage nodes at 40 to 55, and file descriptors at about 700
-in all. Catalog members grew from 18 to 90 MiB each. Receipts are kept for a day, so that is expected, but no run was long enough to see it level off.
+**Creep.** Seed 31 ran for 31 minutes on `e094ad2`. These are medians over nodes and five minutes, and for p99 over seconds.
+
+| From minute | 5 | 15 | 25 |
+|---|---|---|---|
+| Memory of a gateway, a keeper, a storage node (MiB) | 14, 7, 49 | 15, 7, 48 | 16, 6, 42 |
+| Memory of a catalog member (MiB) | 85 | 132 | 179 |
+| Disk of a storage node, a catalog member (MiB) | 848, 52 | 825, 92 | 921, 138 |
+| Descriptors of a storage node, a catalog member | 53, 46 | 51, 48 | 52, 48 |
+| p99 of a head, a small put (ms) | 8, 24 | 7, 22 | 8, 26 |
+
+Seventeen minutes with no faults, and so no restarts, looked the same. Only catalog members grow, by about 5 MiB of memory a minute. That is the records
+that are kept for `retention`: with one minute in place of a day (`f5cda6e`, on the busy machine), they stayed at 84 to 86 MiB from minute 6 to minute 12.
+But it is no small cost. If it stays linear, a day of this light load takes about 7 GiB in each member of two shards, and we have not run for a day.
+[docs/scale.md](../docs/scale.md) says how to size for it.
