@@ -72,3 +72,20 @@ left the cache, where a window keeps ours short. The fair claim is that sharing 
 (twelve runs: uploads and downloads, stopped by the reader and by the writer). With 7,680 streams
 all stalled, the server's resident and socket memory, 6 MiB when idle, peaked at 190 MiB under a
 256 MiB budget and at 30 MiB under 32 MiB.
+
+## Again, on a Xeon
+
+The EPYC flattered us, so the benchmark was repeated at `bbd5e2a` on a 32-core Xeon, with a cluster
+busy on its other cores. CPU seconds a gigabyte, both ends, as the median and range of three runs:
+
+| | Streams | |
+|---|---|---|
+| tokio and rustls alone | 1 | 0.73 (0.62 to 0.95) |
+| h2, 256 KiB frames | 128 | 0.73 (0.72 to 0.76) |
+| Keelhaul | 1 | 0.71 (0.61 to 0.76) |
+| Keelhaul | 128 | 0.73 (0.65 to 0.73) |
+| Keelhaul through `AsyncRead` and `AsyncWrite` | 128 | 0.95 (0.78 to 1.21) |
+
+Blocks cost what bare TLS does. The copying interface costs 1.3 times that, which misses the aim of
+1.2; the gateway and the storage nodes do not use it. In one run each, the 2 KB p99 was 2.9 ms against
+37, the last stream kept 98% to 103%, and memory peaked at 197 MiB of 256 and 28 of 32.
