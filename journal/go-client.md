@@ -16,7 +16,7 @@ local cluster of release binaries. Two runs, on 32 cores with a load average nea
 
 Read this as "about the same", not as a win. The same case varies by over 2x between runs. The command line's time includes
 starting a process, and in the last row a real pipe, which the Go side does not cross. Uploads wait on three synced copies. And
-`cp` can spread a large file over several connections, which the Go client cannot, so on a quiet network it may fall behind there.
+`cp` can spread a large file over several connections, which the Go client then could not (see below).
 
 CRC-64/NVME is the one thing that would have missed the target. Both checksums of a block together run at 552 MB/s with table
 lookups, which is how `hash/crc64` works, and at 12,200 MB/s with `minio/crc64nvme`'s carry-less multiplication
@@ -36,6 +36,15 @@ leaves the last quarter free. When anybody goes short, a sweep follows within 50
 later fetched again, one whose gateway sits on credit gets RECLAIM, and a `Writer` asks for a checkpoint. The block that an upload is
 filling is outside the budget, on purpose: only the caller can complete it, so enough idle writers could otherwise hold every page
 for ever (P5.g). `Reader` has no `WriteTo`, since a page lent to a blocked `Write` could not be taken back.
+
+## Parts, and gathering
+
+Both came later. `PutParallel` takes an `io.ReaderAt` and a size, where `Put` could have looked for one by itself: a `Put` reads to the
+end of its source, and parts must be laid out in advance, so the two differ on a file that grows. A failure before the completion is
+reported as definite even if a part is in doubt, since no part is visible. Its speed has not been measured.
+
+The Rust client gathers in its transport, and guesses from a stream's pace whether to wait, because its only timer is shared by the
+connection. Here each upload has a goroutine that already keeps unsent blocks, so it just sleeps until the oldest is 1.2 s old.
 
 ## Mistakes
 

@@ -24,5 +24,10 @@ by the gateway and 280 by the client, and no `CREDIT_KEPT`. The gaps were at the
 | T-31 | Nothing promised an opening allowance before the first request, or its renewal, so one round trip for a small upload could not be counted on. Nor was there a hint of how much is "small". | a trace of frames: 16 blocks, before SLOTS, renewed unasked | T-31 |
 | object.proto | Its first line sent the reader to protocol.md for rules that are in operations.md. | | the comment |
 
+Multipart uploads and gathering were added later, by someone who could read the Rust code too, so they test the text less strictly.
+It did not say that the multipart requests need keys (O-15), that parts cannot share one (O-62), what a `limit` of 0 gives (O-63), which bit
+of `parts` is first (O-64), how checksums combine (O-65), which metadata a replay compares (O-66), what size a part should have (O-68), or
+anything of gathering (O-19). It does now.
+
 Left as it is: the `conversations` vectors fix one legal order and one window policy, so a client can replay them only if its test
 steers it. The Go test does, and matches all four byte for byte, except that it sends a PING to draw out a FORFEIT that T-27 lets wait.

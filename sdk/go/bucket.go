@@ -3,7 +3,6 @@ package keelhaul
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"iter"
 	"time"
 
@@ -53,7 +52,7 @@ func (c *Client) Buckets(ctx context.Context) iter.Seq2[BucketInfo, error] {
 				if err := decode(body, page); err != nil || !page.More || len(page.Buckets) > 0 {
 					return err
 				}
-				return fmt.Errorf("%w: an empty page has more after it", ErrCorrupt) // O-51
+				return errEndlessPage // O-51
 			})
 			if err != nil {
 				yield(BucketInfo{}, err)

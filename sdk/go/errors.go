@@ -37,6 +37,8 @@ var (
 	ErrCannotResume = errors.New("the upload's checkpoint is gone, and its source cannot be read again")
 )
 
+var errEndlessPage = fmt.Errorf("%w: an empty page has more after it", ErrCorrupt)
+
 // Code is a gateway's reason for ending a request. Test for one with errors.Is.
 type Code uint16
 
@@ -54,6 +56,7 @@ const (
 	ErrBucketNotFound   Code = 0x0221 // also matches fs.ErrNotExist
 	ErrVersionGone      Code = 0x0222
 	ErrBadRange         Code = 0x0223
+	ErrUploadNotFound   Code = 0x0224
 	ErrConditionFailed  Code = 0x0230
 	ErrKeyReused        Code = 0x0231
 	ErrBucketExists     Code = 0x0232 // also matches fs.ErrExist
@@ -61,6 +64,7 @@ const (
 	ErrKeyExpired       Code = 0x0234
 	ErrSizeMismatch     Code = 0x0240
 	ErrChecksumMismatch Code = 0x0241
+	ErrPartMismatch     Code = 0x0242
 	ErrStorageFull      Code = 0x0250
 )
 
@@ -77,6 +81,7 @@ var codeNames = map[Code]string{
 	ErrBucketNotFound:   "bucket not found",
 	ErrVersionGone:      "that version is gone",
 	ErrBadRange:         "the range selects no bytes",
+	ErrUploadNotFound:   "no such multipart upload is open",
 	ErrConditionFailed:  "condition failed",
 	ErrKeyReused:        "the idempotency key was used for another request",
 	ErrBucketExists:     "the bucket exists",
@@ -84,6 +89,7 @@ var codeNames = map[Code]string{
 	ErrKeyExpired:       "the idempotency key has expired",
 	ErrSizeMismatch:     "size mismatch",
 	ErrChecksumMismatch: "checksum mismatch",
+	ErrPartMismatch:     "the parts are not those that were named",
 	ErrStorageFull:      "storage is full",
 }
 

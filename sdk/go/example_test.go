@@ -64,6 +64,26 @@ func ExampleClient_Create() {
 	// Output: 15
 }
 
+func ExampleMultipart() {
+	ctx, client := connect()
+	defer client.Close()
+
+	upload, err := client.CreateMultipart(ctx, "media", "joined.txt", nil)
+	if err != nil {
+		log.Panic(err)
+	}
+	parts := make([]keelhaul.Part, 2)
+	for i, text := range []string{"any ", "size"} {
+		same := client.Multipart("media", "joined.txt", upload.ID()) // as another process would
+		if parts[i], err = same.PutPart(ctx, i+1, strings.NewReader(text), nil); err != nil {
+			log.Panic(err)
+		}
+	}
+	info, err := upload.Complete(ctx, parts, nil)
+	fmt.Println(info.Size, err)
+	// Output: 8 <nil>
+}
+
 func ExampleClient_List() {
 	ctx, client := connect()
 	defer client.Close()

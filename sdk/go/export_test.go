@@ -1,5 +1,10 @@
 package keelhaul
 
+// PartUnit lets a small body have several parts.
+const PartUnit = 1 << 20
+
+func init() { partUnit = PartUnit }
+
 // Addresses returns where the client's connections lead.
 func (c *Client) Addresses() (addresses []string) {
 	c.pool.mu.Lock()

@@ -11,13 +11,20 @@ import (
 	"keelhaul/sdk/go/internal/pb"
 )
 
-// maxUnsent is how many blocks a Writer may get ahead of the network.
-const maxUnsent = 64
+const (
+	// maxUnsent is how many blocks a Writer may get ahead of the network.
+	maxUnsent = 64
+	// A slow writer's blocks wait until there are gatherBlocks of them, or the oldest has waited for
+	// gatherTime (O-19).
+	gatherBlocks = 8
+	gatherTime   = 1200 * time.Millisecond
+)
 
 type spooled struct {
 	page    *budget.Page
 	length  int
 	through checksum.Prefix
+	pushed  time.Time
 }
 
 // spool is the source behind a Writer. It keeps each block until a checkpoint covers it (O-27).
@@ -34,8 +41,7 @@ type spool struct {
 	taken     int             // how many of them this attempt has had
 	ended     bool
 	discarded bool
-	short     bool // memory is wanted back
-	lastPush  time.Time
+	short     bool   // memory is wanted back
 	asked     uint64 // the checkpoint that this attempt has asked for
 }
 
@@ -57,7 +63,7 @@ func (s *spool) push(page *budget.Page, done <-chan struct{}) bool {
 		s.memory.Release(1)
 		return false
 	}
-	s.blocks, s.lastPush = append(s.blocks, spooled{page, blockSize, s.total}), time.Now()
+	s.blocks = append(s.blocks, spooled{page, blockSize, s.total, time.Now()})
 	signal(s.toUpload)
 	return true
 }
@@ -93,7 +99,7 @@ func (s *spool) end(page *budget.Page, length int) {
 	defer s.mu.Unlock()
 	if length > 0 && !s.discarded {
 		s.total = s.total.Add(page[:length])
-		s.blocks = append(s.blocks, spooled{page, length, s.total})
+		s.blocks = append(s.blocks, spooled{page, length, s.total, time.Now()})
 	}
 	s.ended = true
 	signal(s.toUpload)
@@ -103,7 +109,7 @@ func (s *spool) end(page *budget.Page, length int) {
 func (s *spool) Shed() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.blocks) > 0 && (time.Since(s.lastPush) >= stalledAfter || len(s.blocks) > s.memory.Share()) {
+	if len(s.blocks) > 0 && (time.Since(s.blocks[len(s.blocks)-1].pushed) >= stalledAfter || len(s.blocks) > s.memory.Share()) {
 		s.short = true
 		signal(s.toUpload)
 	}
@@ -131,7 +137,7 @@ func (s *spool) begin(u *upload) (*piece, error) {
 		if s.short {
 			break
 		}
-		if err := s.wait(u, nil); err != nil {
+		if err := s.wait(u, nil, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +161,7 @@ func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 		if signal(s.toCaller); s.short {
 			s.forget(saved.Size)
 		}
-		if err := s.wait(u, nil); err != nil {
+		if err := s.wait(u, nil, nil); err != nil {
 			return err
 		}
 	}
@@ -182,17 +188,33 @@ func (s *spool) next(u *upload) (piece, error) {
 			s.asked = s.blocks[len(s.blocks)-1].through.Size
 			u.stream.SendNote(encode(&pb.CheckpointWanted{Size: s.asked}))
 		}
-		if s.taken < len(s.blocks) || s.ended {
+		var gathered <-chan time.Time
+		if s.ended {
 			return s.take(), nil
+		} else if s.taken < len(s.blocks) {
+			delay := s.holdBack()
+			if delay <= 0 {
+				return s.take(), nil
+			}
+			gathered = time.After(delay)
 		}
 		var overdue <-chan time.Time
 		if s.asked > s.forgotten.Size {
 			overdue = time.After(u.client.config.Timeout)
 		}
-		if err := s.wait(u, overdue); err != nil {
+		if err := s.wait(u, gathered, overdue); err != nil {
 			return piece{}, err
 		}
 	}
+}
+
+// holdBack says how much longer the unsent blocks should wait for company. They do not wait while
+// their memory is wanted, since only a checkpoint that covers them frees it.
+func (s *spool) holdBack() time.Duration {
+	if len(s.blocks)-s.taken >= gatherBlocks || s.short || s.asked > s.position().Size {
+		return 0
+	}
+	return gatherTime - time.Since(s.blocks[s.taken].pushed)
 }
 
 // position describes the body up to the next block to be taken.
@@ -229,8 +251,8 @@ func (s *spool) forget(size uint64) {
 	}
 }
 
-// wait sleeps, without the lock, until there is news from the caller or the gateway.
-func (s *spool) wait(u *upload, overdue <-chan time.Time) error {
+// wait sleeps, without the lock, until there is news from the caller, the gateway or a timer.
+func (s *spool) wait(u *upload, gathered, overdue <-chan time.Time) error {
 	s.mu.Unlock()
 	defer s.mu.Lock()
 	if overdue == nil {
@@ -242,6 +264,8 @@ func (s *spool) wait(u *upload, overdue <-chan time.Time) error {
 	}
 	select {
 	case <-s.toUpload:
+		return nil
+	case <-gathered:
 		return nil
 	case <-changed:
 		_, err := u.stream.Poll()

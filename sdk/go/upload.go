@@ -32,16 +32,7 @@ type PutOptions struct {
 //
 // A body that can seek is read again if an attempt fails. Any other is treated as by Create.
 func (c *Client) Put(ctx context.Context, bucket, name string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
-	if file := newSeekable(body, c.memory); file != nil {
-		defer file.release()
-		return c.newUpload(ctx, bucket, name, options).run(file)
-	}
-	w := c.Create(ctx, bucket, name, options)
-	if _, err := io.Copy(w, body); err != nil {
-		return ObjectInfo{}, w.abort(fmt.Errorf("reading the source: %w", err))
-	}
-	err := w.Close()
-	return w.Info(), err
+	return c.newUpload(ctx, bucket, name, options).from(body)
 }
 
 // PutBytes stores data.
@@ -91,6 +82,20 @@ func (c *Client) newUpload(ctx context.Context, bucket, name string, options *Pu
 	}
 	request := &pb.Request{Operation: &pb.Request_Put{Put: put}}
 	return &upload{operation: c.begin(ctx, "put", bucket, name, request).writing(put.Key), put: put}
+}
+
+// from runs the upload, with whichever kind of source body can be.
+func (u *upload) from(body io.Reader) (ObjectInfo, error) {
+	if file := newSeekable(body, u.client.memory); file != nil {
+		defer file.release()
+		return u.run(file)
+	}
+	w := newWriter(u)
+	if _, err := io.Copy(w, body); err != nil {
+		return ObjectInfo{}, w.abort(fmt.Errorf("reading the source: %w", err))
+	}
+	err := w.Close()
+	return w.Info(), err
 }
 
 func (u *upload) run(body source) (ObjectInfo, error) {

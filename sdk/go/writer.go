@@ -29,9 +29,13 @@ var ErrAborted = errors.New("aborted")
 
 // Create starts an upload. Errors come from Write and Close.
 func (c *Client) Create(ctx context.Context, bucket, name string, options *PutOptions) *Writer {
-	ctx, cancel := context.WithCancelCause(ctx)
-	w := &Writer{spool: newSpool(c.memory), cancel: cancel, done: make(chan struct{})}
-	upload := c.newUpload(ctx, bucket, name, options)
+	return newWriter(c.newUpload(ctx, bucket, name, options))
+}
+
+func newWriter(upload *upload) *Writer {
+	ctx, cancel := context.WithCancelCause(upload.ctx)
+	upload.ctx = ctx
+	w := &Writer{spool: newSpool(upload.client.memory), cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(w.done)
 		defer cancel(nil)

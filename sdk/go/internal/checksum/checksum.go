@@ -29,3 +29,35 @@ type Prefix struct {
 func (p Prefix) Add(data []byte) Prefix {
 	return Prefix{p.Size + uint64(len(data)), crc64nvme.Update(p.Sum, data)}
 }
+
+// Write adds data in place.
+func (p *Prefix) Write(data []byte) (int, error) {
+	*p = p.Add(data)
+	return len(data), nil
+}
+
+// Then is Add for bytes of which only the size and the checksum are at hand (O-65).
+func (p Prefix) Then(next Prefix) Prefix {
+	sum, power := p.Sum, uint64(one>>8) // x^8 moves a checksum past one byte
+	for bytes := next.Size; bytes > 0; bytes >>= 1 {
+		if bytes&1 != 0 {
+			sum = multiply(sum, power)
+		}
+		power = multiply(power, power)
+	}
+	return Prefix{p.Size + next.Size, sum ^ next.Sum}
+}
+
+// one is the polynomial 1. The CRC is reflected, so higher powers of x are lower bits.
+const one = 1 << 63
+
+// multiply works modulo the CRC's polynomial.
+func multiply(a, b uint64) (product uint64) {
+	for ; a != 0; a <<= 1 {
+		if a&one != 0 {
+			product ^= b
+		}
+		b = b>>1 ^ (b&1)*crc64nvme.NVME
+	}
+	return product
+}

@@ -18,6 +18,8 @@ func TestTheVectorsOfO9(t *testing.T) {
 		{Prefix{}.Add(digits).Sum, 0xae8b14860a799888},
 		{Prefix{}.Add(p[:16384]).Sum, 0x3a4cdfef6ad77029},
 		{Prefix{}.Add(p[:16384]).Add(p[16384:]).Sum, 0x692b7c74ceef60fc},
+		{Prefix{16384, 0x3a4cdfef6ad77029}.Then(Prefix{}.Add(p[16384:])).Sum, 0x692b7c74ceef60fc},
+		{Prefix{}.Then(Prefix{}.Add(digits)).Then(Prefix{}).Sum, 0xae8b14860a799888},
 	} {
 		if v.got != v.want {
 			t.Errorf("vector %d: got %x, want %x", i, v.got, v.want)

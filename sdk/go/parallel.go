@@ -1,0 +1,116 @@
+package keelhaul
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelhaul/sdk/go/internal/checksum"
+	"keelhaul/sdk/go/internal/pb"
+)
+
+// partUnit is a whole chunk, so the object is stored as a Put would store it (O-68). Tests lower it.
+var partUnit int64 = 32 << 20
+
+const (
+	// leastParts is the fewest that gain more from the connections than they cost in commits.
+	leastParts    = 4
+	maxObjectSize = 1 << 40 // O-8
+	// partsPerConnection keeps one part flowing while another waits for its commit.
+	partsPerConnection = 2
+)
+
+// PutParallel stores the first size bytes of body, which must not change meanwhile. A large one goes
+// over all the client's connections at once.
+//
+// In every other way it is Put, and either can replay the other. Under the Key of a call that was
+// cut short, it sends only the parts that are missing. Size in the options is ignored.
+func (c *Client) PutParallel(ctx context.Context, bucket, name string, body io.ReaderAt, size int64, options *PutOptions) (ObjectInfo, error) {
+	put := *orDefault(options)
+	put.Size = &size
+	if leastParts*partUnit <= size && size <= maxObjectSize && c.config.Connections > 1 {
+		info, err := c.putInParts(ctx, bucket, name, body, &put)
+		// The upload has expired, or another process has the same key. A Put settles either.
+		if err != errPutInstead && !errors.Is(err, ErrUploadNotFound) && !errors.Is(err, ErrPartMismatch) {
+			return info, err
+		}
+	}
+	return c.Put(ctx, bucket, name, io.NewSectionReader(body, 0, size), &put)
+}
+
+var errPutInstead = errors.New("the key has a result or a checkpoint already")
+
+func (c *Client) putInParts(ctx context.Context, bucket, name string, body io.ReaderAt, options *PutOptions) (ObjectInfo, error) {
+	create := &pb.CreateMultipart{Bucket: bucket, Name: name, Key: options.Key.wire(), ForPut: true}
+	// Only the completion can write the object, so until then no outcome is in doubt.
+	failed := func(err error) (ObjectInfo, error) {
+		if step, ok := err.(*Error); ok {
+			err = step.Err
+		}
+		return ObjectInfo{}, &Error{Op: "put", Bucket: bucket, Name: name, Key: keyFrom(create.Key), Err: err}
+	}
+	upload, err := c.createMultipart(ctx, create)
+	if err != nil {
+		return failed(err)
+	}
+	if len(upload.id) == 0 { // O-68
+		return ObjectInfo{}, errPutInstead
+	}
+	parts, err := upload.sendParts(ctx, body, *options.Size, options.Key.ID != "")
+	if err != nil {
+		return failed(err)
+	}
+	info, err := upload.Complete(ctx, parts, &CompleteOptions{If: options.If, Key: keyFrom(create.Key), Metadata: &options.Metadata})
+	if errors.Is(err, ErrConditionFailed) {
+		_ = upload.Abort(ctx, nil) // or else it expires within minutes
+	}
+	return info, err
+}
+
+// sendParts sends all of body; with resume, only the parts that are not saved as they now are.
+func (m *Multipart) sendParts(ctx context.Context, body io.ReaderAt, size int64, resume bool) ([]Part, error) {
+	partSize := divideUp(size, MaxParts*partUnit) * partUnit
+	parts := make([]Part, divideUp(size, partSize))
+	if resume {
+		for part, err := range m.Parts(ctx) {
+			if err != nil {
+				return nil, err
+			}
+			if 1 <= part.Number && part.Number <= len(parts) {
+				parts[part.Number-1] = part
+			}
+		}
+	}
+	senders, ctx := errgroup.WithContext(ctx)
+	senders.SetLimit(partsPerConnection * m.client.config.Connections)
+	for i := range parts {
+		senders.Go(func() (err error) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			start := int64(i) * partSize
+			parts[i], err = m.sendPart(ctx, i+1, io.NewSectionReader(body, start, min(partSize, size-start)), parts[i])
+			return err
+		})
+	}
+	return parts, senders.Wait()
+}
+
+func (m *Multipart) sendPart(ctx context.Context, number int, body *io.SectionReader, saved Part) (Part, error) {
+	size := body.Size()
+	if saved.Size == size {
+		var local checksum.Prefix
+		if _, err := io.Copy(&local, io.NewSectionReader(body, 0, size)); err != nil {
+			return Part{}, fmt.Errorf("reading the source: %w", err)
+		}
+		if local == (checksum.Prefix{Size: uint64(size), Sum: saved.Checksum}) {
+			return saved, nil
+		}
+	}
+	return m.PutPart(ctx, number, body, &PartOptions{Size: &size})
+}
+
+func divideUp(n, by int64) int64 { return (n + by - 1) / by }
