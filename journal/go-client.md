@@ -52,6 +52,9 @@ connection. Here each upload has a goroutine that already keeps unsent blocks, s
   given up at the second at once. Time spent on the caller's source no longer counts, and bytes never sent before are progress.
 - `context.AfterFunc` cancels a stream from another goroutine, a moment late. `cancel(); w.Close()` could have sent END first, and
   committed. The context is now checked before END.
+- A stream kept the empty tail of the slice of blocks that it had sent, and so their pages, which the budget had already counted as free.
+  Gathering made those slices longer, and the test of 127 stalled uploads went over its limit under the race detector. The heap there
+  grew by 7.3 to 8.2 MB before the fix, and 4.2 to 5.4 after, with a budget of 4.2.
 - Two traps of `io`: a lost connection is often `io.EOF`, which must not reach `errors.Is` in a download; and `io.ReadFull` reports a
   short last block with the same error that a truncated source returns, which would commit half a body.
 

@@ -186,6 +186,7 @@ func (s *Stream) addBlock(out *batch) {
 	s.outbox = s.outbox[1:]
 	s.send.spent++
 	if len(s.outbox) == 0 {
+		s.outbox = nil // an empty slice would keep the blocks' pages from the collector
 		s.addEnd(out)
 		signal(s.changed)
 	}
