@@ -30,7 +30,7 @@ use std::sync::Arc;
 use keelhaul_catalog::Catalog;
 use keelhaul_mux::Server;
 use keelhaul_node::token::Verifier;
-use keelhaul_node::{Node, Role, Shutdown};
+use keelhaul_node::{Node, Shutdown};
 use keelhaul_replicas::Replicas;
 
 pub use config::Config;
@@ -60,22 +60,7 @@ pub enum Error {
 }
 
 /// Runs a gateway until `shutdown`, and then lets its streams drain.
-pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    if config.catalog.endpoints.is_empty() {
-        return Err(Error::Config("catalog.endpoints is empty"));
-    }
-    let node = Node::start(&config.node, Role::Gateway).await?;
-    let catalog = Catalog::etcd(config.catalog.endpoints.clone(), &node.client_tls());
-    serve(config, node, catalog, shutdown).await
-}
-
-/// Like [`run`], on a catalog that is already open.
-pub async fn run_on(config: Config, catalog: Catalog, shutdown: Shutdown) -> Result<(), Error> {
-    let node = Node::start(&config.node, Role::Gateway).await?;
-    serve(config, node, catalog, shutdown).await
-}
-
-async fn serve(
+pub async fn run(
     config: Config,
     node: Node,
     catalog: Catalog,

@@ -37,7 +37,7 @@ use std::time::{Duration, SystemTime};
 pub use config::Config;
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_node::{Node, Role, Shutdown};
+use keelhaul_node::{Node, Shutdown};
 pub use roster::{Roster, Storage};
 use tokio::sync::{Mutex, watch};
 
@@ -70,20 +70,8 @@ pub enum Error {
     Storage(#[from] keelhaul_model::Error),
 }
 
-/// Runs a cluster's keeper until `shutdown`.
-pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let node = Node::start(&config.node, Role::Keeper).await?;
-    let catalog = Catalog::etcd(config.catalog.endpoints.clone(), &node.client_tls());
-    serve(config, node, catalog, shutdown).await
-}
-
-/// Like [`run`], on a catalog that is open already.
-pub async fn run_on(config: Config, catalog: Catalog, shutdown: Shutdown) -> Result<(), Error> {
-    let node = Node::start(&config.node, Role::Keeper).await?;
-    serve(config, node, catalog, shutdown).await
-}
-
-async fn serve(
+/// Runs a keeper until `shutdown`.
+pub async fn run(
     config: Config,
     node: Node,
     catalog: Catalog,

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use keelhaul_catalog::Catalog;
 use keelhaul_node::process::shutdown_on_signal;
-use keelhaul_node::{Role, Shutdown, config};
+use keelhaul_node::{Node, Role, Shutdown, config};
 use serde::de::DeserializeOwned;
 
 use crate::deploy::{self, Setting};
@@ -31,7 +31,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let data_dir = cluster.claim()?;
     std::fs::create_dir_all(&data_dir)?;
     let gateway: keelhaul_gateway::Config = load(&cluster, Role::Gateway)?;
-    let (storage, keeper) = (load(&cluster, Role::Storage)?, load(&cluster, Role::Keeper)?);
+    let storage: keelhaul_storage::Config = load(&cluster, Role::Storage)?;
+    let keeper: keelhaul_keeper::Config = load(&cluster, Role::Keeper)?;
     tracing::warn!(
         "this server keeps one copy of each object, and does not survive losing its disk; \
          `keelhaul cluster up` and `keelhaul generate` make clusters that keep three"
@@ -43,7 +44,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         let (shutdown, drained) = (shutdown_on_signal()?, Shutdown::new());
         tokio::try_join!(
             async {
-                keelhaul_gateway::run_on(gateway, catalog.clone(), shutdown.clone()).await?;
+                let node = Node::start(&gateway.node, Role::Gateway).await?;
+                keelhaul_gateway::run(gateway, node, catalog.clone(), shutdown.clone()).await?;
                 // Not before, since the gateway needs storage in order to drain.
                 drained.cancel();
                 anyhow::Ok(())
@@ -51,7 +53,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             async {
                 Ok(keelhaul_storage::run_on(storage, catalog.clone(), drained.clone()).await?)
             },
-            async { Ok(keelhaul_keeper::run_on(keeper, catalog.clone(), shutdown.clone()).await?) },
+            async {
+                let node = Node::start(&keeper.node, Role::Keeper).await?;
+                Ok(keelhaul_keeper::run(keeper, node, catalog.clone(), shutdown.clone()).await?)
+            },
         )?;
         Ok(())
     })

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use keelhaul_catalog::Catalog;
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
@@ -30,7 +31,10 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
         Verifier::load(&config.token_keys)?;
         return check(config.node, &config.catalog, Role::Gateway);
     }
-    run(config.node.threads, |shutdown| keelhaul_gateway::run(config, shutdown))
+    run(config.node.threads, async |shutdown| {
+        let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
+        Ok(keelhaul_gateway::run(config, node, catalog, shutdown).await?)
+    })
 }
 
 pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
@@ -38,7 +42,7 @@ pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
     if args.check {
         return check(config.node, &config.catalog, Role::Storage);
     }
-    run(config.node.threads, |shutdown| keelhaul_storage::run(config, shutdown))
+    run(config.node.threads, async |shutdown| Ok(keelhaul_storage::run(config, shutdown).await?))
 }
 
 pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
@@ -46,19 +50,36 @@ pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
     if args.check {
         return check(config.node, &config.catalog, Role::Keeper);
     }
-    run(config.node.threads, |shutdown| keelhaul_keeper::run(config, shutdown))
+    run(config.node.threads, async |shutdown| {
+        let (node, catalog) = start(&config.node, &config.catalog, Role::Keeper).await?;
+        Ok(keelhaul_keeper::run(config, node, catalog, shutdown).await?)
+    })
 }
 
 /// Takes the first steps of a start, but binds no port and touches no data: the node may be running.
 fn check(node: Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<()> {
-    ensure!(!catalog.endpoints.is_empty(), "catalog.endpoints is empty");
     let node = Config { metrics: None, ..node };
-    runtime::block_on(Some(1), async { Ok(Node::start(&node, role).await.map(drop)?) })
+    runtime::block_on(Some(1), async { start_node(&node, catalog, role).await.map(drop) })
 }
 
-fn run<E: Into<anyhow::Error>>(
+async fn start(
+    node: &Config,
+    catalog: &CatalogConfig,
+    role: Role,
+) -> anyhow::Result<(Node, Catalog)> {
+    let node = start_node(node, catalog, role).await?;
+    let catalog = Catalog::etcd(catalog.endpoints.clone(), &node.client_tls());
+    Ok((node, catalog))
+}
+
+async fn start_node(node: &Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<Node> {
+    ensure!(!catalog.endpoints.is_empty(), "catalog.endpoints is empty");
+    Ok(Node::start(node, role).await?)
+}
+
+fn run(
     threads: Option<usize>,
-    serve: impl AsyncFnOnce(Shutdown) -> Result<(), E>,
+    serve: impl AsyncFnOnce(Shutdown) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    runtime::block_on(threads, async { serve(shutdown_on_signal()?).await.map_err(Into::into) })
+    runtime::block_on(threads, async { serve(shutdown_on_signal()?).await })
 }

@@ -114,7 +114,8 @@ impl Cluster {
         (config.node.memory, config.node.metrics) = (Some(plan.memory), Some(metrics));
         (config.max_chunk_age, config.replica_lag) = (plan.max_chunk_age, plan.replica_lag);
         let shutdown = Shutdown::new();
-        tokio::spawn(keelhaul_gateway::run_on(config, catalog.clone(), shutdown.clone()));
+        let node = Node::start(&config.node, Role::Gateway).await.unwrap();
+        tokio::spawn(keelhaul_gateway::run(config, node, catalog.clone(), shutdown.clone()));
         eventually("the gateway listens", async || TcpStream::connect(gateway).await.is_ok()).await;
 
         let inspector =
