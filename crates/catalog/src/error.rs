@@ -62,7 +62,7 @@ pub enum Error {
 
 impl Error {
     /// Whether the call may have taken effect.
-    pub fn is_unknown(&self) -> bool {
+    pub(crate) fn is_unknown(&self) -> bool {
         matches!(self, Self::Unknown(_))
     }
 }

@@ -192,7 +192,7 @@ impl<'a> Suite<'a> {
     }
 
     /// Makes sure that the load is running, and will be for so long.
-    pub fn keep_loaded_for(&mut self, time: Duration) {
+    fn keep_loaded_for(&mut self, time: Duration) {
         if self.round.as_ref().is_some_and(|round| Instant::now() + time < round.ends) {
             return;
         }
