@@ -1,5 +1,6 @@
 //! The long run of the fault suite, behind `make soak`.
 
+use std::collections::BTreeMap;
 use std::path::{self, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use keelhaul_faults::{Deck, Kind, Plan, Suite};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SHARDS: usize = 2;
+const HANDS_BETWEEN_CHANGES: usize = 10;
 const HANDS_BETWEEN_MOVES: usize = 3;
 
 /// Runs a cluster under load and seeded faults, and checks every promise
@@ -36,9 +38,12 @@ struct Args {
     /// Only these kinds
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     only: Vec<Kind>,
-    /// After every few faults, add a catalog shard or remove it again, so that ranges keep moving
+    /// Grow and shrink only by a catalog shard, and more often, so that ranges keep moving
     #[arg(long)]
     reshard: bool,
+    /// Do not grow or shrink. --together=0 implies it
+    #[arg(long, conflicts_with = "reshard")]
+    fixed: bool,
     /// Workloads by name, or recorders by their full path [default: contention,mixed]
     #[arg(long, value_name = "LOAD,...", value_delimiter = ',')]
     load: Vec<String>,
@@ -74,17 +79,25 @@ fn main() -> ExitCode {
     let usual = if args.faults.is_some() { Duration::MAX } else { Duration::from_secs(600) };
     let (duration, faults) = (args.duration.unwrap_or(usual), args.faults.unwrap_or(usize::MAX));
 
+    let (hands_between, parts) = match args.reshard {
+        true => (HANDS_BETWEEN_MOVES, &["shard"][..]),
+        false if args.fixed || args.together == 0 => (usize::MAX, &[][..]),
+        false => (HANDS_BETWEEN_CHANGES, &["storage", "gateway", "shard"][..]),
+    };
+
     let tally = Suite::run(&plan, |suite| {
         let (start, mut deck) = (Instant::now(), Deck::new(suite.lab(), &kinds, seed));
+        let (mut hands, mut parts, mut extras) = (0, parts.iter().cycle(), Extras::default());
         while start.elapsed() < duration && suite.tally().faults.values().sum::<usize>() < faults {
-            for _ in 0..if args.reshard { HANDS_BETWEEN_MOVES } else { 1 } {
-                suite.endure(&deck.draw_hand(args.together));
-                if args.settle {
-                    suite.lab().wait_healthy();
-                }
+            suite.endure(&deck.draw_hand(args.together));
+            if args.settle {
+                suite.lab().wait_healthy();
             }
-            if args.reshard {
-                reshard(suite);
+            hands += 1;
+            if hands % hands_between == 0
+                && let Some(part) = parts.next()
+            {
+                extras.add_or_remove(suite, part);
             }
         }
     });
@@ -93,12 +106,23 @@ fn main() -> ExitCode {
     ExitCode::SUCCESS
 }
 
-fn reshard(suite: &mut Suite) {
-    let members = suite.lab().names("catalog");
-    // Members are called catalog-SHARD-N.
-    let shards = members.iter().filter_map(|name| name.split('-').nth(1)?.parse::<usize>().ok());
-    match shards.max().filter(|&last| last >= SHARDS) {
-        Some(last) => suite.change(&["remove", &format!("shard-{last}")]),
-        None => suite.change(&["add", "shard"]),
+/// What has been added to the cluster, by its kind. Only these are ever removed, because the lab's
+/// disks and links, and so the faults, belong to the nodes that it began with.
+#[derive(Default)]
+struct Extras(BTreeMap<&'static str, String>);
+
+impl Extras {
+    fn add_or_remove(&mut self, suite: &mut Suite, part: &'static str) {
+        if let Some(name) = self.0.remove(part) {
+            return suite.change(&["remove", &name]);
+        }
+        let before = suite.lab().nodes();
+        suite.change(&["add", part]);
+        let mut names = suite.lab().nodes().into_iter().map(|node| node.name);
+        let name =
+            names.find(|name| before.iter().all(|old| old.name != *name)).expect("a new node");
+        // Members are called catalog-SHARD-N.
+        let shard = name.strip_prefix("catalog-").and_then(|rest| rest.split_once('-'));
+        self.0.insert(part, shard.map_or(name.clone(), |(shard, _)| format!("shard-{shard}")));
     }
 }
