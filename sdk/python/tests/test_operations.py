@@ -34,6 +34,21 @@ def either(request, client):
     return client if request.param == "blocking" else Blocking(keelhaul.AsyncClient())
 
 
+def test_the_two_clients_take_the_same_arguments():
+    def arguments(client):
+        methods = {name: it for name, it in vars(client).items() if not name.startswith("_")}
+        return {
+            name: [
+                (it.name, it.kind, it.default)
+                for it in inspect.signature(method).parameters.values()
+            ]
+            for name, method in methods.items()
+            if name != "reader"  # A blocking one can seek, and so has no end.
+        }
+
+    assert arguments(keelhaul.Client) == arguments(keelhaul.AsyncClient)
+
+
 @pytest.mark.parametrize("size", [0, 1, 16383, 16385, 3 * MIB + 1])
 def test_p1_g_bytes_and_files_come_back_exactly(either, bucket, size, tmp_path):
     body = noise(size)
