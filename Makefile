@@ -59,6 +59,7 @@ licences: setup
 
 lint: setup
 	scripts/setup rustfmt clippy
+	scripts/check-layout
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --locked --workspace --no-deps

@@ -49,7 +49,6 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
-| [On separate machines](separate-machines.md) | Three machines in place of 150. CPU was the limit, and no fault gave a wrong answer. |
 | [The first runs on separate machines](separate-machines.md) | Three fortieths of the farm kept its promises through power cuts, and was limited by CPU. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
