@@ -82,7 +82,7 @@ pub(crate) struct Arrival {
     pub(crate) active: bool,
 }
 
-/// The source of a move still has copies of what it gave up.
+/// The source of a move still has copies of what it gave up, or the log of one that was called off.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Leftovers {
     /// The key from which to go on deleting.
@@ -329,7 +329,7 @@ pub(crate) struct Closure {
     pub(crate) closing: u64,
 }
 
-/// The last bucket id, or the epoch of the cluster map.
+/// The last bucket id, the epoch of the cluster map, or that of the last move to a shard.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub(crate) struct Counter {
     #[prost(uint64, tag = "1")]

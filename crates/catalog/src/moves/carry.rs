@@ -16,7 +16,7 @@ use crate::{Catalog, Error, Result};
 pub(super) const PAGE_ROWS: usize = 512;
 const COMMIT_BYTES: usize = 1 << 20;
 
-type Writes = Vec<(Bytes, Option<Bytes>)>;
+pub(super) type Writes = Vec<(Bytes, Option<Bytes>)>;
 
 /// The positions that move: the end of one range, or all of it.
 pub(super) struct Cargo {
@@ -107,7 +107,11 @@ impl Mover<'_> {
         let (key, mut at_last) = (self.arrival_key(), Some(at_last));
         let mut rows = rows.into_iter().peekable();
         while at_last.is_some() {
-            let (mut writes, mut bytes) = (Writes::new(), 0);
+            let Transaction { mut checks, mut writes, .. } = match arrival {
+                None => self.claim_destination().await?,
+                Some(_) => Transaction::default(),
+            };
+            let mut bytes = 0;
             while let Some((key, value)) = rows.next_if(|_| bytes < COMMIT_BYTES) {
                 bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
                 writes.push((self.cargo.key_on_arrival(key), value));
@@ -117,7 +121,10 @@ impl Mover<'_> {
             if let Some(finish) = at_last.take_if(|_| rows.peek().is_none()) {
                 finish(&mut next);
             }
-            self.destination.swap(&key, arrival.as_ref(), Some(&next), writes).await?;
+            checks.push((key.clone(), arrival.as_ref().map(records::encode)));
+            writes.push((key.clone(), Some(records::encode(&next))));
+            let delivery = Transaction { checks, writes, ..Transaction::default() };
+            self.destination.commit(delivery).await?;
             arrival = Some(next);
         }
         Ok(())
@@ -179,7 +186,7 @@ impl Side<'_> {
     }
 
     /// A repeat of an attempt that was applied after all is a conflict, which does no harm.
-    async fn commit(&self, transaction: Transaction) -> Result<()> {
+    pub(super) async fn commit(&self, transaction: Transaction) -> Result<()> {
         let mut patience = self.catalog.patience();
         loop {
             match patience.attempt(self.engine.commit(transaction.clone())).await {

@@ -11,8 +11,11 @@
 //! 3. The source gives the range up only under the very freeze in which its log was seen empty,
 //!    and the destination takes it only after that. So there is never a second owner.
 //!
+//! Until the release, a move can be [called off](call_off).
+//!
 //! `journal/range-moves.md` has the alternatives and the measurements.
 
+mod call_off;
 mod carry;
 pub(crate) mod log;
 mod plan;
@@ -23,8 +26,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
-use self::carry::{Cargo, Side};
-use crate::engine::{Answer, Query};
+use self::carry::{Cargo, Side, Writes};
+use crate::engine::{Answer, Query, Transaction};
 use crate::keys::Space;
 use crate::records::{self, Arrival, Departure, Guard, Leftovers};
 use crate::routes::Range;
@@ -48,6 +51,8 @@ pub enum Step {
     Activated,
     /// The map says so, and the waiting is over.
     Published,
+    /// In place of those three: the destination is not wanted, and the source keeps the range.
+    CalledOff,
     /// One more page of old records is gone from the source.
     Swept,
     /// The move is off the map.
@@ -61,9 +66,7 @@ impl Catalog {
     pub async fn advance_move(&self) -> Result<Option<Step>> {
         let map = self.map().await;
         let Some(plan) = &map.range_move else { return Ok(None) };
-        let mover = Mover::new(self, &map, plan)?;
-        let step = if is_published(&map, plan) { mover.sweep().await } else { mover.carry().await };
-        match step {
+        match Mover::new(self, &map, plan)?.advance().await {
             Err(Error::Conflict) => self.refresh_map().await.map(|_| Some(Step::Overtaken)),
             step => step.map(Some),
         }
@@ -100,6 +103,10 @@ fn is_published(map: &ClusterMap, plan: &RangeMove) -> bool {
     map.ranges.iter().any(|range| range.start == plan.start && range.epoch == plan.epoch)
 }
 
+fn arrival_key(epoch: u64) -> Bytes {
+    Space::Move.suffixed(b"arrival", &epoch.to_be_bytes())
+}
+
 /// Its methods fail with [`Error::Conflict`] when what they read has changed.
 struct Mover<'a> {
     catalog: &'a Catalog,
@@ -134,16 +141,25 @@ impl<'a> Mover<'a> {
         })
     }
 
+    async fn advance(&self) -> Result<Step> {
+        if is_published(self.map, self.plan) {
+            return self.sweep().await;
+        }
+        match self.call_off().await? {
+            Some(step) => Ok(step),
+            None => self.carry().await,
+        }
+    }
+
     /// The steps before the map changes.
     async fn carry(&self) -> Result<Step> {
         let arrival = self.destination.get::<Arrival>(&self.arrival_key()).await?;
-        let guard = self.source.get::<Guard>(&self.guard_key).await?.unwrap_or_default();
+        let guard = self.guard().await?;
         let copied = arrival.as_ref().is_some_and(|arrival| arrival.copied);
-        let owned = self.plan.source.as_ref().is_some_and(|source| source.epoch == guard.epoch);
         match &guard.departure {
             _ if arrival.as_ref().is_some_and(|arrival| arrival.active) => self.publish().await,
             _ if guard.epoch >= self.plan.epoch && copied => self.activate(arrival, &guard).await,
-            _ if !owned => Err(Error::Conflict),
+            _ if !self.is_owned(&guard) => Err(Error::Conflict),
             None => self.mark(guard).await,
             Some(_) if !copied => self.copy_page(arrival).await,
             Some(departure) if !departure.frozen => self.freeze().await,
@@ -154,7 +170,7 @@ impl<'a> Mover<'a> {
     async fn mark(&self, guard: Guard) -> Result<Step> {
         let departure = Departure { start: self.plan.start.clone(), ..Departure::default() };
         let marked = Guard { departure: Some(departure), ..guard.clone() };
-        self.source.swap(&self.guard_key, Some(&guard), Some(&marked), Vec::new()).await?;
+        self.swap_guard(&guard, &marked, Vec::new()).await?;
         Ok(Step::Marked)
     }
 
@@ -184,12 +200,12 @@ impl<'a> Mover<'a> {
                 break;
             }
         }
-        let guard = self.departing_guard(self.source.get(&self.guard_key).await?)?;
+        let guard = self.departing_guard(Some(self.guard().await?))?;
         let mut frozen = guard.clone();
         if let Some(departure) = &mut frozen.departure {
             (departure.frozen, departure.freezes) = (true, departure.freezes + 1);
         }
-        self.source.swap(&self.guard_key, Some(&guard), Some(&frozen), Vec::new()).await?;
+        self.swap_guard(&guard, &frozen, Vec::new()).await?;
         Ok(Step::Frozen)
     }
 
@@ -198,7 +214,7 @@ impl<'a> Mover<'a> {
         self.carry_log().await?;
         let released = Guard { epoch: self.plan.epoch, departure: None, ..frozen.clone() };
         let leftovers = vec![(self.leftovers_key(), Some(records::encode(&Leftovers::default())))];
-        self.source.swap(&self.guard_key, Some(&frozen), Some(&released), leftovers).await?;
+        self.swap_guard(&frozen, &released, leftovers).await?;
         Ok(Step::Released)
     }
 
@@ -248,21 +264,46 @@ impl<'a> Mover<'a> {
 
     /// Fails unless `guard` shows that this move has begun, and the source still has the range.
     fn departing_guard(&self, guard: Option<Guard>) -> Result<Guard> {
-        let epoch = self.plan.source.as_ref().map(|source| source.epoch);
-        let is_departing = |guard: &Guard| Some(guard.epoch) == epoch && guard.departure.is_some();
-        guard.filter(is_departing).ok_or(Error::Conflict)
+        guard.filter(|it| self.is_owned(it) && it.departure.is_some()).ok_or(Error::Conflict)
+    }
+
+    /// Whether the source still has the range, as it was when the move began.
+    fn is_owned(&self, guard: &Guard) -> bool {
+        self.plan.source.as_ref().is_some_and(|source| source.epoch == guard.epoch)
     }
 
     /// Reads from the source, if it still has the range.
-    async fn read_departing(&self, mut query: Query) -> Result<Answer> {
-        query.keys.push(self.guard_key.clone());
-        let mut answer = self.source.read(query).await?;
-        let guard = answer.values.pop().flatten().as_deref().map(records::decode).transpose()?;
+    async fn read_departing(&self, query: Query) -> Result<Answer> {
+        let (guard, answer) = self.read_with_guard(query).await?;
         self.departing_guard(guard).map(|_| answer)
     }
 
+    async fn guard(&self) -> Result<Guard> {
+        let (guard, _) = self.read_with_guard(Query { keys: Vec::new(), span: None }).await?;
+        Ok(guard.unwrap_or_default())
+    }
+
+    /// Fails if the move has been called off, since the guard may then be a later move's.
+    async fn read_with_guard(&self, mut query: Query) -> Result<(Option<Guard>, Answer)> {
+        query.keys.extend([self.guard_key.clone(), self.called_off_key()]);
+        let mut answer = self.source.read(query).await?;
+        if answer.values.pop().flatten().is_some() {
+            return Err(Error::Conflict);
+        }
+        let guard = answer.values.pop().flatten().as_deref().map(records::decode).transpose()?;
+        Ok((guard, answer))
+    }
+
+    /// Replaces the source's guard and makes `writes`, unless the move has been called off.
+    async fn swap_guard(&self, old: &Guard, new: &Guard, mut writes: Writes) -> Result<()> {
+        let entry = |guard| (self.guard_key.clone(), Some(records::encode(guard)));
+        writes.push(entry(new));
+        let checks = vec![entry(old), (self.called_off_key(), None)];
+        self.source.commit(Transaction { checks, writes, ..Transaction::default() }).await
+    }
+
     fn arrival_key(&self) -> Bytes {
-        Space::Move.suffixed(b"arrival", &self.plan.epoch.to_be_bytes())
+        arrival_key(self.plan.epoch)
     }
 
     fn leftovers_key(&self) -> Bytes {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
-use keelhaul_catalog::engine::{Query, Span};
+use keelhaul_catalog::engine::{Query, Span, Transaction};
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
 use keelhaul_model::cluster::{ClusterMap, RangeMove};
 use keelhaul_model::object::List;
@@ -224,6 +224,96 @@ async fn a_shard_that_leaves_gives_up_its_ranges_and_an_empty_one_gets_half_of_o
         assert_eq!(keeper.plan_move().await, Ok(false));
         assert_eq!(stored(&world, b'o').await, expected);
     }
+}
+
+/// A world whose second shard has just been added, and is about to get half of the keys.
+async fn growing(world: World) -> (World, Gateway) {
+    let world = world.emptied();
+    let (keeper, mut map) = (world.gateway(), world.map());
+    let second = map.shards.pop().unwrap();
+    keeper.create_map(map).await.unwrap();
+    keeper.create_bucket(BUCKET, new_key()).await.unwrap();
+    edit_map(&keeper, |map| map.shards.push(second)).await;
+    assert_eq!(keeper.plan_move().await, Ok(true));
+    (world, keeper)
+}
+
+async fn wipe_second_shard(world: &World) {
+    let shard = world.cluster(Default::default()).shard(&world.map().shards[1]);
+    let span = Some(Span { start: vec![0].into(), end: vec![u8::MAX].into(), limit: 1 << 20 });
+    let rows = shard.read(Query { keys: Vec::new(), span }).await.unwrap().rows;
+    let writes = rows.into_iter().map(|(key, _)| (key, None)).collect();
+    assert!(shard.commit(Transaction { writes, ..Transaction::default() }).await.unwrap());
+}
+
+/// A mover is paused before each of its commits in turn. Its move is called off, names are deleted,
+/// and the mover wakes in the middle of a second move of the same range to the same shard.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_a_move_that_is_called_off_leaves_nothing_for_a_later_one_to_trip_over() {
+    let (mut world, names) = (World::shared_etcd().await, names("name"));
+    let (deleted, kept) = names.split_at(NAMES / 2);
+    // Mark, copy, two for the log, freeze, release.
+    for commits in 0..6 {
+        let keeper;
+        (world, keeper) = growing(world).await;
+        let write = async |names: &[String]| {
+            let put = async |name: &String| keeper.put(name, new_key(), "x").await.unwrap().version;
+            join_all(names.iter().map(put)).await
+        };
+        write(&names).await;
+        let (sleeper, is_late) = (world.gateway(), AtomicBool::new(false));
+        let mut pause = sleeper.tap.pause_after(commits);
+        let sleep = async {
+            sleeper.advance_move().await.unwrap();
+            if commits > 0 {
+                write(&names).await;
+            }
+            while !is_late.load(Relaxed) {
+                sleeper.advance_move().await.unwrap();
+            }
+        };
+        let call_off = async {
+            pause.reached().await;
+            write(&names).await;
+            edit_map(&keeper, |map| map.shards[1].leaving = true).await;
+            assert_eq!(keeper.advance_move().await, Ok(Some(Step::CalledOff)));
+            // It is too late to think better of it.
+            edit_map(&keeper, |map| map.shards[1].leaving = false).await;
+            finish(&keeper).await;
+            for name in deleted {
+                keeper.remove(name, new_key()).await.unwrap();
+            }
+            assert_eq!(keeper.map().await.ranges.len(), 1);
+            assert_eq!(stored(&world, b'+').await, [0, 0]);
+
+            assert_eq!(keeper.plan_move().await, Ok(true));
+            advance_to(&keeper, Step::Marked).await;
+            if commits > 1 {
+                assert!(matches!(keeper.advance_move().await, Err(Error::Invalid(_))));
+                wipe_second_shard(&world).await;
+            }
+            advance_to(&keeper, if commits == 5 { Step::Frozen } else { Step::Copied }).await;
+            let versions = if commits == 5 { None } else { Some(write(kept).await) };
+            is_late.store(true, Relaxed);
+            pause.wake();
+            versions
+        };
+        let ((), versions) = tokio::join!(sleep, call_off);
+
+        finish(&keeper).await;
+        let found = join_all(kept.iter().map(|name| keeper.version(name))).await;
+        assert!(found.into_iter().flatten().eq(versions.unwrap_or(vec![3; kept.len()])));
+        let objects = stored(&world, b'o').await;
+        assert!(objects[1] > 0 && objects[0] + objects[1] == kept.len(), "{commits}: {objects:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_goes_on_once_its_source_has_given_the_range_up() {
+    let (_world, keeper) = growing(World::shared_etcd().await).await;
+    advance_to(&keeper, Step::Released).await;
+    edit_map(&keeper, |map| map.shards[1].leaving = true).await;
+    assert_eq!(keeper.advance_move().await, Ok(Some(Step::Activated)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -68,6 +68,25 @@ fn p3_e_a_range_moves_though_a_keeper_dies_at_every_step_and_a_gateway_sleeps_th
 }
 
 #[test]
+fn p3_e_a_new_shard_that_dies_in_the_middle_of_its_move_can_be_removed() {
+    Suite::run(&flawless(), |suite| {
+        let lab = suite.lab();
+        // With one keeper, the move stops where that one dies.
+        let await_crash = crash_keepers_at(lab, &["Copied"]);
+        lab.terminate("keeper-1");
+        suite.change(&["add", "shard", "--no-wait"]);
+        wait_until("the move has begun", || lab.node("keeper-0").pid.is_none());
+        let members = ["catalog-1-0", "catalog-1-1", "catalog-1-2"];
+        members.iter().for_each(|member| lab.kill(member));
+        lab.names("keeper").iter().for_each(|keeper| lab.revive(keeper));
+        suite.change(&["remove", "shard-1"]);
+        await_crash();
+        lab.wait_healthy();
+        assert_eq!(count(lab, "catalog"), 3);
+    });
+}
+
+#[test]
 fn p1_c_nodes_join_and_leave_though_a_keeper_dies_at_every_step() {
     Suite::run(&flawless(), |suite| {
         let lab = suite.lab();
