@@ -105,6 +105,19 @@ impl Location {
         ensure!(name.split('/').all(is_plain), "its name is not safe to use as a path");
         Ok(Self::Local(folder.join(name)))
     }
+
+    /// Fails if writing `name` in `folder` would go through a link, which may lead anywhere, or to
+    /// a device.
+    pub(crate) fn expect_no_detour(folder: &Path, name: &str) -> anyhow::Result<()> {
+        let mut path = folder.to_owned();
+        for part in name.split('/') {
+            path.push(part);
+            let Ok(found) = path.symlink_metadata() else { break };
+            let is_plain = found.is_dir() || found.is_file();
+            ensure!(is_plain, "{} is a link or a special file", Self::Local(path));
+        }
+        Ok(())
+    }
 }
 
 impl fmt::Display for Location {

@@ -102,6 +102,12 @@ fn no_name_makes_a_download_write_outside_its_folder() {
     shell.fails("cp kh://farm/job/.. deep/out/", 1, "not safe");
     let files: Vec<_> = shell.tree(".").into_iter().map(|(path, _)| path).collect();
     assert_eq!(files, [Path::new("bait"), Path::new("deep/out/fine")]);
+
+    // Nor through a link that is there already.
+    std::os::unix::fs::symlink("../..", shell.path("deep/out/link")).unwrap();
+    shell.ok("cp bait kh://farm/linked/link/escaped");
+    shell.fails("cp -r kh://farm/linked deep/out", 1, "is a link");
+    assert!(!shell.path("escaped").exists());
 }
 
 #[test]

@@ -132,7 +132,9 @@ fn copy_of(source: Url, folder: &Url, dest: &Location) -> anyhow::Result<Pair> {
     let name = source.name.strip_prefix(&folder.name);
     let name = name.with_context(|| format!("{source} is not in {folder}"))?;
     let dest = match dest {
-        Local(path) => Location::under(path, name).with_context(|| source.clone())?,
+        Local(path) => Location::under(path, name)
+            .and_then(|dest| Location::expect_no_detour(path, name).map(|()| dest))
+            .with_context(|| source.clone())?,
         Remote(url) => Remote(url.folder().join(name)),
         Standard => Standard,
     };

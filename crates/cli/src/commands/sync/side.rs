@@ -70,17 +70,9 @@ impl Side {
         }
     }
 
-    /// Fails if writing `name` would go through a link, which may lead anywhere, or to a device.
     pub(super) fn expect_no_detour(&self, name: &str) -> anyhow::Result<()> {
         let Self::Disk(root) = self else { return Ok(()) };
-        let mut path = root.clone();
-        for part in name.split('/') {
-            path.push(part);
-            let Ok(found) = fs::symlink_metadata(&path) else { break };
-            let is_plain = found.is_dir() || found.is_file();
-            ensure!(is_plain, "{} is a link or a special file", Location::Local(path));
-        }
-        Ok(())
+        Location::expect_no_detour(root, name)
     }
 
     /// Removes `name`, and on a disk, the folders that this leaves empty.
