@@ -54,7 +54,9 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.connect()?;
     match args.command {
         Command::Status { json } => status(&client, json).await,
-        Command::Other(command) => policy::run(&client, command).await,
+        Command::Other(command) => {
+            policy::run(&client, &args.cluster.config()?.token, command).await
+        }
         Command::Apply { dir, no_wait } => {
             let revision = change::apply(&client, &dir).await?;
             if no_wait { Ok(()) } else { change::await_settled(&client, revision).await }

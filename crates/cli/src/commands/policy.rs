@@ -23,9 +23,9 @@ pub(crate) enum Command {
         /// Refuse every token of this subject, later ones too
         #[arg(long)]
         subject: Option<String>,
-        /// The subject's tenant
-        #[arg(long, default_value = "default")]
-        tenant: String,
+        /// The subject's tenant [default: that of the config's token]
+        #[arg(long, conflicts_with = "token")]
+        tenant: Option<String>,
         /// Accept them again
         #[arg(long)]
         undo: bool,
@@ -51,19 +51,21 @@ pub(crate) enum Command {
         /// Remove the rule
         #[arg(long, conflicts_with = "after")]
         never: bool,
-        /// Whose bucket it is
-        #[arg(long, default_value = "default")]
-        tenant: String,
+        /// Whose bucket it is [default: that of the config's token, as for `ls`]
+        #[arg(long)]
+        tenant: Option<String>,
     },
     /// After a restore, let the keeper delete, for good, all that the backup did not know of
     ResumeCollection,
 }
 
-pub(crate) async fn run(client: &Client, command: Command) -> anyhow::Result<()> {
+pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> anyhow::Result<()> {
+    let own_tenant = || Claims::unverified(own_token).map(|it| it.tenant).unwrap_or_default();
     let change = match command {
         Command::Policy => return show(&client.admin_policy(None).await?),
         Command::Revoke { token, subject, tenant, undo } => {
-            let subject = subject.unwrap_or_default();
+            let (subject, tenant) =
+                (subject.unwrap_or_default(), tenant.unwrap_or_else(own_tenant));
             let by_subject = Revocation { tenant, subject, ..Revocation::default() };
             let entry = token.map_or(Ok(by_subject), revocation_of)?;
             if undo { Change::Reinstate(entry) } else { Change::Revoke(entry) }
@@ -76,6 +78,7 @@ pub(crate) async fn run(client: &Client, command: Command) -> anyhow::Result<()>
             let after_ms =
                 after.map_or(0, |time| time.0.as_millis().try_into().unwrap_or(u64::MAX));
             ensure!(never || after_ms > 0, "--after must be at least 1ms");
+            let tenant = tenant.unwrap_or_else(own_tenant);
             Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms })
         }
         Command::ResumeCollection => Change::ResumeCollection(ResumeCollection {}),
@@ -91,6 +94,8 @@ fn revocation_of(mut token: String) -> anyhow::Result<Revocation> {
     }
     if !token.contains('.') {
         ensure!(!token.is_empty(), "there is no token");
+        // Taken for an id, the start of a token would be revoked, and the token would go on working.
+        ensure!(!token.starts_with("eyJ"), "that is only a part of a token");
         return Ok(Revocation { token_id: token, ..Revocation::default() });
     }
     let Claims { id, tenant, expires, .. } =

@@ -1,7 +1,7 @@
 //! Expiry rules.
 
 use bytes::Bytes;
-use keelhaul_client::{ErrorKind, PutOptions};
+use keelhaul_client::{Config, ErrorKind, PutOptions};
 
 use crate::support::{BUCKET, Farm};
 use crate::until;
@@ -32,6 +32,15 @@ async fn a_rule_deletes_only_what_is_old_and_under_its_tenant_bucket_and_prefix(
     }
     farm.admin(&["expire", "kh://farm/tmp/", "--never"]);
     assert!(!farm.admin(&["policy"]).contains("tmp/"));
+
+    // A URL means the same bucket to this command as to every other.
+    let gateways = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let token = farm.token(&["--admin", "--tenant=guest"]);
+    let path = farm.cluster.dir().join("guest.toml");
+    std::fs::write(&path, format!("gateways = {gateways:?}\nca = 'ca.pem'\ntoken = '{token}'"))
+        .unwrap();
+    farm.admin(&["expire", "kh://farm/tmp/", "--after=1d", "--config", path.to_str().unwrap()]);
+    assert!(farm.admin(&["policy"]).contains("kh://farm/tmp/ of guest"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -39,6 +39,8 @@ async fn a_revoked_token_loses_its_open_streams_and_no_other_token_does() {
     farm.assert_holds("clip", &body).await;
     encoder.head(BUCKET, "clip", None).await.unwrap();
 
+    let cut_short = farm.cluster.command().args(["admin", "revoke", &spared[..30]]).output();
+    assert!(!cut_short.unwrap().status.success());
     farm.admin(&["revoke", "--subject=encoder"]);
     until("the subject is refused", async || is_refused(&encoder).await).await;
     assert_eq!(farm.admin(&["policy"]).lines().count(), 2);
