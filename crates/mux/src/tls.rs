@@ -8,7 +8,7 @@ use keelhaul_wire::ALPN;
 pub use rustls::ClientConfig;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{RootCertStore, ServerConfig};
@@ -41,6 +41,14 @@ impl Trust {
             roots.add(certificate)?;
         }
         Ok(Self(Arc::new(roots)))
+    }
+
+    /// Fails unless a peer that believes these authorities would accept `identity` now.
+    pub fn verify(&self, identity: &Identity) -> Result<(), Error> {
+        let (leaf, issuers) = identity.chain.split_first().ok_or(pem::Error::NoItemsFound)?;
+        let peer = WebPkiClientVerifier::builder_with_provider(self.0.clone(), provider());
+        peer.build()?.verify_client_cert(leaf, issuers, UnixTime::now())?;
+        Ok(())
     }
 }
 

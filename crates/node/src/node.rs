@@ -1,6 +1,7 @@
 //! A running node's identity, memory and monitoring.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use keelhaul_model::units::Size;
@@ -141,7 +142,16 @@ fn credentials(
     }
     let trust = tls::Trust::from_pem(pem.ca.as_bytes()).map_err(Error::credentials)?;
     let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes());
-    Ok((trust, identity.map_err(Error::credentials)?))
+    let identity = identity.map_err(Error::credentials)?;
+    // Or it would serve on its open connections, and find out at each new one.
+    trust.verify(&identity).map_err(|error| {
+        let (certificate, ca) = (config.certificate.display(), config.ca.display());
+        Error::Credentials(format!("{certificate} is not good by {ca}: {error}"))
+    })?;
+    if config.key.metadata().is_ok_and(|key| key.permissions().mode() & 0o004 != 0) {
+        tracing::warn!(file = %config.key.display(), "every user can read this node's key");
+    }
+    Ok((trust, identity))
 }
 
 async fn follow_certificates(pem: Pem, config: Config, role: Role, tls: Arc<tls::Rotating>) {

@@ -74,6 +74,10 @@ async fn start(
 
 async fn start_node(node: &Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<Node> {
     ensure!(!catalog.endpoints.is_empty(), "catalog.endpoints is empty");
+    for endpoint in &catalog.endpoints {
+        let port = endpoint.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+        ensure!(port.is_some(), "the catalog endpoint `{endpoint}` is not of the form host:port");
+    }
     Ok(Node::start(node, role).await?)
 }
 

@@ -2,11 +2,13 @@
 
 use std::fmt::Debug;
 use std::fs;
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Command;
 
 use keelhaul_node::config;
-use keelhaul_testkit::{catalog_member, keelhaul};
+use keelhaul_node::pki::Authority;
+use keelhaul_testkit::{Cluster, PATIENCE, catalog_member, keelhaul};
 use serde::de::DeserializeOwned;
 
 use crate::{deployed, has};
@@ -60,6 +62,8 @@ fn a_config_can_be_checked_without_starting() {
     generate.arg("generate").arg(deployed("topology.toml")).arg(dir.path());
     assert!(generate.output().unwrap().status.success());
     let home = |name| dir.path().join("nodes").join(name);
+    let stranger = Authority::generate("another").unwrap();
+    fs::write(dir.path().join("foreign.pem"), stranger.certificate_pem()).unwrap();
 
     for (role, name) in NODES {
         let passes = |text: &str| {
@@ -77,6 +81,8 @@ fn a_config_can_be_checked_without_starting() {
         assert!(!passes(&format!("typo = 1\n{good}")), "{role}");
         assert!(!passes(&good.replace("node.key", "../storage-1/node.key")), "{role}");
         assert!(!passes(&good.replace("\"node.", "\"../storage-1/node.")), "{role}");
+        assert!(!passes(&good.replace("ca.pem", "../../foreign.pem")), "{role}");
+        assert!(role == "catalog" || !passes(&good.replace(":7420", "")), "{role}");
         assert_eq!(passes(&good.replace("token.pub", "ca.pem")), role != "gateway");
         assert!(!home(name).join("data").exists());
     }
@@ -101,6 +107,28 @@ fn systemd_finds_no_fault_with_the_units() {
     let output = verify.output().unwrap();
     let complaints = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && !complaints.contains("keelhaul"), "{complaints}");
+}
+
+#[test]
+fn every_kind_of_node_tells_systemd_when_it_serves_and_when_it_drains() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    // Catalog members have a test of their own.
+    for (_, name) in &NODES[..3] {
+        let path = cluster.dir().join(format!("{name}.notify"));
+        let systemd = UnixDatagram::bind(&path).unwrap();
+        systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+        let expect = |state: &str| {
+            let mut message = [0; 64];
+            let length = systemd.recv(&mut message).expect(state);
+            assert_eq!(message[..length].trim_ascii(), state.as_bytes(), "{name}");
+        };
+        cluster.set_env(name, "NOTIFY_SOCKET", path.to_str().unwrap());
+        cluster.restart(name);
+        expect("READY=1");
+        assert!(cluster.node(name).is_ready(), "{name}");
+        cluster.terminate(name);
+        expect("STOPPING=1");
+    }
 }
 
 fn reference(role: &str) -> String {

@@ -3,6 +3,8 @@
 use std::fs;
 
 use keelhaul_client::{ErrorKind, GetOptions};
+use keelhaul_node::pki::Authority;
+use keelhaul_node::{Pem, Role};
 use keelhaul_testkit::{Cluster, wait_until};
 
 use crate::support::{BUCKET, Farm, MIB, connect, random_bytes};
@@ -33,13 +35,22 @@ async fn the_authority_and_the_token_key_are_replaced_with_no_connection_dropped
     });
     let pids_before = pids();
 
+    // A certificate that nobody would accept is not taken up.
+    let (storage, stranger) = (farm.cluster.node("storage-0"), Authority::generate("c").unwrap());
+    let foreign = stranger.issue(Role::Storage, "storage-0", &[]).unwrap();
+    let home = farm.cluster.dir().join("nodes/storage-0");
+    Pem { ca: fs::read_to_string(&old_ca).unwrap(), ..foreign }.save(&home, "node").unwrap();
+    let log = || fs::read_to_string(&storage.log).unwrap();
+    wait_until("it is refused", || log().contains("is not good by"));
+    assert!(!log().contains("took up new"));
+    rotate(&farm, &["certificates"], None);
+
     let early = farm.cluster.command().args(["rotate", "authority", farm.dir(), "finish"]).output();
     assert!(!early.unwrap().status.success());
     for step in ["begin", "switch", "finish"] {
         rotate(&farm, &["authority", step], None);
         farm.put(step, &body.slice(..MIB)).await;
     }
-    rotate(&farm, &["certificates"], None);
     rotate(&farm, &["token-key", "begin"], Some("gateway"));
     farm.cluster.run(&["rotate", "token-key", farm.dir(), "switch"]);
     assert!(download.bytes().await.unwrap() == body);
