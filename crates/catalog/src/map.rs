@@ -4,6 +4,7 @@
 //! latest changes are kept as deltas, so one that finds a change moves little more.
 
 use std::sync::{Arc, Once, Weak};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -29,6 +30,7 @@ pub(crate) const DRAFT: &[u8] = b"draft";
 pub(crate) const RESTORING: &[u8] = b"restoring";
 /// How many changes are kept. A node that is further behind reads the whole map.
 const DELTAS: u64 = 64;
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 
 pub(crate) struct Follower {
     /// Its epoch is 0 until a map has been read.
@@ -233,7 +235,7 @@ impl Catalog {
     async fn create_guard(&self, range: &Range) -> Result<()> {
         let guard = records::encode(&Guard { epoch: range.epoch, ..Guard::default() });
         let create = Transaction {
-            slack: std::time::Duration::ZERO,
+            slack: Duration::ZERO,
             checks: vec![(range.guard_key.clone(), None)],
             writes: vec![(range.guard_key.clone(), Some(guard))],
         };
@@ -277,9 +279,17 @@ pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
 }
 
 async fn poll(catalog: Weak<Shared>) {
+    let mut next_complaint = Instant::now() + COMPLAINT_PERIOD / 10;
     while let Some(catalog) = catalog.upgrade().map(Catalog) {
         match catalog.refresh_map().await {
             Err(error @ Error::Corrupt(_)) => tracing::error!(%error, "cannot use the cluster map"),
+            // A node does not even listen until it has a map, so nothing else would say why.
+            Err(error)
+                if catalog.0.router.current().is_none() && Instant::now() > next_complaint =>
+            {
+                tracing::warn!(%error, "waiting for the cluster map");
+                next_complaint = Instant::now() + COMPLAINT_PERIOD;
+            }
             Err(error) => tracing::debug!(%error, "cannot read the cluster map"),
             Ok(_) => {}
         }

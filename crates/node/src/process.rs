@@ -17,9 +17,9 @@ pub type Shutdown = tokio_util::sync::CancellationToken;
 /// `KEELHAUL_LOG_FORMAT=json` makes each line a JSON object.
 pub fn init_logging(default: Level) {
     let chosen = std::env::var("KEELHAUL_LOG").ok().and_then(|text| text.parse().ok());
-    // The S3 library calls every 404 an error.
-    let usual = || Targets::new().with_default(default).with_target("s3s", LevelFilter::OFF);
-    let filter = chosen.unwrap_or_else(usual);
+    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(default));
+    // The S3 library logs presigned URLs, and the signature that a forged request should have had.
+    let filter = filter.with_target("s3s", LevelFilter::OFF);
     // A full disk under the log must not take the node down with it.
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     let lines = match std::env::var("KEELHAUL_LOG_FORMAT").as_deref() {

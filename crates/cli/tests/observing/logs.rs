@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Stdio;
 
 use keelhaul_client::Config;
 use keelhaul_testkit::{Cluster, wait_until};
@@ -64,6 +67,46 @@ fn a_request_can_be_followed_to_storage_and_no_secret_can() {
     for secret in secrets {
         assert!(!all.contains(&secret), "the logs hold {secret}");
     }
+}
+
+/// Whoever read a signature in the log could use it, and would be told it for a request of their own.
+#[test]
+fn the_s3_front_logs_no_signature() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let mut front = cluster.command();
+    front.env("KEELHAUL_LOG", "trace").args(["s3", "--listen=127.0.0.1:0", "--json"]);
+    let log = cluster.dir().join("s3.log");
+    front.stdout(Stdio::piped()).stderr(fs::File::create(&log).unwrap());
+    let (mut front, mut line) = (front.spawn().unwrap(), String::new());
+    BufReader::new(front.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    let keys: Value = serde_json::from_str(&line).unwrap();
+    let endpoint = keys["endpoint"].as_str().unwrap();
+
+    let url = cluster.run(&["presign", "kh://media/a", "--endpoint", endpoint]);
+    let (target, signature) = url.trim()[endpoint.len()..].rsplit_once('=').unwrap();
+    let host = endpoint.trim_start_matches("http://");
+    let statuses = [&"0".repeat(64), signature].map(|signature| {
+        let (mut socket, mut status) = (TcpStream::connect(host).unwrap(), [0; 12]);
+        write!(socket, "GET {target}={signature} HTTP/1.1\r\nhost: {host}\r\n\r\n").unwrap();
+        socket.read_exact(&mut status).unwrap();
+        status
+    });
+    front.kill().and_then(|()| front.wait()).unwrap();
+    assert_eq!(statuses, [*b"HTTP/1.1 403", *b"HTTP/1.1 404"]);
+    let log = fs::read_to_string(log).unwrap();
+    assert!(log.contains("/media/a") && !log.contains(signature), "{log}");
+}
+
+#[test]
+fn a_node_that_cannot_reach_the_catalog_says_so() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    cluster.kill_all();
+    cluster.start_node("gateway-0");
+    let log = cluster.node("gateway-0").log;
+    wait_until("it complains", || {
+        let log = fs::read_to_string(&log).unwrap();
+        log.lines().any(|it| it.contains("waiting for the cluster map") && it.contains("refused"))
+    });
 }
 
 fn ids(log: &str) -> BTreeSet<String> {
