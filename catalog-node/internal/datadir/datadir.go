@@ -94,7 +94,8 @@ func Create(path string, owner Owner) error {
 	}
 	defer dir.lock.Close()
 	if dir.State() != "" {
-		return fmt.Errorf("data folder %s is already formatted; --create is only for a new shard", path)
+		return fmt.Errorf("data folder %s is already formatted; --create is only for a new shard "+
+			"(if this one has never served, and was started too soon, empty the folder first)", path)
 	}
 	return dir.mark(Created)
 }

@@ -137,10 +137,13 @@ fn a_generated_nodes_folder_stands_alone_and_keeps_its_key() {
     let generate = || {
         let output =
             Command::new(keelhaul()).arg("generate").arg(&topology).arg(dir.path()).output();
-        assert!(output.unwrap().status.success());
-        fs::read(dir.path().join("nodes/gateway-1/node.key")).unwrap()
+        let output = output.unwrap();
+        assert!(output.status.success());
+        let creations = String::from_utf8_lossy(&output.stdout).matches(".toml --create").count();
+        (creations, fs::read(dir.path().join("nodes/gateway-1/node.key")).unwrap())
     };
-    assert_eq!(generate(), generate());
+    let (first, second) = (generate(), generate());
+    assert_eq!((first.0, second.0, first.1), (3, 0, second.1));
 
     let elsewhere = tempfile::tempdir().unwrap();
     for (role, name) in [("gateway", "gateway-1"), ("storage", "storage-2"), ("keeper", "keeper-0")]

@@ -126,6 +126,11 @@ impl FromStr for Grant {
     fn from_str(text: &str) -> Result<Self, String> {
         let (names, place) = text.split_once(':').ok_or("expected VERB,...:BUCKET[/PREFIX]")?;
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        // A URL, or `media*`, would make a token that opens nothing.
+        let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || "._-".contains(c);
+        if bucket != "*" && (bucket.is_empty() || !bucket.chars().all(is_plain)) {
+            return Err(format!("{bucket:?} is neither a bucket's name nor *"));
+        }
         let mut verbs = Vec::new();
         for name in names.split(',') {
             verbs.extend_from_slice(match name {
@@ -322,5 +327,6 @@ mod tests {
         assert!(!claims.allows(Verb::Read, "media", "masters/1.mov"));
         assert!(!claims.allows(Verb::List, "media", "thumbs"));
         assert!(claims.sees_bucket("media") && !claims.sees_bucket("media2"));
+        assert!("read:kh://media/thumbs/".parse::<Grant>().is_err());
     }
 }

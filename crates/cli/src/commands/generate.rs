@@ -20,6 +20,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let mut topology: Topology = config::load(&args.topology, &[])?;
     args.set.iter().try_for_each(|setting| topology.set(setting))?;
+    let known_shards = deploy::roster(&args.dir)?.map_or(0, |roster| roster.shards.len());
     deploy::generate(&topology, &args.dir)?;
 
     println!("Copy each node's folder to its machine, and start the nodes in any order.");
@@ -34,7 +35,12 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         for node in topology.nodes.iter().filter(|node| node.machine == *name) {
             let separator = if node.role == Role::Catalog { '-' } else { ' ' };
             let config = deploy::config_path(&args.dir, &node.name);
-            println!("    keelhaul{separator}{} --config {}", node.role, config.display());
+            let command = format!("keelhaul{separator}{} --config {}", node.role, config.display());
+            let is_new = node.shard.unwrap_or(0) as usize >= known_shards && !node.drain;
+            if node.role == Role::Catalog && is_new {
+                println!("    {command} --create    # only this once");
+            }
+            println!("    {command}");
         }
     }
     Ok(())

@@ -206,7 +206,7 @@ fn align(rows: &[Row]) -> Vec<Line> {
             let text = cell(row, column);
             *line += &match title.starts_with('>') {
                 true => format!("{text:>width$}  "),
-                false => format!("{text:<width$.width$}  "),
+                false => format!("{:<width$}  ", words::shorten(&text, width)),
             };
         }
     }

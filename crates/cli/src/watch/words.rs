@@ -28,3 +28,19 @@ pub(super) fn client(Client { tenant, subject, label, .. }: &Client) -> String {
     let slash = if label.is_empty() { "" } else { "/" };
     format!("{tenant}/{subject}{slash}{label}")
 }
+
+/// Leaves out the middle: names differ at their ends, and half of one must not pass for another.
+pub(super) fn shorten(text: &str, width: usize) -> String {
+    let Some(excess @ 1..) = text.chars().count().checked_sub(width) else { return text.into() };
+    let head = width / 2;
+    text.chars().take(head).chain(['…']).chain(text.chars().skip(head + excess + 1)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_long_name_keeps_its_end() {
+        let short = ["é/17", "média", "média/17"].map(|name| super::shorten(name, 5));
+        assert_eq!(short, ["é/17", "média", "mé…17"]);
+    }
+}
