@@ -61,6 +61,18 @@ func (n *node) awaitRefill() {
 	n.await(n)
 }
 
+func (n *node) saveIfGuardIs(value []byte, key string) *ledger {
+	transaction := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte("guard"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}},
+	}
+	n.eventually("it commits", func() bool {
+		response, err := n.kv.Txn(context.Background(), transaction)
+		return err == nil && response.Succeeded
+	})
+	return &ledger{saved: []string{key}}
+}
+
 // etcd builds its index from the keys in the file, so after a restart a row
 // with a damaged key is not there, and a damaged tombstone deletes nothing.
 func TestP4f_AFlippedBitInAKeyHidesNoRowAndRevivesNone(t *testing.T) {
@@ -103,15 +115,32 @@ func TestP4f_AMemberDoesNotCompareWithADamagedRow(t *testing.T) {
 	victim.settle("all is on the disk")
 	victim.flip(string(value), 3)
 
-	transaction := &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: []byte("guard"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k1")}}}},
+	leader.saveIfGuardIs(value, "k1").verify(s.members...)
+	victim.awaitRefill()
+}
+
+// The other tests flush often. As shipped, a member that restarts has half a minute
+// of its log to apply again, and judges those comparisons by the rows in its file.
+func TestP4f_AMemberDoesNotReplayItsLogOverADamagedRow(t *testing.T) {
+	s := startFlushingShard(t)
+	leader, victim, _ := s.roles()
+	value := []byte("the value that is compared")
+	s.eventually("it is written", func() bool { return leader.put("guard", value) == nil })
+	victim.settle("all is on the disk")
+	victim.kill()
+	s.settings = "flush_ms = 3600000"
+	s.configure()
+	s.start(victim)
+
+	writes := leader.saveIfGuardIs(value, "k-only-in-the-log")
+	writes.verify(victim)
+	victim.kill()
+	if bytes.Contains(must(os.ReadFile(victim.path(database))), []byte(writes.saved[0])) {
+		t.Fatal("the write was flushed, so nothing is replayed")
 	}
-	s.eventually("it commits", func() bool {
-		response, err := leader.kv.Txn(context.Background(), transaction)
-		return err == nil && response.Succeeded
-	})
-	(&ledger{saved: []string{"k1"}}).verify(s.members...)
+	victim.flip(string(value), 3)
+	s.start(victim)
+	writes.verify(victim)
 	victim.awaitRefill()
 }
 

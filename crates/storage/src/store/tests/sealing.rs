@@ -176,13 +176,23 @@ async fn digests_agree_exactly_when_the_chunks_do() {
 
 #[tokio::test]
 async fn p5_e_small_chunks_and_reads_pass_a_heap_that_cannot_sync() {
-    let (disk, store) = fresh();
+    // The buffer's 8 MiB, behind the sync that ends a tiny file, or the one that 4 MiB bring on.
+    pass_a_heap_that_cannot_sync(TINY_FILES, 9 << 20).await;
+    pass_a_heap_that_cannot_sync(Tuning::default(), 12 << 20).await;
+}
+
+async fn pass_a_heap_that_cannot_sync(tuning: Tuning, full_at: u64) {
+    let disk = SimulatedDisk::new(rand::random());
+    let options = Options { cluster_id: "c", node_name: "n", capacity_bytes: u64::MAX, tuning };
+    let store = ready(Store::open(Arc::new(disk.clone()), &options).unwrap());
     let [earlier, bulk] = [Sample::new(1, 300 * KIB), Sample::new(2, 24 << 20)];
     earlier.put(&store, 1).await.unwrap();
     disk.stall_syncs(Some(".heap"));
     let mut writing = pin!(bulk.put(&store, 1));
     let small_work = async {
-        until(|| store.core.heap.usage().0 > 8 << 20).await;
+        until(|| disk.stalled_syncs() > 0 && store.core.heap.usage().0 > full_at).await;
+        // The bulk takes whatever room came free before the sync began.
+        tokio::task::yield_now().await;
         let [whole, in_pieces] = [3, 4].map(|number| Sample::new(number, SMALL));
         whole.put(&store, 1).await.unwrap();
         in_pieces.append_all(&store).await.unwrap();
@@ -191,11 +201,13 @@ async fn p5_e_small_chunks_and_reads_pass_a_heap_that_cannot_sync() {
         store.core.heap.usage().0
     };
     let written = tokio::select! {
+        biased;
         _ = &mut writing => None,
         written = small_work => Some(written),
     };
     disk.stall_syncs(None);
-    assert!(written.expect("sealed with no sync") < 10 << 20, "unsynced bytes are not bounded");
+    let written = written.expect("sealed with no sync");
+    assert!(written < full_at + (1 << 20), "unsynced bytes are not bounded");
     writing.await.unwrap();
 }
 
