@@ -4,6 +4,8 @@
 mod harness;
 pub mod messages;
 pub mod requests;
+pub mod s3;
+mod server;
 
 use harness::script;
 

@@ -80,3 +80,23 @@ func TestTheSharedVectors(t *testing.T) {
 		}
 	}
 }
+
+// FuzzFrames checks that a frame is accepted only as exactly what it says.
+func FuzzFrames(f *testing.F) {
+	f.Add(Frame{Type: Want, Stream: 1, A: 2, B: 3}.Append(nil))
+	f.Add(Frame{Type: Data, Stream: 1, Bytes: []byte("a")}.Append(nil))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if len(raw) < HeaderSize {
+			return
+		}
+		header, err := ParseHeader([HeaderSize]byte(raw))
+		if err != nil || header.Length > len(raw)-HeaderSize {
+			return
+		}
+		raw = raw[:HeaderSize+header.Length]
+		// The second byte is reserved, and is not kept.
+		if frame, err := parse(raw); err == nil && !bytes.Equal(frame.Append(nil)[2:], raw[2:]) {
+			t.Errorf("%x was read as %+v", raw, frame)
+		}
+	})
+}

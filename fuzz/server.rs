@@ -1,0 +1,54 @@
+//! A gateway, with a real catalog and storage node behind it, in the fuzzer's own process.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use keelhaul_catalog::Catalog;
+use keelhaul_client::{Client, Config, PutOptions};
+use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+use keelhaul_node::pki::Authority;
+use keelhaul_node::token::{Claims, Signer};
+use keelhaul_node::{Role, Shutdown};
+
+/// Short, so that a fuzzer soon finds it: the name of the bucket, and of its first object.
+pub(crate) const NAME: &str = "a";
+
+/// Gives an admin's settings for it. Fuzzers that run side by side each need their own `TMPDIR`.
+pub(crate) async fn start() -> Config {
+    let dir: PathBuf = std::env::temp_dir().join("keelhaul-fuzz");
+    let _ = std::fs::remove_dir_all(&dir);
+    let (authority, signer) = (Authority::generate("c").unwrap(), Signer::generate().unwrap());
+    let [storage, gateway] = [Role::Storage, Role::Gateway]
+        .map(|role| authority.provision(&dir, role, role.as_str(), free_address()).unwrap());
+    let (name, address) = (storage.name.clone(), storage.listen.to_string());
+    let map = ClusterMap {
+        cluster_id: "c".into(),
+        storage_nodes: vec![StorageNode { name, address, ..StorageNode::default() }],
+        groups: vec![Group { epoch: 1, members: vec![0], leavers: Vec::new() }],
+        write_quorum: 1,
+        ..ClusterMap::default()
+    };
+    let catalog = Catalog::embedded(&dir.join("catalog")).unwrap();
+    catalog.create_map(map).await.unwrap();
+    std::fs::write(dir.join("token.pub"), signer.public_pem()).unwrap();
+
+    let address = gateway.listen.to_string();
+    let storage = keelhaul_storage::Config::new(storage, dir.join("data"));
+    let gateway = keelhaul_gateway::Config::new(gateway, vec![dir.join("token.pub").into()]);
+    tokio::spawn(keelhaul_storage::run_on(storage, catalog.clone(), Shutdown::new()));
+    tokio::spawn(keelhaul_gateway::run_on(gateway, catalog, Shutdown::new()));
+
+    // A tenant whose name cannot be guessed, or the fuzzer would revoke its own token.
+    let mut claims = Claims::unrestricted("", "s", Duration::MAX);
+    claims.tenant = claims.id.clone();
+    let config = Config::new(vec![address], dir.join("ca.pem"), signer.sign(&claims).unwrap());
+    let client = Client::new(config.clone()).unwrap();
+    client.create_bucket(NAME).await.unwrap();
+    client.put(NAME, NAME, bytes::Bytes::from("some bytes"), PutOptions::default()).await.unwrap();
+    config
+}
+
+fn free_address() -> SocketAddr {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap()
+}
