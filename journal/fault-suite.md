@@ -84,13 +84,16 @@ Gateways, storage nodes and keepers gave no wrong answer in any run.
 
 ## Mistakes in the suite itself
 
-Three changes were made to tests after they had been written, and were reviewed by someone who had no part in them.
+These changes were made to tests after they had been written, and were reviewed by someone who had no part in them.
 
 | Change | Verdict |
 |---|---|
 | `67005fe`: wait for `healthy` only before a fault that destroys data, not after every one | Harsher, since faults now meet repairs in progress, and right, since one bad disk at a time is the promise. But a repair that is stuck could be freed by a later restart, unseen. `--settle` brings the old check back, as a run of its own |
 | `f0c57e4`: a node that a fault may stop may also die as it starts | **Too lax.** It excused a crash in recovery after a plain kill or a power cut, for any role. Only a catalog member with flipped bits has cause, and since `7579b7a` only that is excused. It had hidden no panic: all 31 in 2,005 faults were of that kind |
 | `b81b768`: a Go test stops a member while it flips a bit in its file | As strict. No assertion changed, and a flip that misses fails the test. SIGSTOP is not instant, so the race is narrowed, not closed. Flips under a running member are left to this suite |
+| `6b8662e`: storage's crash tests empty the new write buffer before they plan a fault | As strict. Without that the fault would strike the buffered write, and no longer the sync that each is about. No assertion changed, and the write's own failure got a new test |
+| `6b8662e`: small chunks pass a stalled heap at 8 MiB, not 16 | **Too lax,** though its bound fell too. At 8 MiB the sync need not have stalled yet, so the small chunks could pass while bulk still had room. And the tests' tiny files force a sync of their own, so the bound on unsynced bytes could be deleted and it passed. It now waits for the stall and a full buffer, with tiny files and with real ones |
+| `af9ed3c`: the catalog's damage tests set `flush_ms = 100`, where every member had flushed each 5 s | As strict. They always waited for a flush before the flip, no assertion changed, and each fails unless the member is refilled or has every write. Frequent flushes can write a good copy over the flip, which fails a test and cannot pass one (`62038cd`). But no test had a member replay writes over a damaged row, which at the new default of 30 s is the usual case. One does now |
 
 The suite also never printed why calls had failed, because it read a map as a list. And its disks live on its heap, which grew to 25 GiB in
 twenty minutes with about 4 GiB on them. We blamed the C library's arenas, and moved to jemalloc. That gives memory back, but the peak was still 20 to 23 GiB, so it is

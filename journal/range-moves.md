@@ -64,6 +64,20 @@ times the mean. Now the first gateway that a client meets deals it the next four
 and when 600 clients started against one address it kept 280 connections, pinned by their uploads. With one address there is nothing
 to gain by not waiting, and now the spread is exact.
 
+**"A move only ever has to wait."** Add a shard, lose its machines before the hand-over, and the move could be neither finished nor dropped:
+the cluster stayed unhealthy, so a rolling restart would have waited for ever too, while the source's log grew.
+
+## Calling a move off
+
+There is no new command. Taking the shard out of the topology says it already, so a move to a shard that is leaving, and has no keys, is given up.
+
+Our first idea was to raise the range's epoch, as a release does. But that *is* how a mover knows of a release, so one that woke late would have
+activated the destination. Simply clearing the guard's flag fails another way: that mover takes the next move's flag for its own, and carries off its log.
+So the source keeps a record that the move was called off, and every read and swap of the guard by a mover checks it.
+
+The destination may come back, with rows that have been deleted since. We could have a later move clear them, but "delete all that this shard holds" is
+a dangerous thing to do on the strength of an address in a config. It is refused instead, and the operator empties its folders.
+
 ## Found by reading, for 1,000 nodes
 
 Every node fetched the whole map on each change; it now fetches deltas, made from the encoded fields so that new fields need nothing.
