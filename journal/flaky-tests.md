@@ -18,3 +18,6 @@ round counts as unanswered, so these tests do need processor time: a run of the 
 fewer than eight cores now runs one such cluster at a time, and all pass on two. On a starved machine they will still fail.
 
 **Go's fuzzer is given a count of runs.** We did not see it fail, but its source has a race in which its own time limit is reported as an error.
+
+**A node that had been paused went on answering.** At a load of 80, a read of a "paused" server got "not found". SIGSTOP is handed to one thread, and the rest
+run until that one gets a core. The test kit's `pause` now waits until the process shows as stopped. No test's limits or assertions changed.

@@ -193,9 +193,14 @@ impl Cluster {
         wait_until("the node has ended", || threads() <= 1 && self.node(name).pid != Some(pid));
     }
 
-    /// Freezes a node with SIGSTOP.
+    /// Freezes a node with SIGSTOP, and waits until that has taken hold.
     pub fn pause(&self, name: &str) {
-        send(self.node(name).pid.expect("a running node"), Signal::STOP);
+        let pid = self.node(name).pid.expect("a running node");
+        send(pid, Signal::STOP);
+        // One thread takes the signal, when it next gets a core. Until then the others serve on.
+        let runs = |stat: String| !stat.contains(") T ") && !stat.contains(") Z ");
+        let stat = || fs::read_to_string(format!("/proc/{pid}/stat"));
+        wait_until("the node has stopped", || !stat().is_ok_and(runs));
     }
 
     /// Wakes a paused node.
