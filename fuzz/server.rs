@@ -9,7 +9,7 @@ use keelhaul_client::{Client, Config, PutOptions};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
-use keelhaul_node::{Role, Shutdown};
+use keelhaul_node::{Node, Role, Shutdown};
 
 /// Short, so that a fuzzer soon finds it: the name of the bucket, and of its first object.
 pub(crate) const NAME: &str = "a";
@@ -34,10 +34,11 @@ pub(crate) async fn start() -> Config {
     std::fs::write(dir.join("token.pub"), signer.public_pem()).unwrap();
 
     let address = gateway.listen.to_string();
+    let node = Node::start(&gateway, Role::Gateway).await.unwrap();
     let storage = keelhaul_storage::Config::new(storage, dir.join("data"));
     let gateway = keelhaul_gateway::Config::new(gateway, vec![dir.join("token.pub").into()]);
     tokio::spawn(keelhaul_storage::run_on(storage, catalog.clone(), Shutdown::new()));
-    tokio::spawn(keelhaul_gateway::run_on(gateway, catalog, Shutdown::new()));
+    tokio::spawn(keelhaul_gateway::run(gateway, node, catalog, Shutdown::new()));
 
     // A tenant whose name cannot be guessed, or the fuzzer would revoke its own token.
     let mut claims = Claims::unrestricted("", "s", Duration::MAX);
