@@ -8,15 +8,12 @@ use bytes::Bytes;
 use keelhaul_wire::{Balance, Content, Frame, MAX_MESSAGE, Side, Violation};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 
 use crate::budget::{Account, Block, Budget, Lease, Purpose};
 use crate::driver::Driver;
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
-use crate::tcp::Tcp;
 use crate::{Config, Error, Loss, Stream};
 
 /// What the dialling side is charged for an open stream's state.
@@ -74,9 +71,8 @@ impl Dialer {
         if hello.len() > MAX_MESSAGE {
             return Err(invalid("the credentials are too long").into());
         }
-        let tcp = Tcp::new(TcpStream::connect(address).await?, &self.config)?;
-        let tls = TlsConnector::from(self.tls.clone()).connect(name.to_owned(), tcp).await?;
-        let mut socket = Box::new(Socket::new(tls.into())?);
+        let connecting = Socket::connect(address, name.to_owned(), self.tls.clone(), &self.config);
+        let mut socket = Box::new(connecting.await?);
         socket.write_one(Frame::connection(Content::Hello(hello))).await?;
         let reply = socket.read_one().await?;
         Ok((socket, reply.content))

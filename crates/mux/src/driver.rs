@@ -116,7 +116,7 @@ impl Driver {
         if was_full {
             self.pace.start_full_batch();
         }
-        self.socket.encrypt(&mut self.batch)?;
+        self.socket.write(&mut self.batch)?;
         Ok(self.poll_flush(cx)?.is_ready() && was_full)
     }
 

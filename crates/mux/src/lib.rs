@@ -23,7 +23,6 @@ mod probe;
 mod socket;
 mod state;
 mod stream;
-mod tcp;
 pub mod tls;
 
 pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage};

@@ -18,13 +18,11 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::{self, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_rustls::TlsAcceptor;
 
 use crate::budget::{Budget, Charge, Purpose};
 use crate::driver::{Driver, LINGER};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
-use crate::tcp::Tcp;
 use crate::{Config, Loss, Probe, Stream};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
@@ -182,9 +180,7 @@ impl Server {
         tcp.readable().await?;
         let handshake_charge =
             self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
-        let tls = TlsAcceptor::from(self.tls.clone()).accept(Tcp::new(tcp, &self.config)?).await?;
-        let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
-        let mut socket = Socket::new(tls.into())?;
+        let (mut socket, certificate) = Socket::accept(tcp, self.tls.clone(), &self.config).await?;
 
         let verdict = match socket.read_one().await.map(|frame| frame.content) {
             Ok(Content::Hello(payload)) => service.admit(&Hello { payload, address, certificate }),

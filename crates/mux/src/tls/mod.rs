@@ -1,5 +1,7 @@
 //! TLS settings for Keelhaul connections: version 1.3 only, ALPN, and no early data (T-1, T-2).
 
+pub(crate) mod handshake;
+pub(crate) mod records;
 mod rotating;
 
 use std::sync::Arc;
@@ -88,6 +90,7 @@ pub fn client_config(
 
 fn finish_client(mut config: ClientConfig) -> Arc<ClientConfig> {
     config.alpn_protocols = vec![ALPN.to_vec()];
+    config.enable_secret_extraction = true;
     config.resumption = rustls::client::Resumption::disabled();
     Arc::new(config)
 }
@@ -120,6 +123,7 @@ fn finish_server(mut config: ServerConfig) -> Arc<ServerConfig> {
     // Connections are few and long, and after a failure they go to another server, which could
     // not resume them. Without resumption there is no early data to replay (P6.b).
     config.send_tls13_tickets = 0;
+    config.enable_secret_extraction = true;
     Arc::new(config)
 }
 

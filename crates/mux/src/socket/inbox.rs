@@ -1,0 +1,125 @@
+//! From the kernel's bytes to frames.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use keelhaul_wire::{Decoder, Frame};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::Loss;
+use crate::budget::Buffer;
+use crate::tls::records::{Records, invalid};
+
+thread_local! {
+    /// Every connection of a thread reads into the same memory, which so stays in the cache.
+    static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// How much is read before the other direction, and other tasks, get a turn.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    bytes: usize,
+    /// Every block takes a whole page, so tiny ones must be counted too.
+    frames: usize,
+}
+
+impl Turn {
+    pub(super) const FULL: Self = Self { bytes: 272 * 1024, frames: 64 };
+    /// So short that a stranger cannot make us keep much more than a record.
+    pub(super) const ONE_FRAME: Self = Self { bytes: 4096, frames: 1 };
+}
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    /// What the last turn left: most often the start of a record, or nothing.
+    kept: Vec<u8>,
+    cursor: Cursor,
+    decoder: Decoder<Buffer>,
+}
+
+/// How far some bytes have been taken.
+#[derive(Default)]
+struct Cursor {
+    /// Decrypted, and not yet decoded.
+    plaintext: Range<usize>,
+    next_record: usize,
+}
+
+impl Inbox {
+    /// Adds whole frames to `frames`. It is ready when the turn is over and more may be waiting.
+    pub(super) fn poll_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        tcp: &mut TcpStream,
+        records: &mut Records,
+        frames: &mut Vec<Frame<Buffer>>,
+        turn: Turn,
+    ) -> Poll<Result<(), Loss>> {
+        let Self { kept, cursor, decoder } = self;
+        if cursor.decode(kept, records, decoder, frames, turn.frames)?.is_ready() {
+            return Poll::Ready(Ok(()));
+        }
+        if cursor.next_record > 0 {
+            *kept = cursor.keep(kept);
+        }
+        ready!(tcp.poll_read_ready(cx))?;
+
+        SCRATCH.with_borrow_mut(|scratch| {
+            let (start, most) = (kept.len(), kept.len() + turn.bytes);
+            scratch.resize(scratch.len().max(most), 0);
+            let mut read = ReadBuf::new(&mut scratch[start..most]);
+            ready!(Pin::new(&mut *tcp).poll_read(cx, &mut read))?;
+            let end = start + read.filled().len();
+            if end == start {
+                return Poll::Ready(Err(Loss::HungUp));
+            }
+            let bytes = &mut scratch[..end];
+            bytes[..start].copy_from_slice(kept);
+            let decoded = cursor.decode(bytes, records, decoder, frames, turn.frames)?;
+            *kept = cursor.keep(bytes);
+            match decoded {
+                Poll::Ready(()) => Poll::Ready(Ok(())),
+                // After a short read this makes no system call, and only asks to be woken.
+                Poll::Pending => tcp.poll_read_ready(cx).map_err(Loss::from),
+            }
+        })
+    }
+}
+
+impl Cursor {
+    /// Is ready when there are `most` frames, and pending when it needs more bytes.
+    fn decode(
+        &mut self,
+        bytes: &mut [u8],
+        records: &mut Records,
+        decoder: &mut Decoder<Buffer>,
+        frames: &mut Vec<Frame<Buffer>>,
+        most: usize,
+    ) -> Result<Poll<()>, Loss> {
+        while frames.len() < most {
+            if self.plaintext.is_empty() {
+                let start = self.next_record;
+                let Some(record) = records.open(&mut bytes[start..]).map_err(invalid)? else {
+                    return Ok(Poll::Pending);
+                };
+                self.plaintext = start + record.plaintext.start..start + record.plaintext.end;
+                self.next_record += record.size;
+            }
+            let mut rest = &bytes[self.plaintext.clone()];
+            frames.extend(decoder.decode(&mut rest)?);
+            self.plaintext.start = self.plaintext.end - rest.len();
+        }
+        Ok(Poll::Ready(()))
+    }
+
+    /// Copies what has not been taken, and points into the copy.
+    fn keep(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let unread = self.plaintext.len();
+        let kept = [&bytes[self.plaintext.clone()], &bytes[self.next_record..]].concat();
+        *self = Self { plaintext: 0..unread, next_record: unread };
+        kept
+    }
+}

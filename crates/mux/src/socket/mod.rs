@@ -1,0 +1,162 @@
+//! Frames in and out of a TLS socket.
+
+mod inbox;
+mod outbox;
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use keelhaul_wire::{ALPN, Frame};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ServerConfig};
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use self::inbox::{Inbox, Turn};
+pub(crate) use self::outbox::Batch;
+use self::outbox::Outbox;
+use crate::budget::{Block, Buffer};
+use crate::pace::SMALL_BATCH;
+use crate::tls::handshake::{self, Agreed};
+use crate::tls::records::{Records, invalid};
+use crate::{Config, Loss};
+
+/// What a connection is charged, whatever it is doing:
+///
+/// | KiB | |
+/// |---|---|
+/// | 16 | TLS keys and state, and this crate's |
+/// | 42 | one incoming TLS record, and one unfinished block or message |
+/// | 36 | a small batch, encrypted and waiting for the kernel |
+/// | 54 | the kernel's socket, with one and a half such batches in it |
+/// | 12 | one stream slot |
+///
+/// What waits in the kernel's receive queue was sent on credit, and is paid for by that.
+pub const CONNECTION_BYTES: u64 = 160 * 1024;
+
+pub(crate) struct Socket {
+    tcp: TcpStream,
+    records: Records,
+    inbox: Inbox,
+    outbox: Outbox,
+}
+
+impl Socket {
+    pub(crate) async fn connect(
+        address: &str,
+        name: ServerName<'static>,
+        tls: Arc<ClientConfig>,
+        config: &Config,
+    ) -> Result<Self, Loss> {
+        let mut tcp = TcpStream::connect(address).await?;
+        tune(&tcp, config)?;
+        let agreed = handshake::connect(&mut tcp, tls, name).await?;
+        Self::new(tcp, agreed)
+    }
+
+    /// Also returns the peer's certificate, if it showed one.
+    pub(crate) async fn accept(
+        mut tcp: TcpStream,
+        tls: Arc<ServerConfig>,
+        config: &Config,
+    ) -> Result<(Self, Option<CertificateDer<'static>>), Loss> {
+        tune(&tcp, config)?;
+        let mut agreed = handshake::accept(&mut tcp, tls).await?;
+        let certificate = agreed.certificate.take();
+        Ok((Self::new(tcp, agreed)?, certificate))
+    }
+
+    fn new(tcp: TcpStream, Agreed { records, protocol, .. }: Agreed) -> Result<Self, Loss> {
+        if protocol.as_deref() != Some(ALPN) {
+            return Err(Loss::WrongProtocol);
+        }
+        Ok(Self { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() })
+    }
+
+    /// Adds whole frames to `frames`. It is ready when the turn is over and more may be waiting.
+    pub(crate) fn poll_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        frames: &mut Vec<Frame<Buffer>>,
+    ) -> Poll<Result<(), Loss>> {
+        self.inbox.poll_read(cx, &mut self.tcp, &mut self.records, frames, Turn::FULL)
+    }
+
+    /// Reads exactly one frame, outside the driver's turns.
+    pub(crate) async fn read_one(&mut self) -> Result<Frame<Buffer>, Loss> {
+        let Self { tcp, records, inbox, .. } = self;
+        let mut frames = Vec::new();
+        poll_fn(|cx| {
+            loop {
+                let read = inbox.poll_read(cx, tcp, records, &mut frames, Turn::ONE_FRAME)?;
+                match frames.pop() {
+                    Some(frame) => return Poll::Ready(Ok(frame)),
+                    None if read.is_pending() => return Poll::Pending,
+                    None => {}
+                }
+            }
+        })
+        .await
+    }
+
+    /// Encrypts a batch and empties it, which frees its pages. What the kernel does not take at
+    /// once waits for [`poll_flush`](Self::poll_flush).
+    pub(crate) fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
+        self.outbox.write(&self.tcp, &mut self.records, batch)
+    }
+
+    /// Is ready when all that was written is with the kernel.
+    pub(crate) fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.outbox.poll_flush(cx, &mut self.tcp)
+    }
+
+    /// Writes one frame, outside the driver's turns.
+    pub(crate) async fn write_one(&mut self, frame: Frame<Block>) -> io::Result<()> {
+        let mut batch = Batch::default();
+        batch.push(frame);
+        self.write(&mut batch)?;
+        poll_fn(|cx| self.poll_flush(cx)).await
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that did.
+    pub(crate) fn move_here(&mut self) -> io::Result<()> {
+        self.tcp = TcpStream::from_std(SockRef::from(&self.tcp).try_clone()?.into())?;
+        Ok(())
+    }
+
+    /// Keeps the kernel's queue in proportion to the size of a batch.
+    pub(crate) fn fit_batches(&mut self, size: usize) -> io::Result<()> {
+        limit_unsent(&self.tcp, size / 2)
+    }
+
+    /// Closes this direction, and reads on until the peer closes the other. Closing with unread
+    /// data would reset the connection, and could lose what was written last.
+    pub(crate) async fn close(&mut self) -> io::Result<()> {
+        poll_fn(|cx| self.poll_flush(cx)).await?;
+        self.tcp.write_all(&self.records.close_notify().map_err(invalid)?).await?;
+        self.tcp.shutdown().await?;
+        let mut unwanted = vec![0; 16 * 1024];
+        while self.tcp.read(&mut unwanted).await? > 0 {}
+        Ok(())
+    }
+}
+
+fn tune(tcp: &TcpStream, config: &Config) -> io::Result<()> {
+    tcp.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    if let Some(name) = config.congestion_control {
+        // A preference: the system may not have it, or may not let this user choose.
+        let _ = SockRef::from(tcp).set_tcp_congestion(name.as_bytes());
+    }
+    limit_unsent(tcp, SMALL_BATCH / 2)
+}
+
+/// Sets how much unsent data the kernel may hold. Nothing can overtake what it has been given.
+fn limit_unsent(tcp: &TcpStream, bytes: usize) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(tcp).set_tcp_notsent_lowat(bytes as u32)?;
+    Ok(())
+}

@@ -1,0 +1,119 @@
+//! From frames to the kernel's bytes.
+
+use std::cell::RefCell;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use keelhaul_wire::Frame;
+use tokio::io::AsyncWrite;
+use tokio::net::TcpStream;
+
+use crate::budget::Block;
+use crate::tls::records::{MOST_PLAINTEXT, OVERHEAD, Records, invalid};
+
+/// A shorter block is cheaper to copy than to give a TLS record of its own.
+const WORTH_A_RECORD: usize = 6 * 1024;
+
+thread_local! {
+    /// Every connection of a thread encrypts into the same memory, which so stays in the cache.
+    static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Frames that will be encrypted and written together. Blocks are not copied into it.
+#[derive(Debug, Default)]
+pub(crate) struct Batch {
+    /// Everything but the blocks.
+    bytes: Vec<u8>,
+    /// Each block, and where in `bytes` it belongs.
+    blocks: Vec<(usize, Block)>,
+    size: usize,
+    pub(crate) limit: usize,
+}
+
+impl Batch {
+    pub(crate) fn push(&mut self, frame: Frame<Block>) {
+        let before = self.bytes.len();
+        if let Some(block) = frame.encode(&mut self.bytes) {
+            self.size += block.len();
+            self.blocks.push((self.bytes.len(), block));
+        }
+        self.size += self.bytes.len() - before;
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.size == 0
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.size >= self.limit
+    }
+
+    /// Gives its bytes to `seal` in order, at most a record's worth at a time, and empties itself.
+    fn drain<E>(&mut self, mut seal: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
+        let mut seal = |bytes: &[u8]| bytes.chunks(MOST_PLAINTEXT).try_for_each(&mut seal);
+        let (mut start, mut gathered) = (0, Vec::new());
+        for (end, block) in self.blocks.drain(..) {
+            gathered.extend_from_slice(&self.bytes[start..end]);
+            start = end;
+            if block.len() < WORTH_A_RECORD {
+                gathered.extend_from_slice(&block);
+            } else {
+                seal(&gathered).and_then(|()| seal(&block))?;
+                gathered.clear();
+            }
+        }
+        gathered.extend_from_slice(&self.bytes[start..]);
+        self.bytes.clear();
+        self.bytes.shrink_to(4096);
+        self.size = 0;
+        seal(&gathered)
+    }
+}
+
+/// What has been encrypted, and that the kernel has not taken yet.
+#[derive(Default)]
+pub(super) struct Outbox {
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Outbox {
+    pub(super) fn write(
+        &mut self,
+        tcp: &TcpStream,
+        records: &mut Records,
+        batch: &mut Batch,
+    ) -> io::Result<()> {
+        SCRATCH.with_borrow_mut(|scratch| {
+            let mut size = 0;
+            batch.drain(|plaintext| {
+                scratch.resize(scratch.len().max(size + plaintext.len() + 3 * OVERHEAD), 0);
+                size += records.seal(plaintext, &mut scratch[size..]).map_err(invalid)?;
+                Ok::<_, io::Error>(())
+            })?;
+            let taken = match self.bytes.is_empty().then(|| tcp.try_write(&scratch[..size])) {
+                Some(Ok(taken)) => taken,
+                Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => 0,
+            };
+            self.bytes.extend_from_slice(&scratch[taken..size]);
+            Ok(())
+        })
+    }
+
+    pub(super) fn poll_flush(
+        &mut self,
+        cx: &mut Context<'_>,
+        tcp: &mut TcpStream,
+    ) -> Poll<io::Result<()>> {
+        while self.taken < self.bytes.len() {
+            match ready!(Pin::new(&mut *tcp).poll_write(cx, &self.bytes[self.taken..]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                taken => self.taken += taken,
+            }
+        }
+        *self = Self::default();
+        Poll::Ready(Ok(()))
+    }
+}
