@@ -54,7 +54,7 @@ pub trait Service: Send + Sync + 'static {
     ) -> impl Future<Output = ()> + Send;
 
     /// The runtime for a connection and its requests, if it is not the listener's.
-    fn runtime(&self, _session: &Self::Session) -> Option<&Handle> {
+    fn runtime(_session: &Self::Session) -> Option<&Handle> {
         None
     }
 
@@ -240,7 +240,8 @@ impl Connections {
         service: &Arc<S>,
         mut new: Accepted<S::Session>,
     ) {
-        let elsewhere = service.runtime(&new.admitted.session).map(Handle::enter);
+        let runtime = S::runtime(&new.admitted.session).cloned();
+        let elsewhere = runtime.as_ref().map(Handle::enter);
         if elsewhere.is_some() {
             // If this fails, the connection works all the same, with one more wake-up a read.
             let _ = new.socket.move_here();

@@ -33,7 +33,7 @@ use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
 use crate::disk::{FolderLock, LocalDisk};
-use crate::service::{BulkThreads, StorageService};
+use crate::service::StorageService;
 pub use crate::store::OpenError;
 use crate::store::{Options, Store, Tuning};
 
@@ -54,9 +54,6 @@ pub enum Error {
     /// Its data folder was removed, emptied or replaced while it ran.
     #[error("the data folder {} has gone; start the node again to refill it", .0.display())]
     FolderGone(PathBuf),
-    /// The system refused it threads.
-    #[error("cannot start threads: {0}")]
-    Threads(io::Error),
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
     NoCatalog,
@@ -84,7 +81,6 @@ pub struct Storage {
     node: Node,
     listener: TcpListener,
     address: SocketAddr,
-    bulk_threads: BulkThreads,
     store: Arc<Store>,
     /// Last, so that it outlives the store.
     lock: FolderLock,
@@ -105,8 +101,7 @@ impl Storage {
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
-        let bulk_threads = BulkThreads::start().map_err(Error::Threads)?;
-        Ok(Self { config, node, listener, address, bulk_threads, store: Arc::new(store), lock })
+        Ok(Self { config, node, listener, address, store: Arc::new(store), lock })
     }
 
     /// Where it listens.
@@ -123,8 +118,10 @@ impl Storage {
         maps: impl Future<Output = watch::Receiver<Arc<ClusterMap>>>,
         shutdown: Shutdown,
     ) {
-        let Self { config, node, listener, bulk_threads, store, lock, .. } = self;
-        let service = Arc::new(StorageService::new(&node, Arc::clone(&store), &bulk_threads));
+        let Self { config, node, listener, store, lock, .. } = self;
+        let stop_threads = Shutdown::new();
+        let service = Arc::new(StorageService::new(&node, Arc::clone(&store), &stop_threads));
+        let _stop_threads = stop_threads.drop_guard();
         let server = Server {
             tls: node.server_tls(),
             budget: node.budget().clone(),

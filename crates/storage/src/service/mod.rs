@@ -1,9 +1,9 @@
 //! The store on the network: who may ask for what, and one task for each request.
 
-mod bulk;
 mod fetch;
 mod keeper;
 mod metrics;
+mod threads;
 mod transfer;
 
 use std::sync::Arc;
@@ -16,14 +16,14 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Admitted, Block, Code, Dialer, Hello, Page, Service, Stream};
-use keelhaul_node::{Node, Peer, Role};
+use keelhaul_node::{Node, Peer, Role, Shutdown};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::bulk::BulkThreads;
 use self::metrics::Metrics;
+use self::threads::{Seat, Threads};
 use crate::store::{Blocks, Buffer, Draft, Store, Urgency};
 
 /// The settings of a storage node's end of a link.
@@ -45,6 +45,7 @@ pub(crate) fn link_config() -> keelhaul_mux::Config {
 pub(crate) struct Caller {
     role: Role,
     is_bulk: bool,
+    seat: Option<Seat>,
 }
 
 impl Caller {
@@ -58,7 +59,8 @@ impl Caller {
 }
 
 pub(crate) struct StorageService {
-    bulk_threads: Handle,
+    small_threads: Threads,
+    bulk_threads: Threads,
     store: Arc<Store>,
     incarnation: u64,
     /// For finding the nodes to fetch from.
@@ -69,9 +71,11 @@ pub(crate) struct StorageService {
 }
 
 impl StorageService {
-    pub(crate) fn new(node: &Node, store: Arc<Store>, bulk_threads: &BulkThreads) -> Self {
+    /// Its threads end at `stop`.
+    pub(crate) fn new(node: &Node, store: Arc<Store>, stop: &Shutdown) -> Self {
         Self {
-            bulk_threads: bulk_threads.handle().clone(),
+            small_threads: Threads::new("small", stop.clone()),
+            bulk_threads: Threads::new("bulk", stop.clone()),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
             store,
             incarnation: rand::random(),
@@ -118,10 +122,12 @@ impl Service for StorageService {
                 role: role @ (Role::Gateway | Role::Keeper | Role::Storage),
                 name,
             })) => {
+                let threads = if is_bulk { &self.bulk_threads } else { &self.small_threads };
+                let seat = (role == Role::Gateway).then(|| threads.seat()).flatten();
                 // Each node has its own share of the memory, however many links it opens.
                 Ok(Admitted {
                     tenant: format!("{name}.{role}"),
-                    session: Caller { role, is_bulk },
+                    session: Caller { role, is_bulk, seat },
                     welcome: Bytes::new(),
                 })
             }
@@ -132,8 +138,8 @@ impl Service for StorageService {
         }
     }
 
-    fn runtime(&self, caller: &Caller) -> Option<&Handle> {
-        caller.is_bulk.then_some(&self.bulk_threads)
+    fn runtime(caller: &Caller) -> Option<&Handle> {
+        caller.seat.as_deref()
     }
 
     async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: Stream) {

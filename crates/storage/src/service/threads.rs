@@ -1,0 +1,64 @@
+//! The threads that serve gateways' links. Each has a runtime to itself, and a link stays on one.
+//!
+//! A request here is a few microseconds of work between two system calls. Waking another thread to
+//! share it costs more than doing it, and takes its blocks out of the cache.
+//!
+//! Bulk links have a set of threads apart, or a small request would wait at every step for a round
+//! of everyone's encrypting and copying.
+
+use std::io;
+use std::sync::Arc;
+
+use keelhaul_node::Shutdown;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+
+/// A link's place on a thread. The clones that exist are the thread's load.
+pub(super) type Seat = Arc<Handle>;
+
+pub(super) struct Threads {
+    name: &'static str,
+    most: usize,
+    started: Mutex<Vec<Seat>>,
+    stop: Shutdown,
+}
+
+impl Threads {
+    /// Up to as many as the caller's runtime has. They end, with all their tasks, at `stop`.
+    pub(super) fn new(name: &'static str, stop: Shutdown) -> Self {
+        let most = Handle::current().metrics().num_workers();
+        Self { name, most, started: Mutex::default(), stop }
+    }
+
+    /// A seat on the thread with the fewest links. `None` if no thread can be started.
+    pub(super) fn seat(&self) -> Option<Seat> {
+        let mut started = self.started.lock();
+        if started.len() < self.most && started.iter().all(|seat| Arc::strong_count(seat) > 1) {
+            match self.start() {
+                Ok(handle) => started.push(Arc::new(handle)),
+                Err(error) => tracing::warn!(%error, "cannot start a thread"),
+            }
+        }
+        started.iter().min_by_key(|seat| Arc::strong_count(seat)).cloned()
+    }
+
+    fn start(&self) -> io::Result<Handle> {
+        let (sender, runtime) = std::sync::mpsc::sync_channel::<tokio::runtime::Runtime>(1);
+        let stop = self.stop.clone();
+        // The thread comes first: if it failed second, a runtime would be dropped in async code.
+        std::thread::Builder::new().name(self.name.into()).spawn(move || {
+            if let Ok(runtime) = runtime.recv() {
+                runtime.block_on(stop.cancelled());
+                runtime.shutdown_background();
+            }
+        })?;
+        let runtime = if std::env::var("KH_STEAL").is_ok_and(|v| v.contains(self.name)) {
+            Builder::new_multi_thread().worker_threads(self.most).enable_all().build()?
+        } else {
+            Builder::new_current_thread().enable_all().build()?
+        };
+        let handle = runtime.handle().clone();
+        sender.send(runtime).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(handle)
+    }
+}
