@@ -7,10 +7,11 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 ///   when the process has gone idle.
 /// - Eight arenas, not four for each core: each keeps free pages of its own.
 /// - No transparent huge pages, which would let one live buffer pin 2 MiB.
+/// - No random offsets, with which a block of 16 KiB would touch 20.
 ///
 /// The environment variable `_RJEM_MALLOC_CONF` overrides these.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "jemalloc declares this symbol weak, as a pointer to a C string")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: &u8 = &b"dirty_decay_ms:1000,muzzy_decay_ms:0,\
-    background_thread:true,max_background_threads:1,narenas:8,thp:never\0"[0];
+    background_thread:true,max_background_threads:1,narenas:8,thp:never,cache_oblivious:false\0"[0];

@@ -14,6 +14,7 @@
 
 mod account;
 mod page;
+mod spare;
 mod tenant;
 
 use std::collections::{HashMap, VecDeque};
@@ -165,7 +166,7 @@ pub struct Usage {
 impl Budget {
     /// A budget of `limit` bytes.
     pub fn new(limit: u64) -> Self {
-        page::widen_cache(limit);
+        spare::widen(limit);
         Self(Arc::new(Inner {
             limit,
             used: AtomicU64::new(0),
@@ -356,7 +357,7 @@ impl fmt::Debug for Budget {
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        page::narrow_cache(self.limit);
+        spare::narrow(self.limit);
     }
 }
 

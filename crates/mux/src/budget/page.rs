@@ -9,31 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use keelhaul_wire::{BLOCK_SIZE, BlockBuffer};
-use parking_lot::Mutex;
 
-use super::{Account, PAGE_BYTES};
-
-/// Free pages, the warmest last. Allocators hand memory of this size back to the kernel, and
-/// faulting it in again costs about as much as encrypting it.
-static CACHE: Mutex<Cache> = Mutex::new(Cache { pages: Vec::new(), capacity: 0 });
-
-/// The cache holds up to this fraction of the process's budgets.
-const CACHE_DIVISOR: u64 = 32;
-
-struct Cache {
-    pages: Vec<Box<[u8]>>,
-    capacity: usize,
-}
-
-pub(super) fn widen_cache(budget: u64) {
-    CACHE.lock().capacity += (budget / CACHE_DIVISOR / PAGE_BYTES) as usize;
-}
-
-pub(super) fn narrow_cache(budget: u64) {
-    let cache = &mut *CACHE.lock();
-    cache.capacity -= (budget / CACHE_DIVISOR / PAGE_BYTES) as usize;
-    cache.pages.truncate(cache.capacity);
-}
+use super::{Account, spare};
 
 /// A page's memory, before it is known whose it is.
 pub(crate) struct Buffer {
@@ -43,8 +20,7 @@ pub(crate) struct Buffer {
 
 impl Default for Buffer {
     fn default() -> Self {
-        let cached = CACHE.lock().pages.pop();
-        Self { bytes: cached.unwrap_or_else(|| vec![0; BLOCK_SIZE].into()), len: 0 }
+        Self { bytes: spare::take(), len: 0 }
     }
 }
 
@@ -57,10 +33,7 @@ impl BlockBuffer for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let mut cache = CACHE.lock();
-        if cache.pages.len() < cache.capacity {
-            cache.pages.push(std::mem::take(&mut self.bytes));
-        }
+        spare::give(std::mem::take(&mut self.bytes));
     }
 }
 

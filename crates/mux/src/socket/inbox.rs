@@ -34,7 +34,8 @@ impl Turn {
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    /// What the last turn left: most often the start of a record, or nothing.
+    /// What the last turn left: most often the start of a record, or nothing. After a flood of
+    /// tiny frames it is the rest of one read, which is less than the kernel holds for that peer.
     kept: Vec<u8>,
     cursor: Cursor,
     decoder: Decoder<Buffer>,

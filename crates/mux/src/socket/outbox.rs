@@ -10,7 +10,7 @@ use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 
 use crate::budget::Block;
-use crate::tls::records::{MOST_PLAINTEXT, OVERHEAD, Records, invalid};
+use crate::tls::records::{MOST_OVERHEAD, MOST_PLAINTEXT, Records, invalid};
 
 /// A shorter block is cheaper to copy than to give a TLS record of its own.
 const WORTH_A_RECORD: usize = 6 * 1024;
@@ -88,7 +88,7 @@ impl Outbox {
         SCRATCH.with_borrow_mut(|scratch| {
             let mut size = 0;
             batch.drain(|plaintext| {
-                scratch.resize(scratch.len().max(size + plaintext.len() + 3 * OVERHEAD), 0);
+                scratch.resize(scratch.len().max(size + plaintext.len() + MOST_OVERHEAD), 0);
                 size += records.seal(plaintext, &mut scratch[size..]).map_err(invalid)?;
                 Ok::<_, io::Error>(())
             })?;

@@ -75,7 +75,9 @@ async fn run<Side>(
     let refusal = loop {
         let UnbufferedStatus { discard, state } = process(tls, &mut incoming);
         let is_waiting = match state {
-            Ok(ConnectionState::EncodeTlsData(data)) => encode(data, &mut outgoing).map(|()| false)?,
+            Ok(ConnectionState::EncodeTlsData(data)) => {
+                encode(data, &mut outgoing).map(|()| false)?
+            }
             Ok(ConnectionState::TransmitTlsData(data)) => {
                 data.done();
                 false

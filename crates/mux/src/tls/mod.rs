@@ -15,6 +15,8 @@ use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{RootCertStore, ServerConfig};
 
+#[cfg(fuzzing)]
+pub use self::records::pair::fuzz as fuzz_records;
 pub use self::rotating::Rotating;
 
 /// Why certificates or keys could not be used.

@@ -13,5 +13,6 @@ mod scale;
 mod streams;
 mod support;
 mod tenants;
+mod tls;
 mod trace;
 mod workload;

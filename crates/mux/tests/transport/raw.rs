@@ -54,6 +54,10 @@ impl<R: AsyncRead + Unpin> Frames<R> {
         Self { reader, decoder: Decoder::default(), decoded: VecDeque::new() }
     }
 
+    pub(crate) fn reader(&mut self) -> &mut R {
+        &mut self.reader
+    }
+
     /// `None` once the socket has ended, in whatever way.
     pub(crate) async fn next(&mut self) -> Option<Frame> {
         while self.decoded.is_empty() {

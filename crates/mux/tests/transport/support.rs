@@ -11,6 +11,7 @@ use keelhaul_mux::{
     Admitted, Block, Budget, Code, Config, Connection, Dialer, Hello, Server, Service, Stream,
     Usage,
 };
+use rustls::pki_types::CertificateDer;
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -26,6 +27,7 @@ pub(crate) struct Peer {
     pub(crate) address: String,
     pub(crate) budget: Budget,
     pub(crate) trust: Trust,
+    pub(crate) certificate: CertificateDer<'static>,
     pub(crate) tls: Arc<rustls::ServerConfig>,
     requests: Mutex<mpsc::Receiver<(Bytes, Stream)>>,
     stop: Option<oneshot::Sender<()>>,
@@ -54,10 +56,11 @@ impl Peer {
     pub(crate) async fn start(budget: u64, config: Config) -> Self {
         let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
         let params = rcgen::CertificateParams::new(["test".to_owned()]).unwrap();
-        let certificate = params.self_signed(&key).unwrap().pem();
-        let identity = Identity::from_pem(certificate.as_bytes(), key.serialize_pem().as_bytes());
+        let certificate = params.self_signed(&key).unwrap();
+        let (pem, certificate) = (certificate.pem(), certificate.der().clone());
+        let identity = Identity::from_pem(pem.as_bytes(), key.serialize_pem().as_bytes());
         let tls = tls::server_config(&identity.unwrap(), None).unwrap();
-        let trust = Trust::from_pem(certificate.as_bytes()).unwrap();
+        let trust = Trust::from_pem(pem.as_bytes()).unwrap();
 
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -69,7 +72,7 @@ impl Peer {
             server.serve(listener, Arc::new(HandOver(hand_over)), stopped).await;
         });
         let (requests, stop) = (Mutex::new(requests), Some(stop));
-        Self { address, budget, trust, tls, requests, stop, task }
+        Self { address, budget, trust, certificate, tls, requests, stop, task }
     }
 
     pub(crate) fn dialer(&self, budget: &Budget, config: Config) -> Dialer {

@@ -4,6 +4,11 @@
 //! encrypted straight out of its page, and a record is decrypted where the kernel put it. The
 //! ciphers are aws-lc's, and new keys still come from rustls: this is only the framing.
 
+#[cfg(any(test, fuzzing))]
+pub(crate) mod pair;
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::ops::Range;
 
@@ -20,7 +25,10 @@ pub(crate) const MOST_PLAINTEXT: usize = 1 << 14;
 const MOST_CIPHERTEXT: usize = MOST_PLAINTEXT + 256;
 
 /// What a record adds to its plaintext: a header, the content's type and a tag.
-pub(crate) const OVERHEAD: usize = HEADER_SIZE + 1 + TAG_SIZE;
+const OVERHEAD: usize = HEADER_SIZE + 1 + TAG_SIZE;
+
+/// The same, if a key update must go before it.
+pub(crate) const MOST_OVERHEAD: usize = 2 * OVERHEAD + 5;
 
 /// AES-GCM is good for 2^24.5 full records under one key (section 5.5).
 const RECORDS_A_KEY: u64 = 1 << 23;
@@ -75,7 +83,7 @@ impl Records {
     }
 
     /// Writes `plaintext` as one record at the front of `out`, and returns how much it wrote.
-    /// `out` needs room for a key update too: twice [`OVERHEAD`] and five bytes more, in all.
+    /// `out` must be longer by [`MOST_OVERHEAD`].
     pub(crate) fn seal(&mut self, plaintext: &[u8], out: &mut [u8]) -> Result<usize, Error> {
         let mut size = 0;
         if self.owes_key || self.sending.sequence >= RECORDS_A_KEY {
@@ -210,7 +218,14 @@ impl Key {
         let (ciphertext, trailer) = record[HEADER_SIZE..].split_at_mut(content.len());
         let nonce = self.next_nonce().ok_or(Error::EncryptError)?;
         self.cipher
-            .seal_out_of_place_scatter(nonce, Aad::from(header), content, ciphertext, &[kind], trailer)
+            .seal_out_of_place_scatter(
+                nonce,
+                Aad::from(header),
+                content,
+                ciphertext,
+                &[kind],
+                trailer,
+            )
             .map_err(|_| Error::EncryptError)?;
         Ok(record.len())
     }

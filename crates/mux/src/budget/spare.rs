@@ -1,0 +1,67 @@
+//! Free pages, kept for reuse. Allocators hand memory of this size back to the kernel, and faulting
+//! it in again costs about as much as encrypting it.
+//!
+//! A thread first reuses the pages that it freed last. It has just encrypted them, so they are in
+//! its own core's cache, and it takes no lock.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use keelhaul_wire::BLOCK_SIZE;
+use parking_lot::Mutex;
+
+use super::PAGE_BYTES;
+
+/// All threads share up to this fraction of the process's budgets.
+const SHARED_DIVISOR: u64 = 32;
+
+/// A thread keeps this fraction of that, and no more than fits its cache.
+const OWN_DIVISOR: usize = 16;
+const MOST_OWN: usize = 64;
+
+/// In pages.
+static CAPACITY: AtomicUsize = AtomicUsize::new(0);
+
+// Both have the warmest last.
+static SHARED: Mutex<Vec<Box<[u8]>>> = Mutex::new(Vec::new());
+thread_local! {
+    static OWN: RefCell<VecDeque<Box<[u8]>>> = const { RefCell::new(VecDeque::new()) };
+}
+
+pub(super) fn take() -> Box<[u8]> {
+    let own = OWN.try_with(|own| own.borrow_mut().pop_back()).ok().flatten();
+    own.or_else(|| SHARED.lock().pop()).unwrap_or_else(|| vec![0; BLOCK_SIZE].into())
+}
+
+pub(super) fn give(page: Box<[u8]>) {
+    let capacity = CAPACITY.load(Relaxed);
+    let coldest = OWN.try_with(|own| {
+        let mut own = own.borrow_mut();
+        own.push_back(page);
+        let is_over = own.len() > MOST_OWN.min(capacity / OWN_DIVISOR);
+        own.pop_front_if(|_| is_over)
+    });
+    if let Ok(Some(page)) = coldest {
+        let mut shared = SHARED.lock();
+        if shared.len() < capacity {
+            shared.push(page);
+        }
+    }
+}
+
+/// A budget of so many bytes has been made.
+pub(super) fn widen(budget: u64) {
+    CAPACITY.fetch_add(pages_for(budget), Relaxed);
+}
+
+/// It has gone.
+pub(super) fn narrow(budget: u64) {
+    let before = CAPACITY.fetch_sub(pages_for(budget), Relaxed);
+    SHARED.lock().truncate(before - pages_for(budget));
+}
+
+fn pages_for(budget: u64) -> usize {
+    (budget / SHARED_DIVISOR / PAGE_BYTES) as usize
+}
