@@ -7,11 +7,11 @@
 //! of everyone's encrypting and copying.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use keelhaul_node::Shutdown;
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A link's place on a thread. The clones that exist are the thread's load.
 pub(super) type Seat = Arc<Handle>;
@@ -43,7 +43,7 @@ impl Threads {
     }
 
     fn start(&self) -> io::Result<Handle> {
-        let (sender, runtime) = std::sync::mpsc::sync_channel::<tokio::runtime::Runtime>(1);
+        let (sender, runtime) = mpsc::sync_channel::<Runtime>(1);
         let stop = self.stop.clone();
         // The thread comes first: if it failed second, a runtime would be dropped in async code.
         std::thread::Builder::new().name(self.name.into()).spawn(move || {
@@ -52,11 +52,7 @@ impl Threads {
                 runtime.shutdown_background();
             }
         })?;
-        let runtime = if std::env::var("KH_STEAL").is_ok_and(|v| v.contains(self.name)) {
-            Builder::new_multi_thread().worker_threads(self.most).enable_all().build()?
-        } else {
-            Builder::new_current_thread().enable_all().build()?
-        };
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         sender.send(runtime).map_err(|_| io::ErrorKind::BrokenPipe)?;
         Ok(handle)
