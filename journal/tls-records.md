@@ -1,0 +1,49 @@
+# Framing TLS records ourselves
+
+`bulk-get` cost 1.9 times the limit, and more than SeaweedFS, whose bytes pass only one end of TLS where ours pass three.
+
+## How we knew
+
+[An earlier look](gateway-speed.md#most-of-the-cost-is-waking-up) had put copying at 6% and turned this idea down. That was a profile of
+`farm-mix`, where wake-ups hide everything else. In `bulk-get`, `memmove` was 20% of the gateway, more than encrypting and decrypting
+together, and rustls's own bookkeeping was spread over much of the rest. A block was copied four times in user space: into rustls's
+buffer, into a vector of plaintext, into its page, and into a new record on the way out.
+
+## The options
+
+| | Copies in a gateway | |
+|---|---|---|
+| tokio-rustls, as it was | 4 | |
+| rustls's unbuffered API | 4 | By reading 0.23: it saves the first copy, still returns plaintext in a vector, and adds one on the way out. |
+| Kernel TLS | 0 or 1 | The kernels that we have were built without it, so it could not be tested, and a fallback would be needed anyway. |
+| **rustls for the handshake and keys, our own framing** | 1 | rustls has an interface for this, meant for kernel TLS. |
+| The same, decrypting straight into the page | 0 | Not built. A record's plaintext is a byte longer than a block, so pages would be an awkward size, and it would help only with peers that cut records as we do. |
+
+A block now gets a record to itself, and is encrypted out of its page into memory that all of a thread's connections share. Frame headers and short
+blocks are gathered into records between them. That costs 22 more bytes a block. Any TLS 1.3 peer can read it, and may cut its own records anywhere.
+
+## What it gained
+
+`bulk-get`, alternately, on 16 cores of a Xeon whose other 16 were busy:
+
+| | rustls | Own framing |
+|---|---|---|
+| CPU, s/GB | 2.62, 2.51, 2.35 | 2.08, 2.03, 2.07 |
+| MB/s | 3,647, 3,698, 4,000 | 4,670, 4,650, 4,580 |
+
+The client's CPU for each byte fell by a quarter too. An idle connection now holds no TLS buffers at all.
+
+**A wrong guess:** that encrypting out of place would remove the cost of the copy. In a storage node it only moved it: copying and encrypting were
+8.8% and 7.6% before, and 1% and 15% after. The time was never the copy's. It is the wait for a page that has left the cache, and whoever touches
+the page first pays it. The gain is on the receiving side.
+
+## What it risks
+
+This is 200 lines of security code that a library used to answer for. It has no cryptography, no certificates and no key schedule, but a mistake in
+a nonce or a bound would be serious. So:
+
+- One function makes nonces, and its counter cannot wrap. A key is replaced after 2^23 records, well short of AES-GCM's limit.
+- It is tested against unmodified rustls with all three ciphers, key updates both ways, tickets and 32-byte records, and against Go's TLS by the Go client's tests.
+- Unit tests flip every bit of a record, replay and reorder records, and send what the standard forbids. A fuzz target plays a peer that has the keys.
+
+It does not send an alert when a record fails to decrypt; it closes. The links to the catalog, and the S3 front, still use rustls throughout.
