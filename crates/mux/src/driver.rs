@@ -1,6 +1,7 @@
 //! The task that owns a connection's socket.
 
 use std::future::poll_fn;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::state::Shared;
 /// How long a connection that is closing waits for its last words to be taken.
 pub(crate) const LINGER: Duration = Duration::from_secs(1);
 
+const MOST_SKEW_MS: u64 = 32;
+
 pub(crate) struct Driver {
     shared: Arc<Shared>,
     socket: Socket,
@@ -27,6 +30,9 @@ pub(crate) struct Driver {
     frames: Vec<Frame<Buffer>>,
     batch: Batch,
     pace: Pace,
+    /// Added to every wait for the timer. Connections that were dialled together would otherwise
+    /// tick together for ever, and small requests would queue behind each burst.
+    skew: Duration,
     _charge: Charge,
 }
 
@@ -34,7 +40,8 @@ impl Driver {
     pub(crate) fn new(shared: Arc<Shared>, socket: Socket, charge: Charge) -> Self {
         let pace = Pace::new(shared.account.budget().clone());
         let (timer, frames) = (Box::pin(sleep(Duration::ZERO)), Vec::new());
-        Self { shared, socket, timer, frames, batch: Batch::default(), pace, _charge: charge }
+        let skew = Duration::from_millis(RandomState::new().hash_one(()) % MOST_SKEW_MS);
+        Self { shared, socket, timer, frames, batch: Batch::default(), pace, skew, _charge: charge }
     }
 
     /// Runs the connection to its end, giving each new request to `on_open`.
@@ -135,7 +142,7 @@ impl Driver {
         if has_fired {
             self.pace.tick();
         }
-        let due = Instant::now() + period;
+        let due = Instant::now() + period + self.skew;
         if has_fired || self.timer.deadline() > due {
             self.timer.as_mut().reset(due);
             if self.timer.as_mut().poll(cx).is_ready() {

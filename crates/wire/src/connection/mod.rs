@@ -5,7 +5,7 @@
 mod receive;
 mod transmit;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
@@ -46,6 +46,8 @@ pub struct Connection<B> {
     /// Streams that may have a control frame due, each at most once.
     control: VecDeque<StreamId>,
     turns: Turns,
+    /// Streams that have been sent a take-back which no PONG has judged yet.
+    reclaiming: BTreeSet<StreamId>,
     /// A GOAWAY that is still to be written.
     goaway: Option<(Code, Bytes)>,
     /// Set when either side goes away: no later stream is processed.
@@ -87,6 +89,7 @@ impl<B> Connection<B> {
             slots: Slots::default(),
             pings: Pings::default(),
             control: VecDeque::new(),
+            reclaiming: BTreeSet::new(),
             turns: Turns::default(),
             goaway: None,
             last_stream: None,
@@ -184,7 +187,7 @@ impl<B> Connection<B> {
     /// has been lost.
     pub fn abandon(&mut self, id: StreamId) {
         assert!(id != StreamId::CONNECTION);
-        self.streams.remove(&id);
+        self.remove(id);
     }
 
     /// Lets the peer send `blocks` more, for which the caller has memory. On
@@ -312,6 +315,11 @@ impl<B> Connection<B> {
             self.turns.join(id, stream.sent());
         }
         Some(result)
+    }
+
+    fn remove(&mut self, id: StreamId) -> Option<Box<Stream<B>>> {
+        self.reclaiming.remove(&id);
+        self.streams.remove(&id)
     }
 
     fn note_progress(&mut self) {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::{Connection, Side};
 use crate::credit::Outflow;
+use crate::credit::Reclaim;
 use crate::stream::{Heard, Stream};
 use crate::{Code, Content, Frame, StreamId, Violation};
 
@@ -176,7 +177,7 @@ impl<B> Connection<B> {
     }
 
     fn on_close<R>(&mut self, id: StreamId, code: Code, payload: Bytes) -> Option<Event<R>> {
-        let stream = self.streams.remove(&id)?;
+        let stream = self.remove(id)?;
         self.balance.close_inflow(stream.inflow);
         self.balance.close_outflow(stream.outflow);
         Some(Event::Closed { id, code, payload })
@@ -196,9 +197,14 @@ impl<B> Connection<B> {
         self.pings.answered = number;
 
         // T-26, T-32.
-        let kept: Vec<_> = (self.streams.iter_mut())
-            .filter_map(|(&id, stream)| stream.inflow.as_mut()?.judge_reclaim(number).then_some(id))
-            .collect();
+        let mut kept = Vec::new();
+        self.reclaiming.retain(|id| {
+            let Some(flow) = self.streams.get_mut(id).and_then(|it| it.inflow.as_mut()) else {
+                return false;
+            };
+            kept.extend(flow.judge_reclaim(number).then_some(*id));
+            flow.reclaim != Reclaim::None
+        });
         if kept.contains(&StreamId::CONNECTION) {
             return Err(Violation::AllowanceKept);
         }

@@ -36,7 +36,8 @@ impl<B> Connection<B> {
                 }
                 if let Some(content) = stream.poll_control(&mut self.balance, self.pings.sent + 1) {
                     match content {
-                        Content::Close { .. } => drop(self.streams.remove(&id)),
+                        Content::Close { .. } => drop(self.remove(id)),
+                        Content::Reclaim => _ = self.reclaiming.insert(id),
                         // The allowance is short for one request, which has gone ahead without it.
                         Content::Want { .. } if id == StreamId::CONNECTION => stream.expected = 0,
                         _ => {}
