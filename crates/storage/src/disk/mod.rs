@@ -19,9 +19,6 @@ use std::sync::Arc;
 
 pub(crate) use local::{FolderLock, LocalDisk};
 
-/// What the buffers and offsets of a [`Mode::CreateDirect`] file's writes must be multiples of.
-pub(crate) const DIRECT_ALIGNMENT: usize = 4096;
-
 /// A flat folder of files.
 pub(crate) trait Disk: Send + Sync {
     fn names(&self) -> io::Result<Vec<String>>;
@@ -44,7 +41,7 @@ pub(crate) enum Mode {
     Existing,
     /// Makes an empty file, replacing any of that name.
     Create,
-    /// The same, but writes go past the page cache.
+    /// The same, but writes go past the page cache. Their buffers and offsets must be whole pages.
     CreateDirect,
 }
 

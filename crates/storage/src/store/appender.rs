@@ -10,7 +10,7 @@
 //! with a byte, and two of a chunk's three copies are seldom read.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -35,9 +35,17 @@ const BULK_BLOCKS: usize = 512;
 /// The same for small objects that come in pieces, so that they never wait behind bulk.
 const SMALL_BLOCKS: usize = 256;
 
-/// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
-/// finds much more than this in the device's cache.
-const SYNC_AFTER_BYTES: u64 = 4 << 20;
+/// How much of the device the writer takes at a time.
+struct Stride {
+    /// The most runs in one write. Only those that are waiting are joined.
+    runs: usize,
+    /// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync
+    /// never finds much more than this in the device's cache.
+    sync_after_bytes: u64,
+}
+
+const BESIDE_SMALL_REQUESTS: Stride = Stride { runs: 1, sync_after_bytes: 4 << 20 };
+const ALONE: Stride = Stride { runs: 4, sync_after_bytes: 16 << 20 };
 
 pub(super) struct Appender {
     core: Arc<Core>,
@@ -56,7 +64,6 @@ struct State {
     filling: Option<Run>,
     /// Oldest first. Each stays here until it has been written, so that it can still be read.
     full: VecDeque<Arc<Run>>,
-    spare: Vec<Run>,
     /// A seal is waiting for the slots below this.
     wanted: Slot,
     closed: bool,
@@ -111,9 +118,8 @@ impl Appender {
         let was_idle = state.full.is_empty();
         let first = self.allocate(state, blocks.count() as u32);
         for index in 0..blocks.count() {
-            let run = state.filling.get_or_insert_with(|| {
-                state.spare.pop().unwrap_or_default().starting_at(Slot(first.0 + index as u64))
-            });
+            let slot = Slot(first.0 + index as u64);
+            let run = state.filling.get_or_insert_with(|| Run::starting_at(slot));
             run.push(blocks.block(index).0, is_small);
             if run.is_full() {
                 state.end_run();
@@ -194,18 +200,19 @@ impl Appender {
         }
     }
 
-    /// Hands the oldest run to `write`, and then makes room for as much again.
-    fn retire_run(&self, write: impl FnOnce(&Run)) {
-        let Some(run) = self.state.lock().full.front().cloned() else { return };
-        write(&run);
-        let (small, bulk) = run.counts();
-        drop(run);
-        {
-            let state = &mut *self.state.lock();
-            state.spare.extend(state.full.pop_front().and_then(Arc::into_inner));
-        }
+    /// Hands up to `most` of the oldest runs to `write`, as far as they adjoin, and then makes
+    /// room for as much again. Returns how many there were.
+    fn retire_runs(&self, most: usize, write: impl FnOnce(&[Arc<Run>])) -> usize {
+        let oldest: Vec<_> = self.state.lock().full.iter().take(most).cloned().collect();
+        let Some(runs) = oldest.chunk_by(|run, next| run.adjoins(next)).next() else { return 0 };
+        write(runs);
+        let counts = runs.iter().map(|run| run.counts());
+        let (small, bulk) = counts.fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1));
+        let retired = self.state.lock().full.drain(..runs.len()).count();
+        drop(oldest);
         self.small_room.add_permits(small);
         self.bulk_room.add_permits(bulk);
+        retired
     }
 }
 
@@ -233,10 +240,12 @@ impl Writer {
 
     fn run(mut self) {
         let appender = Arc::clone(&self.appender);
-        while let Some((runs, wanted)) = appender.await_work(self.synced) {
-            for _ in 0..runs {
-                appender.retire_run(|run| self.write(run));
-                if self.unsynced_bytes >= SYNC_AFTER_BYTES {
+        while let Some((mut waiting, wanted)) = appender.await_work(self.synced) {
+            let stride =
+                if appender.core.company.is_present() { BESIDE_SMALL_REQUESTS } else { ALONE };
+            while waiting > 0 {
+                waiting -= appender.retire_runs(waiting.min(stride.runs), |runs| self.write(runs));
+                if self.unsynced_bytes >= stride.sync_after_bytes {
                     self.sync();
                 }
             }
@@ -246,16 +255,17 @@ impl Writer {
         }
     }
 
-    fn write(&mut self, run: &Run) {
-        let first = run.first();
+    fn write(&mut self, runs: &[Arc<Run>]) {
+        let (first, blocks) = (runs[0].first(), runs.iter().map(|run| run.blocks()).sum());
+        let mut buffers: Vec<_> = runs.iter().map(|run| IoSlice::new(run.bytes())).collect();
         let outcome =
-            self.file(first.file()).and_then(|file| file.write_slice(run.bytes(), first.offset()));
+            self.file(first.file()).and_then(|file| file.write(&mut buffers, first.offset()));
         if let Err(error) = outcome {
             self.lose(first.file(), first, error.into());
         }
-        self.appender.core.heap.note_written(first, run.blocks());
-        self.written = Slot(first.0 + u64::from(run.blocks()));
-        self.unsynced_bytes += run.bytes().len() as u64;
+        self.appender.core.heap.note_written(first, blocks);
+        self.written = Slot(first.0 + u64::from(blocks));
+        self.unsynced_bytes += u64::from(blocks) * SLOT_BYTES;
     }
 
     fn file(&mut self, number: u32) -> io::Result<Arc<dyn File>> {

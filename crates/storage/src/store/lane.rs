@@ -138,6 +138,9 @@ impl Committer {
     fn commit(&self, segment: &mut SegmentWriter, batch: Vec<Commit>) {
         let (mut records, waiters): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|commit| (commit.record, (commit.escort, commit.done))).unzip();
+        if self.kind == Kind::Small {
+            self.core.company.note();
+        }
         let started = Instant::now();
         let outcome = segment.commit(&mut records);
         self.core.metrics.commit_seconds(self.kind).observe(started.elapsed().as_secs_f64());

@@ -18,6 +18,7 @@
 
 mod appender;
 mod chunk;
+mod company;
 mod epochs;
 mod error;
 mod files;
@@ -55,6 +56,7 @@ use tokio::sync::Semaphore;
 
 use self::appender::Appender;
 pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
+use self::company::Company;
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;
@@ -138,6 +140,7 @@ struct Core {
     /// whether they are still allowed.
     upkeep: Mutex<bool>,
     failed_at: Mutex<Option<Instant>>,
+    company: Company,
     metrics: Metrics,
 }
 
@@ -159,6 +162,7 @@ impl Store {
             open: OpenChunks::default(),
             upkeep: Mutex::new(true),
             failed_at: Mutex::default(),
+            company: Company::default(),
             metrics: Metrics::default(),
         });
         recover::recover(&core, &files)?;
@@ -167,7 +171,7 @@ impl Store {
         let (large_lane, large_thread) = Lane::start(&core, Kind::Large)?;
         let (appender, heap_thread) = Appender::start(&core)?;
         Ok(Self {
-            readers: Readers::new(core.metrics.cache_misses.clone()),
+            readers: Readers::new(core.metrics.cache_misses.clone(), core.company.clone()),
             core,
             small_lane,
             large_lane,

@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
 use super::chunk::{self, Key, block_count, block_length};
+use super::company::Company;
 use super::heap;
 use super::index::Sealed;
 use super::record::{self, Head, Row};
@@ -181,6 +182,7 @@ pub(super) struct Readers {
     /// For each [`Urgency`], the blocks that may be waiting on threads.
     queues: [Arc<Semaphore>; 3],
     cache_misses: Counter,
+    company: Company,
 }
 
 impl Readers {
@@ -188,8 +190,9 @@ impl Readers {
     const LEAST_BLOCKS: u32 = 8;
     const MOST_BLOCKS: u32 = 64;
 
-    pub(super) fn new(cache_misses: Counter) -> Self {
-        Self { queues: [256, 256, 64].map(|blocks| Arc::new(Semaphore::new(blocks))), cache_misses }
+    pub(super) fn new(cache_misses: Counter, company: Company) -> Self {
+        let queues = [256, 256, 64].map(|blocks| Arc::new(Semaphore::new(blocks)));
+        Self { queues, cache_misses, company }
     }
 
     pub(super) async fn run<M: Send + 'static, T: Send + 'static>(
@@ -205,6 +208,9 @@ impl Readers {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.cache_misses.inc(),
                 outcome => return Ok((memory, outcome?)),
             };
+        }
+        if urgency == Urgency::Small {
+            self.company.note();
         }
         let queue = Arc::clone(&self.queues[urgency as usize]);
         let turn = queue.acquire_many_owned(blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS));

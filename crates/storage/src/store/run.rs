@@ -1,43 +1,47 @@
 //! Neighbouring blocks of one heap file, in memory that a direct write can take as it is.
 
+use std::alloc::{Layout, handle_alloc_error};
+
 use keelhaul_model::BLOCK_SIZE;
+use memmap2::{Advice, MmapMut};
+use parking_lot::Mutex;
 
 use super::heap::Slot;
-use crate::disk::DIRECT_ALIGNMENT;
 
-/// The size of one write. Smaller ones cost more CPU, and larger ones keep a small chunk's sync
-/// waiting for longer at the device.
+/// The size of a write beside small requests. Smaller ones cost more CPU and gain them nothing, and
+/// larger ones keep them waiting for longer at the device.
 const RUN_BYTES: usize = 512 << 10;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Memory that no run is using. It is never given back, and the appender bounds how much is taken.
+static SPARE: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
 
 pub(super) struct Run {
     first: Slot,
-    /// Never grows, so it never moves.
-    memory: Vec<u8>,
-    /// The aligned place in `memory` where the blocks start.
-    start: usize,
+    memory: &'static mut [u8],
+    blocks: usize,
     small_blocks: usize,
 }
 
-impl Default for Run {
-    fn default() -> Self {
-        let memory = Vec::<u8>::with_capacity(RUN_BYTES + DIRECT_ALIGNMENT);
-        let start = memory.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
-        Self { first: Slot::default(), memory, start, small_blocks: 0 }
-    }
-}
-
 impl Run {
-    /// An empty run in the same memory.
-    pub(super) fn starting_at(mut self, first: Slot) -> Self {
-        self.memory.resize(self.start, 0);
-        Self { first, small_blocks: 0, ..self }
+    pub(super) fn starting_at(first: Slot) -> Self {
+        let mut spare = SPARE.lock();
+        loop {
+            match spare.pop() {
+                Some(memory) => return Self { first, memory, blocks: 0, small_blocks: 0 },
+                None => spare.extend(huge_page().chunks_exact_mut(RUN_BYTES)),
+            }
+        }
     }
 
     /// Fills the next slot. A short block is padded.
     pub(super) fn push(&mut self, block: &[u8], is_small: bool) {
-        let end = self.memory.len() + BLOCK_SIZE;
-        self.memory.extend_from_slice(block);
-        self.memory.resize(end, 0);
+        let slot = &mut self.memory[self.blocks * BLOCK_SIZE..][..BLOCK_SIZE];
+        let (bytes, padding) = slot.split_at_mut(block.len());
+        bytes.copy_from_slice(block);
+        padding.fill(0);
+        self.blocks += 1;
         self.small_blocks += usize::from(is_small);
     }
 
@@ -46,24 +50,46 @@ impl Run {
     }
 
     pub(super) fn bytes(&self) -> &[u8] {
-        &self.memory[self.start..]
+        &self.memory[..self.blocks * BLOCK_SIZE]
     }
 
     pub(super) fn blocks(&self) -> u32 {
-        (self.bytes().len() / BLOCK_SIZE) as u32
+        self.blocks as u32
     }
 
     /// How many of its blocks belong to small objects, and how many to bulk.
     pub(super) fn counts(&self) -> (usize, usize) {
-        (self.small_blocks, self.blocks() as usize - self.small_blocks)
+        (self.small_blocks, self.blocks - self.small_blocks)
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.bytes().len() == RUN_BYTES
+        self.blocks * BLOCK_SIZE == RUN_BYTES
+    }
+
+    /// Whether one write can take both.
+    pub(super) fn adjoins(&self, next: &Self) -> bool {
+        self.first.0 + self.blocks as u64 == next.first.0 && self.first.file() == next.first.file()
     }
 
     pub(super) fn block(&self, slot: Slot) -> Option<&[u8; BLOCK_SIZE]> {
         let index = slot.0.checked_sub(self.first.0)?;
         self.bytes().as_chunks().0.get(usize::try_from(index).ok()?)
     }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        SPARE.lock().push(std::mem::take(&mut self.memory));
+    }
+}
+
+/// Memory that is in one piece physically, if the kernel will have it so. A write from ordinary
+/// pages reaches the device as a list of 128 pieces, which can be half of a virtual disk's queue.
+fn huge_page() -> &'static mut [u8] {
+    let Ok(page) = MmapMut::map_anon(HUGE_PAGE_BYTES) else {
+        handle_alloc_error(Layout::new::<[u8; HUGE_PAGE_BYTES]>())
+    };
+    // Nothing but speed depends on it.
+    let _ = page.advise(Advice::HugePage);
+    &mut Box::leak(Box::new(page))[..]
 }

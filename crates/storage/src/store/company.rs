@@ -1,0 +1,24 @@
+//! Whether small requests are using the device. If none is, bulk need not leave gaps for them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Long enough to bridge the gaps in even a trickle of small requests.
+const MEMORY: Duration = Duration::from_secs(5);
+
+/// Clones share what they know.
+#[derive(Clone, Default)]
+pub(super) struct Company(Arc<Mutex<Option<Instant>>>);
+
+impl Company {
+    /// A small request has had to wait for the device.
+    pub(super) fn note(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    pub(super) fn is_present(&self) -> bool {
+        self.0.lock().is_some_and(|at| at.elapsed() < MEMORY)
+    }
+}
