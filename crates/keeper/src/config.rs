@@ -38,7 +38,9 @@ pub struct Config {
     /// upload may take. Default: 24 hours.
     #[serde(default = "seconds::<86_400>")]
     pub retention: Time,
-    /// The most that repairs and moves write to any one storage node. Default: 100 MB/s.
+    /// The most that repairs and moves write to any one storage node. Clients' traffic on that
+    /// node counts against it, down to a quarter, unless a chunk has only one copy left.
+    /// Default: 100 MB/s.
     #[serde(default = "repair_rate")]
     pub repair_rate: Rate,
 }

@@ -23,6 +23,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A fetch queues behind others on a disk that clients are using too.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// It also shares the repair rate with other groups' fetches, and may be left a quarter of it.
+const FETCH_SLOWDOWN: f64 = 64.0;
 
 /// Well above a full page of an inventory, with the longest names.
 const MAX_RESULT_BYTES: usize = 16 << 20;
@@ -60,7 +62,10 @@ impl Fleet {
     }
 
     pub(crate) async fn fetch(&self, node: u32, fetch: Fetch) -> Result<Fetched, Error> {
-        self.ask(node, Operation::Fetch(fetch), FETCH_TIMEOUT).await
+        let sizes = fetch.holdings.iter().filter_map(|holding| holding.chunk).map(|it| it.size);
+        let alone = sizes.map(f64::from).sum::<f64>() / fetch.bytes_a_second.max(1) as f64;
+        let patience = FETCH_TIMEOUT + Duration::from_secs_f64(alone * FETCH_SLOWDOWN);
+        self.ask(node, Operation::Fetch(fetch), patience).await
     }
 
     pub(crate) async fn remove(&self, node: u32, group: u32, ids: &[ChunkId]) -> Result<(), Error> {

@@ -8,7 +8,7 @@ use tokio::task::{self, JoinSet};
 use tokio::time::Instant;
 
 use super::Job;
-use super::restore::{Pacer, Restore};
+use super::restore::Restore;
 use super::watch::{Observation, Observations};
 use crate::survey::{Sighting, agree};
 use crate::{Error, Keeper};
@@ -28,13 +28,12 @@ pub(super) struct Repair {
     running: HashMap<task::Id, u32>,
     /// Groups to leave alone, and until when.
     resting: HashMap<u32, Instant>,
-    pacer: Arc<Pacer>,
 }
 
 impl Repair {
     pub(super) fn new(observations: Observations) -> Self {
-        let (waiting, tasks, running, resting, pacer) = Default::default();
-        Self { observations, waiting, tasks, running, resting, pacer }
+        let (waiting, tasks, running, resting) = Default::default();
+        Self { observations, waiting, tasks, running, resting }
     }
 
     /// Each observation replaces the queue, so a group that has just lost a second copy goes to
@@ -66,7 +65,7 @@ impl Job for Repair {
             && let Some(sighting) = self.waiting.pop()
         {
             let group = sighting.number;
-            let restore = Restore { keeper: keeper.clone(), pacer: self.pacer.clone(), sighting };
+            let restore = Restore { keeper: keeper.clone(), sighting };
             let task = self.tasks.spawn(async move {
                 let whole = restore.run().await;
                 whole

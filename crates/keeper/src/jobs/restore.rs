@@ -6,16 +6,13 @@
 //!
 //! No step records that it was done, and each can be done twice. After a crash, start again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, Holding};
-use keelhaul_model::units::Rate;
-use parking_lot::Mutex;
 use prost::Message;
-use tokio::time::Instant;
 
 use super::crash_point;
 use crate::compare::Comparison;
@@ -26,16 +23,12 @@ use crate::{Error, Keeper};
 /// Time for the seals that are on their way to arrive.
 const SECOND_LOOK: Duration = Duration::from_millis(250);
 
-/// A fetch must fit in a request, and be a small step for the rate limit.
+/// A fetch must fit in a request, and not keep other groups' fetches waiting for long.
 const MAX_FETCH_ENCODED: usize = 7 << 10;
 const MAX_FETCH_BYTES: u64 = 16 << 20;
 
-/// What a chunk costs a disk however small it is, as far as the rate limit goes.
-const CHUNK_OVERHEAD_BYTES: u64 = 4096;
-
 pub(super) struct Restore {
     pub(super) keeper: Arc<Keeper>,
-    pub(super) pacer: Arc<Pacer>,
     pub(super) sighting: Sighting,
 }
 
@@ -128,15 +121,18 @@ impl Restore {
         if count == 0 {
             return Ok(true);
         }
-        let cost = batch.bytes + count * CHUNK_OVERHEAD_BYTES;
-        self.pacer.admit(member, cost, config.repair_rate).await;
-
         // Damaged copies are sources too: between them they may have every block.
         let mut sources = Vec::from_iter(batch.sources);
         // A different first source for each group spreads the reads.
         let first = self.sighting.number as usize % sources.len().max(1);
         sources.rotate_left(first);
-        let fetch = Fetch { holdings: batch.holdings, sources, epoch: self.sighting.group.epoch };
+        let fetch = Fetch {
+            holdings: batch.holdings,
+            sources,
+            epoch: self.sighting.group.epoch,
+            bytes_a_second: config.repair_rate.0.max(1),
+            urgent: batch.has_last_copy,
+        };
         let failures = fleet.fetch(member, fetch).await?.failures;
         metrics.repaired_chunks.inc_by(count.saturating_sub(failures.len() as u64));
         match failures.first() {
@@ -176,6 +172,7 @@ struct Batch {
     sources: BTreeSet<u32>,
     encoded: usize,
     bytes: u64,
+    has_last_copy: bool,
 }
 
 impl Batch {
@@ -187,46 +184,8 @@ impl Batch {
         // With its tag and its length.
         self.encoded += model.encoded_len() + 3;
         self.bytes += model.chunk.map_or(0, |chunk| u64::from(chunk.size));
+        self.has_last_copy |= copies.intact().count() <= 1;
         self.holdings.push(Holding { damaged: false, ..model.clone() });
         self.sources.extend(copies.held.iter().map(|(node, _)| *node));
-    }
-}
-
-/// Holds each node to the repair rate, over all the groups that are being restored.
-#[derive(Default)]
-pub(super) struct Pacer {
-    /// When each node will have had time for all that it was sent.
-    free_at: Mutex<HashMap<u32, Instant>>,
-}
-
-impl Pacer {
-    /// Waits until `node` may be sent so many bytes.
-    async fn admit(&self, node: u32, bytes: u64, rate: Rate) {
-        let (now, takes) = (Instant::now(), bytes as f64 / rate.0.max(1) as f64);
-        let start = {
-            let mut nodes = self.free_at.lock();
-            let free_at = nodes.entry(node).or_insert(now);
-            let start = now.max(*free_at);
-            *free_at = start + Duration::from_secs_f64(takes);
-            start
-        };
-        tokio::time::sleep_until(start).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn each_node_is_held_to_the_rate_and_saves_up_nothing() {
-        let (pacer, rate) = (Pacer::default(), Rate(1000));
-        pacer.admit(1, 1000, rate).await;
-        tokio::time::sleep(Duration::from_secs(60)).await;
-        let started = Instant::now();
-        for node in [1, 2, 1, 2, 1, 2] {
-            pacer.admit(node, 2000, rate).await;
-        }
-        assert_eq!(started.elapsed().as_secs(), 4);
     }
 }

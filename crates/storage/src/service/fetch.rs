@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding, LinkHello, Read, Request};
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Code, Connection, Credit, Open};
 use keelhaul_node::Role;
 use prost::Message;
@@ -19,12 +19,17 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::StorageService;
+use super::pace::Terms;
 use crate::store::{self, Draft, Label, Store, Urgency, block_count};
 
 /// The most that repair can have queued ahead of a client: 2 MiB. It counts blocks and not chunks,
 /// so that many small chunks share a sync.
 pub(super) const CONCURRENT_BLOCKS: usize = 128;
 const STEP_BLOCKS: u32 = 16;
+const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
+
+/// What a step costs a disk however small it is, as far as the rate limit goes.
+const STEP_OVERHEAD_BYTES: u64 = 4096;
 
 /// For a source that answers pings while its disk hangs.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,11 +55,12 @@ impl StorageService {
     pub(super) async fn fetch(&self, fetch: Fetch) -> Fetched {
         let source = |&node| Source { node, link: OnceCell::new(), is_hung: false.into() };
         let sources: Vec<_> = fetch.sources.iter().map(source).collect();
+        let terms = Terms { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
         let fetch_one = async |Holding { chunk, owner, .. }| {
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
             let _turn = self.fetches.acquire_many(step).await;
             let copying =
-                async { self.copy(Label::new(chunk, owner)?, fetch.epoch, &sources).await };
+                async { self.copy(Label::new(chunk, owner)?, fetch.epoch, &sources, terms).await };
             let Error { kind, reason, .. } = Box::pin(copying).await.err()?;
             let id = chunk.and_then(|chunk| chunk.id);
             Some(FetchFailure { id, code: kind.code().0.into(), reason })
@@ -63,7 +69,13 @@ impl StorageService {
         Fetched { failures: outcomes.into_iter().flatten().collect() }
     }
 
-    async fn copy(&self, label: Label, epoch: u64, sources: &[Source]) -> Result<(), Error> {
+    async fn copy(
+        &self,
+        label: Label,
+        epoch: u64,
+        sources: &[Source],
+        terms: Terms,
+    ) -> Result<(), Error> {
         let draft = Draft::by_repair(label.key);
         let _unfinished = Unfinished(&self.store, draft);
         if self.store.holds(&label)? {
@@ -74,6 +86,8 @@ impl StorageService {
         let mut staged = self.store.stage(label.size);
         let mut next = 0;
         while next < block_count(label.size) {
+            let step = (label.size - next * BLOCK_BYTES).min(STEP_BLOCKS * BLOCK_BYTES);
+            self.pace.admit(u64::from(step) + STEP_OVERHEAD_BYTES, terms).await;
             let blocks = self.read_from_any(sources, &label, next, &account).await?;
             let count = blocks.len() as u32;
             match &mut staged {

@@ -3,6 +3,7 @@
 mod fetch;
 mod keeper;
 mod metrics;
+mod pace;
 mod threads;
 mod transfer;
 
@@ -23,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use self::metrics::Metrics;
+use self::pace::Pace;
 use self::threads::{Seat, Threads};
 use crate::store::{Blocks, Buffer, Draft, Store, Urgency};
 
@@ -67,6 +69,7 @@ pub(crate) struct StorageService {
     map: Mutex<Arc<ClusterMap>>,
     dialer: Dialer,
     fetches: Semaphore,
+    pace: Pace,
     metrics: Metrics,
 }
 
@@ -82,6 +85,7 @@ impl StorageService {
             map: Mutex::default(),
             dialer: node.dialer(link_config()),
             fetches: Semaphore::new(fetch::CONCURRENT_BLOCKS),
+            pace: Pace::default(),
         }
     }
 

@@ -3,7 +3,7 @@
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Append, Read};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Page, Stream};
 
 use super::{StorageService, cancelled};
@@ -61,7 +61,9 @@ impl StorageService {
     async fn receive(&self, stream: &Stream) -> Result<Vec<Block>, Error> {
         let mut blocks = Vec::new();
         stream.recv_many(&mut blocks, MAX_TRANSFER_BLOCKS as usize).await.map_err(cancelled)?;
-        self.metrics.received_bytes.inc_by(blocks.iter().map(|block| block.len() as u64).sum());
+        let bytes = blocks.iter().map(|block| block.len() as u64).sum();
+        self.metrics.received_bytes.inc_by(bytes);
+        self.pace.note_served(bytes);
         Ok(blocks)
     }
 
@@ -81,6 +83,10 @@ impl StorageService {
             return Err(ErrorKind::BadRange.into());
         }
 
+        if urgency != Urgency::Background {
+            let blocks = end.saturating_sub(read.first_block);
+            self.pace.note_served(size.min(blocks * BLOCK_SIZE as u32).into());
+        }
         let account = match urgency {
             Urgency::Small => &stream.small_account(),
             Urgency::Bulk | Urgency::Background => stream.account(),

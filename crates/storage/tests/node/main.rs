@@ -62,7 +62,8 @@ async fn fetch(
     epoch: u64,
 ) -> Vec<ErrorKind> {
     let holdings = samples.iter().map(|sample| sample.holding()).collect();
-    let fetch = Operation::Fetch(Fetch { holdings, sources: sources.to_vec(), epoch });
+    let fetch =
+        Operation::Fetch(Fetch { holdings, sources: sources.to_vec(), epoch, ..Fetch::default() });
     let failures = keeper.ask::<Fetched>(fetch).await.unwrap().failures;
     failures.iter().map(|f| ErrorKind::from_code(keelhaul_mux::Code(f.code as u16))).collect()
 }
