@@ -9,12 +9,14 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::intent::Intent;
 use crate::keys::Position;
+use crate::latest::Latest;
 use crate::offers::{self, Proposal};
 use crate::routes::Place;
 use crate::rules::{self, Applied, Change, Verdict};
@@ -38,11 +40,20 @@ pub(crate) struct Lanes {
     waiting: Mutex<HashMap<Position, VecDeque<Job>>>,
     /// When other processes were last seen to make offers for these names.
     hot: Mutex<HashMap<Position, Instant>>,
+    latest: Latest,
+}
+
+/// What a write expects to find, as in [`Catalog::transact_hoping`].
+pub(crate) struct Hope {
+    pub(crate) snapshot: Snapshot,
+    /// It knows of every write that had been answered by then.
+    pub(crate) as_of: Instant,
 }
 
 struct Job {
     intent: Arc<Intent>,
     change: Arc<Change>,
+    hope: Option<Hope>,
     deadline: Instant,
     slack: Duration,
     reply: oneshot::Sender<Reply>,
@@ -54,17 +65,18 @@ struct Reply {
 }
 
 impl Catalog {
-    /// Runs [`rules::commit`]. See [`Self::transact_hoping`] for `hope`.
+    /// Runs [`rules::commit`].
     pub(crate) async fn submit(
         &self,
         intent: &Arc<Intent>,
         change: &Arc<Change>,
-        hope: Option<Snapshot>,
+        hope: Option<Hope>,
         patience: &mut Patience,
     ) -> Result<Verdict<Applied>> {
         let (reply, answer) = oneshot::channel();
         let (deadline, slack) = (patience.deadline, std::mem::take(&mut patience.slack));
-        let job = Job { intent: intent.clone(), change: change.clone(), deadline, slack, reply };
+        let job =
+            Job { intent: intent.clone(), change: change.clone(), hope, deadline, slack, reply };
         match self.0.lanes.waiting.lock().entry(intent.position.clone()) {
             Entry::Occupied(lane) if lane.get().len() >= MAX_WAITING => {
                 return Err(patience.blame(Error::Busy));
@@ -73,7 +85,7 @@ impl Catalog {
             Entry::Vacant(lane) => {
                 lane.insert(VecDeque::new());
                 // A task of its own, so that the first caller's cancelling cannot strand the rest.
-                tokio::spawn(self.clone().drive(job, hope));
+                tokio::spawn(self.clone().drive(job));
             }
         }
         let reply = answer.await.map_err(|_| Error::Unknown("shutting down".into()))?;
@@ -81,17 +93,23 @@ impl Catalog {
         reply.verdict.map_err(|error| patience.blame(error))
     }
 
-    async fn drive(self, first: Job, mut hope: Option<Snapshot>) {
+    async fn drive(self, first: Job) {
         let position = first.intent.position.clone();
         // Later rounds have waited already.
         let mut slack = first.slack;
-        let mut round = vec![first];
+        let (mut round, mut is_first) = (vec![first], true);
         while let Some(deadline) = round.iter().map(|job| job.deadline).max() {
             let mut patience = Patience::until(deadline);
             patience.slack = std::mem::take(&mut slack);
             let writes: Vec<_> =
                 round.iter().map(|job| (job.intent.clone(), job.change.clone())).collect();
-            let verdicts = self.commit_round(&position, &writes, hope.take(), &mut patience).await;
+            let hope = round[0].hope.take().and_then(|Hope { mut snapshot, as_of }| {
+                let is_mended = self.0.lanes.latest.mend(&position, as_of, &mut snapshot);
+                // One that has waited for another round is out of date for certain.
+                (is_first || is_mended).then_some(snapshot)
+            });
+            is_first = false;
+            let verdicts = self.commit_round(&position, &writes, hope, &mut patience).await;
             let verdicts =
                 verdicts.unwrap_or_else(|e| round.iter().map(|_| Err(e.clone())).collect());
             // Closed before anyone is answered, so that a caller's next write finds it free.
@@ -116,9 +134,14 @@ impl Catalog {
             let commit = |(intent, change): &Proposal| rules::commit(view, intent, change, now_ms);
             Ok(writes.iter().map(commit).collect())
         };
+        let with_record = |view: &mut View<'_>| -> Result<(_, Option<Bytes>)> {
+            Ok((decide(view)?, view.bytes(&position.object())))
+        };
         if !lanes.is_hot(position)
-            && let Some(verdicts) = self.race(place, patience, hope, RACES, decide).await?
+            && let Some((verdicts, record)) =
+                self.race(place, patience, hope, RACES, with_record).await?
         {
+            lanes.latest.note(position, record.as_deref());
             return Ok(verdicts);
         }
         let Some(offer) = offers::offer(writes) else {

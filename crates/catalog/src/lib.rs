@@ -25,6 +25,7 @@ pub mod fuzzing;
 mod intent;
 mod keys;
 mod lanes;
+mod latest;
 mod leadership;
 mod list;
 mod map;

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::buckets::Known;
 use crate::intent::{Intent, request_digest};
 use crate::keys::{Note, Position};
+use crate::lanes::Hope;
 use crate::records::{Outcome, Progress, Receipt};
 use crate::routes::Place;
 use crate::rules::{self, Applied, Change, Verdict};
@@ -298,7 +299,15 @@ impl Write {
         });
         let mut successor = None;
         let result = loop {
-            match catalog.submit(intent, &change, hope.take(), patience).await {
+            match catalog
+                .submit(
+                    intent,
+                    &change,
+                    hope.take().map(|snapshot| Hope { snapshot, as_of: self.0.began }),
+                    patience,
+                )
+                .await
+            {
                 Ok(Verdict::Proceed(Applied { receipt, fresh })) => {
                     bucket.note_write(fresh);
                     break Ok(receipt);

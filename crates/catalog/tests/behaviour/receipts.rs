@@ -13,6 +13,7 @@ on_both_engines!(
     a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read,
     a_small_objects_record_is_small,
     overwrites_learn_to_read_ahead,
+    overwrites_that_overlap_in_one_process_lose_no_commit,
     conditions_decide_at_the_commit,
     a_hot_name_gets_every_version_once,
     a_refused_copy_stays_refused,
@@ -88,6 +89,22 @@ async fn overwrites_learn_to_read_ahead(world: World) {
     gateway.tap.counts();
     assert_eq!(upload.finish().await.unwrap().version, 4);
     assert_eq!(gateway.tap.counts(), Counts { commits: 1, writes: 3, ..Counts::default() });
+}
+
+async fn overwrites_that_overlap_in_one_process_lose_no_commit(world: World) {
+    let gateway = world.gateway();
+    for _ in 0..3 {
+        gateway.put("playlist", new_key(), "old").await.unwrap();
+    }
+    let uploads = join_all([(); 3].map(|()| gateway.upload("playlist", new_key(), "new"))).await;
+    join_all(uploads.iter().map(|upload| upload.write.prepare())).await;
+    gateway.tap.counts();
+    // The first leaves the second's read out of date, and the third queues behind the second.
+    let mut finishing = uploads.into_iter().map(|upload| upload.finish());
+    join_all(finishing.next()).await;
+    let written = join_all(finishing).await;
+    assert_eq!(Vec::from_iter(written.into_iter().map(|w| w.unwrap().version)), [5, 6]);
+    assert_eq!(gateway.tap.counts(), Counts { commits: 3, writes: 9, ..Counts::default() });
 }
 
 async fn conditions_decide_at_the_commit(world: World) {
