@@ -1,16 +1,20 @@
 """What small operations suffer when one machine fails at peak.
 
 Each scenario runs `farm-peak` on two gateways and strikes one node a few seconds in. The seconds
-before the fault are the control.
+before the fault are the control. While a catalog shard is paused, `farm-peak`'s streams all end up
+waiting for it, so a second client writes to some names with a stream for each, to tell which pause.
 """
 
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import tempfile
 import time
+import urllib.parse
+import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -27,6 +31,10 @@ WARMUP_S, BEFORE_S, RECOVERY_S, AFTER_S = 3, 4, 5, 5
 
 # Left alone, the keeper would give a dead node a minute to come back before it began repair.
 PROMPT_REPAIR = "keeper.dead_after=2s"
+
+PROBES = 16
+# Half of the catalog's election timeout. A name that waits this long counts as paused.
+PAUSE_MS = 250
 
 
 @contextlib.contextmanager
@@ -72,6 +80,8 @@ SCENARIOS: dict[str, tuple[str, Callable]] = {
     "storage-paused": ("storage", paused),
     "gateway-killed": ("gateway", killed),
     "gateway-paused": ("gateway", paused),
+    "leader-killed": ("catalog", killed),
+    "leader-paused": ("catalog", paused),
     "slow-disk": ("storage", slowed),
 }
 
@@ -84,27 +94,91 @@ def endure(rig: Rig, scenario: str) -> dict[str, float]:
         settings = [PROMPT_REPAIR, *rig.settings]
         setup = Setup(rig.keelhaul, folder, rig.server_cores, 2, rig.gateway_memory, settings)
         with keelhaul.start(setup) as cluster:
-            bench = [rig.keelhaul, "bench", PLANS["farm-peak"].file, *cluster.flags, *rig.flags]
-            bench = pinned(bench, rig.client_cores)
+            nodes = keelhaul.nodes(rig.keelhaul, folder)
+            victim = next(node for node in nodes if node["role"] == role and is_in_charge(node))
+            others = [node for node in nodes if node["role"] == "storage" and node is not victim]
+
+            def bench(workload: Path, *flags: object) -> list[str]:
+                command = [rig.keelhaul, "bench", workload, *cluster.flags, *flags]
+                return pinned(command, rig.client_cores)
+
             # Filled apart, so that it is known when the load starts.
-            run(*bench, "--warmup=0s", "--duration=1s")
+            run(*bench(PLANS["farm-peak"].file, *rig.flags, "--warmup=0s", "--duration=1s"))
             timing = [f"--warmup={WARMUP_S}s", f"--duration={BEFORE_S + RECOVERY_S + AFTER_S}s"]
-            report = folder / "report.json"
-            command = [*bench, "--no-prefill", *timing, "--json", report]
-            client = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-            try:
+            report, probed = folder / "report.json", folder / "probed.json"
+            flags = [*rig.flags, "--no-prefill", *timing, "--json", report]
+            commands = [bench(PLANS["farm-peak"].file, *flags)]
+            if role == "catalog":
+                commands.append(bench(write_probes(folder), *timing, "--json", probed))
+            with running(commands) as clients:
                 time.sleep(WARMUP_S + BEFORE_S + 0.2)
                 struck = time.time()
-                with fault(cluster.servers[role][0], folder, speed):
-                    wait_for(client, folder)
-            except OSError as error:
-                raise Failed(f"cannot cause the fault: {error}") from None
-            finally:
-                client.kill()
-                client.wait()
+                with fault(victim["pid"], folder, speed):
+                    time.sleep(RECOVERY_S)
+                    early = repaired_bytes(others)
+                    time.sleep(AFTER_S - 1)
+                    late = repaired_bytes(others)
+                    for client in clients:
+                        wait_for(client, folder)
         if not report.exists():
             raise Failed("the load generator wrote no report")
-        return judge(json.loads(report.read_text()), struck)
+        figures = judge(json.loads(report.read_text()), struck)
+        figures["repair_after_mb_s"] = (late - early) / (AFTER_S - 1) / 1e6
+        return figures | (judge_probes(json.loads(probed.read_text())) if probed.exists() else {})
+
+
+@contextlib.contextmanager
+def running(commands: list[list[str]]) -> Iterator[list[subprocess.Popen]]:
+    clients = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for command in commands]
+    try:
+        yield clients
+    except OSError as error:
+        raise Failed(f"cannot cause the fault: {error}") from None
+    finally:
+        for client in clients:
+            client.kill()
+            client.wait()
+
+
+def ask(node: dict, path: str) -> str:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(urllib.parse.urljoin(node["metrics"], f"/{path}"), timeout=5) as answer:
+        return answer.read().decode()
+
+
+def is_in_charge(node: dict) -> bool:
+    """Of a catalog shard's members only the leader is, and of other nodes every one."""
+    return node["role"] != "catalog" or json.loads(ask(node, "readyz"))["leader"] == node["name"]
+
+
+def repaired_bytes(nodes: list[dict]) -> int:
+    counter = re.compile(r"^keelhaul_storage_fetched_bytes_total (\d+)", re.MULTILINE)
+    return sum(int(count) for node in nodes for count in counter.findall(ask(node, "metrics")))
+
+
+def write_probes(folder: Path) -> Path:
+    text = 'name = "probes"\nseed = 1\nwarmup = "0s"\nduration = "1s"\n'
+    text += "clients = 1\nconnections_per_client = 1\n"
+    for name in (f"probe-{number}" for number in range(PROBES)):
+        text += f'[[keys]]\nname = "{name}"\ncount = 1\nprefill = false\n'
+        text += 'popularity = "uniform"\nsize = { fixed = "1KiB" }\n'
+        text += f'[[class]]\nname = "{name}"\nkeys = "{name}"\nop = "put"\n'
+        text += "streams = 1\nrate = 10.0\n"
+    path = folder / "probes.toml"
+    path.write_text(text)
+    return path
+
+
+def judge_probes(report: dict) -> dict[str, float]:
+    """With two shards, about half of the names should pause, and the rest notice nothing."""
+    waits = [quantile_ms(row["seconds"], 1) for row in report["classes"].values()]
+    spared = [wait for wait in waits if wait < PAUSE_MS]
+    return {
+        "names_paused": len(waits) - len(spared),
+        "names_spared": len(spared),
+        "paused_max_ms": max(waits),
+        "spared_max_ms": max(spared, default=float("nan")),
+    }
 
 
 def judge(report: dict, struck_unix_s: float) -> dict[str, float]:

@@ -3,6 +3,7 @@
 import contextlib
 import json
 from collections.abc import Iterator
+from pathlib import Path
 
 from ..processes import Failed, pinned, run
 from .common import Cluster, Setup
@@ -17,6 +18,11 @@ def is_installed() -> bool:
     return True
 
 
+def nodes(keelhaul: Path, folder: Path) -> list[dict]:
+    """Those of the cluster that was started with this `Setup.folder`."""
+    return json.loads(run(keelhaul, "cluster", "status", folder / "cluster", "--json"))["nodes"]
+
+
 @contextlib.contextmanager
 def start(setup: Setup) -> Iterator[Cluster]:
     folder = setup.folder / "cluster"
@@ -27,7 +33,7 @@ def start(setup: Setup) -> Iterator[Cluster]:
     try:
         run(*pinned(up, setup.cores))
         servers: dict[str, list[int]] = {}
-        for node in json.loads(run(setup.keelhaul, "cluster", "status", folder, "--json"))["nodes"]:
+        for node in nodes(setup.keelhaul, setup.folder):
             servers.setdefault(node["role"], []).append(node["pid"])
         version = run(setup.keelhaul, "--version").strip()
         yield Cluster(version, servers, ["--config", str(folder / "client.toml")])
