@@ -211,6 +211,30 @@ async fn pass_a_heap_that_cannot_sync(tuning: Tuning, full_at: u64) {
     writing.await.unwrap();
 }
 
+/// With no small request about, a backlog is written several runs at a time, and across files.
+#[tokio::test]
+async fn p1_e_a_backlog_that_is_written_in_long_strides_is_whole_or_refused() {
+    let [first, backlog] = [Sample::new(1, 300 * KIB), Sample::new(2, 5 << 20)];
+    let mut sealed = Vec::new();
+    for steps in (0..20).chain([u32::MAX]) {
+        let (disk, store) = fresh();
+        disk.stall_syncs(Some(".heap"));
+        let (_, outcome) = tokio::join!(first.put(&store, 1), async {
+            until(|| disk.stalled_syncs() == 1).await;
+            backlog.append_all(&store).await.unwrap();
+            disk.plan(Fault::Error, steps);
+            disk.stall_syncs(None);
+            backlog.seal(&store, 1).await
+        });
+        let store = cut_power(&disk, store);
+        if outcome.is_ok() {
+            backlog.read_all(&store).await.unwrap();
+        }
+        sealed.push(outcome.is_ok());
+    }
+    assert!(sealed.contains(&false) && sealed.last() == Some(&true), "{sealed:?}");
+}
+
 #[tokio::test]
 async fn seals_that_wait_together_share_a_sync() {
     let (disk, store) = fresh();
