@@ -35,17 +35,12 @@ const BULK_BLOCKS: usize = 512;
 /// The same for small objects that come in pieces, so that they never wait behind bulk.
 const SMALL_BLOCKS: usize = 256;
 
-/// How much of the device the writer takes at a time.
-struct Stride {
-    /// The most runs in one write. Only those that are waiting are joined.
-    runs: usize,
-    /// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync
-    /// never finds much more than this in the device's cache.
-    sync_after_bytes: u64,
-}
+/// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
+/// finds much more than this in the device's cache.
+const SYNC_AFTER_BYTES: u64 = 4 << 20;
 
-const BESIDE_SMALL_REQUESTS: Stride = Stride { runs: 1, sync_after_bytes: 4 << 20 };
-const ALONE: Stride = Stride { runs: 4, sync_after_bytes: 16 << 20 };
+/// So many waiting runs go in one write, unless small requests would have to wait behind it.
+const MAX_JOINED_RUNS: usize = 4;
 
 pub(super) struct Appender {
     core: Arc<Core>,
@@ -241,11 +236,10 @@ impl Writer {
     fn run(mut self) {
         let appender = Arc::clone(&self.appender);
         while let Some((mut waiting, wanted)) = appender.await_work(self.synced) {
-            let stride =
-                if appender.core.company.is_present() { BESIDE_SMALL_REQUESTS } else { ALONE };
+            let most = if appender.core.company.is_present() { 1 } else { MAX_JOINED_RUNS };
             while waiting > 0 {
-                waiting -= appender.retire_runs(waiting.min(stride.runs), |runs| self.write(runs));
-                if self.unsynced_bytes >= stride.sync_after_bytes {
+                waiting -= appender.retire_runs(waiting.min(most), |runs| self.write(runs));
+                if self.unsynced_bytes >= SYNC_AFTER_BYTES {
                     self.sync();
                 }
             }
