@@ -7,7 +7,11 @@ GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod sdk/go/*/go
 # Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 
-.PHONY: bench build debug demo test soak fuzz licences lint format setup clean
+# With one setting everywhere, Go compiles etcd once.
+export CGO_ENABLED := 0
+
+.PHONY: bench build debug demo soak fuzz licences lint format setup clean
+.PHONY: test test-programs test-python test-s3 test-units
 
 ## Leaves target/release/keelhaul, with keelhaul-catalog beside it.
 build: setup
@@ -28,14 +32,50 @@ bench: build
 	bench/setup $(TARGET)/bench-venv
 	$(TARGET)/bench-venv/bin/python -m bench compare $(BENCH)
 
-test: setup
+## Most tests wait far more than they compute, so their parts run side by side. The fault suite has
+## the machine to itself afterwards, because it counts the calls that are answered in time.
+## One part can be run alone, after `make test-programs`: make test-rust/keeper test-go/sdk/go
+test: test-programs
+	@status=0; \
+	$(MAKE) --no-print-directory --keep-going --output-sync --jobs=$(TEST_JOBS) $(TEST_PARTS) || status=1; \
+	$(MAKE) --no-print-directory test-rust/faults || status=1; \
+	exit $$status
+
+TEST_JOBS ?= 4
+# Cargo would look for this make's job server, which is closed to it.
+OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
+# Always the same packages, or Cargo would choose other features, and build everything again.
+CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
+RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/*))))
+# The longest come first, so that none of them is left to run alone at the end.
+LONGEST_PARTS := test-rust/security test-go/catalog-node test-rust/keeper
+TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \
+	$(GO_MODULES:%=test-go/%) test-python test-s3 test-units
+
+test-programs: setup
 	scripts/setup observers venv
+	$(CARGO_TEST) --no-run
 	scripts/build-catalog $(TARGET)/debug
-	$(CARGO) test --locked --workspace --no-fail-fast
-	python3 -m unittest bench.test_bench
+	scripts/build-checker $(TARGET)/debug
+	interop/install $(TARGET)
+	sdk/python/install $(TARGET) dev
+
+test-rust/%:
+	$(CARGO_TEST) --test $*
+
+test-go/%:
+	go -C $* test -count=1 -vet=off ./...
+
+test-python:
+	$(OWN_JOBS) sdk/python/run-tests $(TARGET)
+
+test-s3:
 	interop/run $(TARGET)
-	sdk/python/run-tests $(TARGET)
-	@set -e; for module in $(GO_MODULES); do echo "go test in $$module"; go -C $$module test -count=1 ./...; done
+
+test-units:
+	$(CARGO_TEST) --lib --bins
+	$(CARGO_TEST) --doc
+	python3 -m unittest bench.test_bench
 
 ## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3
 soak: debug

@@ -7,6 +7,8 @@ use std::time::Duration;
 use crate::keelhaul;
 
 const CORES_PER_CLUSTER: usize = 4;
+/// A cluster that is not busy takes about a third of a core, so even two cores can seat this many.
+const LEAST_LIGHT_SEATS: usize = 4;
 
 /// The right to run a cluster. It is a file lock, so it holds across test processes, and ends
 /// with its holder.
@@ -17,8 +19,7 @@ pub(crate) struct Seat {
 impl Seat {
     pub(crate) fn take(is_busy: bool) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        // Even a laptop has a second seat, so that a light test can overlap a slow one.
-        let seats = (cores / CORES_PER_CLUSTER).max(if is_busy { 1 } else { 2 });
+        let seats = (cores / CORES_PER_CLUSTER).max(if is_busy { 1 } else { LEAST_LIGHT_SEATS });
         loop {
             for seat in 0..seats {
                 let path = keelhaul().with_file_name(format!(".cluster-seat-{seat}"));
