@@ -98,16 +98,26 @@ licences: setup
 	scripts/setup deny
 	$(CARGO) deny --locked check licenses sources
 
-lint: setup
+RUFF := $(TARGET)/ruff/bin/ruff
+export RUFF_NO_CACHE := true
+$(RUFF):
+	scripts/setup venv
+	python3 -m venv $(TARGET)/ruff
+	$(TARGET)/ruff/bin/pip install --quiet ruff==0.17.8
+
+lint: setup $(RUFF)
 	scripts/setup rustfmt clippy
 	scripts/check-layout
+	$(RUFF) format --check
+	$(RUFF) check
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --locked --workspace --no-deps
 	@set -e; for module in $(GO_MODULES); do echo "gofmt and go vet in $$module"; \
 		if gofmt -l $$module | grep .; then exit 1; fi; go -C $$module vet ./...; done
 
-format:
+format: $(RUFF)
+	$(RUFF) format
 	$(CARGO) fmt --all
 	gofmt -w $(GO_MODULES)
 

@@ -77,7 +77,9 @@ class Python:
         if r.op == "get":
             with self.client.reader(*at) as reader:
                 try:
-                    return Reply("ok", "", reader.info.version, reader.read(), reader.info.attributes)
+                    return Reply(
+                        "ok", "", reader.info.version, reader.read(), reader.info.attributes
+                    )
                 except keelhaul.NotFound as error:  # The version has gone; the name may not have.
                     return Reply("failed", str(error))
         if r.op == "delete":
@@ -135,7 +137,9 @@ class S3:
         step("part", b"decoy", UploadId=upload, PartNumber=1)
         step("part", b"never used", UploadId=upload, PartNumber=99)
         for number, at in reversed(list(enumerate(range(0, len(whole.body), PART_BYTES), 1))):
-            part = step("part", whole.body[at : at + PART_BYTES], UploadId=upload, PartNumber=number)
+            part = step(
+                "part", whole.body[at : at + PART_BYTES], UploadId=upload, PartNumber=number
+            )
             parts.insert(0, {"PartNumber": number, "ETag": part["ETag"]})
         whole.completion = {"UploadId": upload, "MultipartUpload": {"Parts": parts}}
 
@@ -149,7 +153,9 @@ class S3:
                 return Reply("not_found", str(error))
             if status == 412:
                 return Reply("condition_failed")
-            return Reply("unknown" if status >= 500 or status in (408, 429) else "wrong", str(error))
+            return Reply(
+                "unknown" if status >= 500 or status in (408, 429) else "wrong", str(error)
+            )
         except botocore.exceptions.FlexibleChecksumError as error:
             return Reply("wrong", str(error))
         except botocore.exceptions.BotoCoreError as error:
