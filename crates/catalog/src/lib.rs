@@ -43,7 +43,9 @@ mod write;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
+
+use keelhaul_model::now_ms;
 
 pub use backup::BackupError;
 pub use buckets::BucketName;
@@ -128,9 +130,4 @@ impl std::fmt::Debug for Catalog {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Catalog").field("options", &self.0.options).finish_non_exhaustive()
     }
-}
-
-/// Times decide when records may be purged, and are shown to people. They never decide order.
-fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

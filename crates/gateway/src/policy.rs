@@ -4,13 +4,12 @@
 //! runs.
 
 use keelhaul_catalog::Catalog;
-use keelhaul_model::Error;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, Revocation};
 use keelhaul_model::limits::MAX_NAME_BYTES;
+use keelhaul_model::{Error, now_ms};
 use prost::Message;
 
-use crate::service::now_ms;
 use crate::validate::{self, invalid};
 
 /// Every node holds the map, and a catalog member takes it in one value.

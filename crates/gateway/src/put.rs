@@ -11,7 +11,7 @@ use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, now_ms};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::{Saved, Upload, Writer};
@@ -19,7 +19,7 @@ use prost::Message;
 use tokio::time::timeout;
 
 use crate::checkpoints::Checkpoints;
-use crate::service::{Answer, Call, encode, gone, now_ms};
+use crate::service::{Answer, Call, encode, gone};
 use crate::validate;
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -11,7 +11,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
-use keelhaul_model::{Error, ErrorKind, Outcome};
+use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, Service, Stream};
 use keelhaul_node::Node;
 use keelhaul_replicas::Replicas;
@@ -204,8 +204,4 @@ pub(crate) fn encode(message: &impl Message) -> Bytes {
 /// The error that stands for the client's having cancelled the stream, or gone.
 pub(crate) fn gone(error: keelhaul_mux::Error) -> Error {
     Error::new(ErrorKind::Cancelled, error.to_string())
-}
-
-pub(crate) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

@@ -32,11 +32,12 @@ mod walk;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 pub use config::Config;
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::now_ms;
 use keelhaul_node::{Node, Shutdown};
 pub use roster::{Roster, Storage};
 use tokio::sync::{Mutex, watch};
@@ -171,11 +172,6 @@ fn log_changes(old: &ClusterMap, new: &ClusterMap) {
     }
     let moving = new.groups.iter().filter(|group| !group.leavers.is_empty()).count();
     tracing::info!(epoch = new.epoch, moving, "the cluster map has changed");
-}
-
-/// The wall clock decides when some work is done, and never whether it is safe.
-fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, millis)
 }
 
 fn millis(time: Duration) -> u64 {

@@ -13,6 +13,12 @@ pub use etag::etag_digest;
 pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
 pub use part_set::PartSet;
 
+/// The wall clock, in the Unix milliseconds that messages and records carry. Such times decide when
+/// records may be purged, and are shown to people. They never decide order.
+pub fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
 /// What a client and a gateway say to each other.
 #[allow(missing_docs, clippy::large_enum_variant)]
 pub mod object {

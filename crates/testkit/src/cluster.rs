@@ -67,14 +67,19 @@ impl NodeStatus {
     }
 
     fn get(&self, path: &str) -> Option<String> {
-        let mut socket = TcpStream::connect(self.metrics.split('/').nth(2)?).ok()?;
-        socket.set_read_timeout(Some(PATIENCE)).ok()?;
-        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
-        let mut response = String::new();
-        socket.read_to_string(&mut response).ok()?;
-        let (head, body) = response.split_once("\r\n\r\n")?;
-        (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
+        http_get(self.metrics.split('/').nth(2)?, path)
     }
+}
+
+/// The body of a page at `address`, if it answers 200.
+pub fn http_get(address: &str, path: &str) -> Option<String> {
+    let mut socket = TcpStream::connect(address).ok()?;
+    socket.set_read_timeout(Some(PATIENCE)).ok()?;
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
+    let mut response = String::new();
+    socket.read_to_string(&mut response).ok()?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
 }
 
 impl Cluster {

@@ -21,7 +21,7 @@ mod seat;
 use std::time::{Duration, Instant};
 
 pub use builder::Builder;
-pub use cluster::{Cluster, NodeStatus};
+pub use cluster::{Cluster, NodeStatus, http_get};
 pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network};
 pub use programs::{catalog_member, checker, keelhaul};
 

@@ -10,6 +10,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
+use keelhaul_testkit::http_get;
+
 /// A file or folder in `deploy/`.
 fn deployed(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(name)
@@ -34,13 +36,4 @@ impl Drop for Background {
         self.0.kill().ok();
         self.0.wait().ok();
     }
-}
-
-/// The body of a page at `address`, if it answers 200.
-fn http_get(address: &str, path: &str) -> Option<String> {
-    let mut socket = std::net::TcpStream::connect(address).ok()?;
-    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
-    let response = io::read_to_string(socket).ok()?;
-    let (head, body) = response.split_once("\r\n\r\n")?;
-    (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
 }

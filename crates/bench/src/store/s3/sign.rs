@@ -1,7 +1,6 @@
 //! Signature version 4, with the payload left unsigned.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::time::SystemTime;
 
 use aws_lc_rs::{digest, hmac};
@@ -57,8 +56,7 @@ impl Call {
     }
 
     pub(super) fn signed(&self, host: &str, signer: &Signer, now: SystemTime) -> Builder {
-        let time = jiff::Timestamp::try_from(now).unwrap_or_default();
-        let time = time.strftime("%Y%m%dT%H%M%SZ").to_string();
+        let time = humantime::format_rfc3339_seconds(now).to_string().replace(['-', ':'], "");
         let mut headers: BTreeMap<_, _> =
             [("host", host), ("x-amz-date", &time), (PAYLOAD_HEADER, "UNSIGNED-PAYLOAD")].into();
         headers.extend(self.headers.iter().map(|(name, value)| (*name, value.as_str())));
@@ -104,10 +102,7 @@ impl Call {
 }
 
 fn hex(bytes: &[u8]) -> String {
-    bytes.iter().fold(String::with_capacity(2 * bytes.len()), |mut text, byte| {
-        let _ = write!(text, "{byte:02x}");
-        text
-    })
+    hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower)
 }
 
 #[cfg(test)]
