@@ -31,6 +31,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
 | [Flaky tests](flaky-tests.md) | One was a bug in form uploads, one damaged nothing, and three need a machine that is not starved. |
+| [How long the tests take](test-time.md) | Most of them wait, so they run side by side. The fault suite computes, and runs alone. |
 
 ## Speed
 
