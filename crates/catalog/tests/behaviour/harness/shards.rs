@@ -10,7 +10,7 @@ use std::{env, fs, io::Read, io::Write};
 
 use keelhaul_model::cluster::Shard;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
     if let Some(binary) = env::var_os("KEELHAUL_CATALOG_BIN") {
@@ -114,7 +114,13 @@ impl Shards {
 
 impl Member {
     pub(crate) fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        let pid = Pid::from_child(&self.process);
+        kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            // Its other threads serve on until one has had a core, and taken the signal.
+            let state = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), state)).unwrap();
+        }
     }
 
     /// Cuts it off from the other members for good, but not from clients.
