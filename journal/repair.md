@@ -75,5 +75,5 @@ to an upload, but one that leaves a replica behind goes on in a new chunk. It no
 
 ## Not done
 
-The rate limit is fixed, and does not rise when a node is idle. Placement counts groups, not bytes or capacity. Two old disk images put
+The rate [gives way to clients](sharing-a-disk.md#repair), but does not rise above its setting when a node is idle. Placement counts groups, not bytes or capacity. Two old disk images put
 back at once keep their disk ids, so they start no audit. A group too large to list in 15 s makes the report unhealthy while it moves.

@@ -119,8 +119,8 @@ second change was not measured apart.
 **The last two miss the aim of 1.5 times.** The fault itself costs little: in the five seconds after a pause, p99 is no higher than
 before. It is repair that doubles or triples it. Its limit is 100 MB/s for each of five nodes, on a machine that has little to spare at
 380 MB/s in all. With `repair_rate` scaled down as the load was, p99 went from 44 to 58 ms and from 21 to 47. Keeping repair's reads out of
-the page cache did not visibly help either. We left the rate alone, as it sets how long data has two copies. Not tried: a fetch comes in
-bursts of 16 MiB, and dials its sources afresh.
+the page cache did not visibly help either. We left the rate alone, as it sets how long data has two copies. A fetch then came in
+bursts of 16 MiB; [sharing-a-disk.md](sharing-a-disk.md) has what replaced that.
 
 ## One stream alone
 
