@@ -57,7 +57,11 @@ of 2 MiB that a node never gives back, up to the buffer's bound. Without transpa
 
 One put in fifty lost its first commit, and one in twenty-five queued behind another to the same name, which is enough to set a p99. Both had
 read a record that this same gateway then replaced. A gateway now remembers the last few records that it wrote, as a better first guess
-(`a7ebeac`). Lost commits fell from 6 or 7 a second to between 1 and 3, and a queued write needs no read. The effect on p99 was not measured apart.
+(`a7ebeac`). Lost commits fell from 6 or 7 a second to between 1 and 3. The effect on p99 was not measured apart.
+
+At first a queued write used that guess too, and all figures here were taken so. Then, on a starved machine, a fault test left 223 puts to
+popular names unfinished. We could not prove the cause, but saw that a gateway with writes waiting now committed back to back, so that
+another's read was always out of date. A queued write reads first again.
 
 Between gateways the race remains, and **it is most of `farm-full`'s slow puts.** At 0.35 of that workload, the p99 of three copies was 24 ms,
 of one round of the catalog 42, and of a whole commit 122. At 0.45 the last two were 140 and 566. A popular name can take ten rounds in all: the

@@ -53,7 +53,6 @@ pub(crate) struct Hope {
 struct Job {
     intent: Arc<Intent>,
     change: Arc<Change>,
-    hope: Option<Hope>,
     deadline: Instant,
     slack: Duration,
     reply: oneshot::Sender<Reply>,
@@ -75,8 +74,7 @@ impl Catalog {
     ) -> Result<Verdict<Applied>> {
         let (reply, answer) = oneshot::channel();
         let (deadline, slack) = (patience.deadline, std::mem::take(&mut patience.slack));
-        let job =
-            Job { intent: intent.clone(), change: change.clone(), hope, deadline, slack, reply };
+        let job = Job { intent: intent.clone(), change: change.clone(), deadline, slack, reply };
         match self.0.lanes.waiting.lock().entry(intent.position.clone()) {
             Entry::Occupied(lane) if lane.get().len() >= MAX_WAITING => {
                 return Err(patience.blame(Error::Busy));
@@ -85,7 +83,7 @@ impl Catalog {
             Entry::Vacant(lane) => {
                 lane.insert(VecDeque::new());
                 // A task of its own, so that the first caller's cancelling cannot strand the rest.
-                tokio::spawn(self.clone().drive(job));
+                tokio::spawn(self.clone().drive(job, hope));
             }
         }
         let reply = answer.await.map_err(|_| Error::Unknown("shutting down".into()))?;
@@ -93,23 +91,23 @@ impl Catalog {
         reply.verdict.map_err(|error| patience.blame(error))
     }
 
-    async fn drive(self, first: Job) {
+    async fn drive(self, first: Job, hope: Option<Hope>) {
         let position = first.intent.position.clone();
         // Later rounds have waited already.
         let mut slack = first.slack;
-        let (mut round, mut is_first) = (vec![first], true);
+        // Later rounds read first, although they could guess as well. A process that committed
+        // without that gap would win every race for as long as it had writes waiting.
+        let mut hope = hope.map(|Hope { mut snapshot, as_of }| {
+            self.0.lanes.latest.mend(&position, as_of, &mut snapshot);
+            snapshot
+        });
+        let mut round = vec![first];
         while let Some(deadline) = round.iter().map(|job| job.deadline).max() {
             let mut patience = Patience::until(deadline);
             patience.slack = std::mem::take(&mut slack);
             let writes: Vec<_> =
                 round.iter().map(|job| (job.intent.clone(), job.change.clone())).collect();
-            let hope = round[0].hope.take().and_then(|Hope { mut snapshot, as_of }| {
-                let is_mended = self.0.lanes.latest.mend(&position, as_of, &mut snapshot);
-                // One that has waited for another round is out of date for certain.
-                (is_first || is_mended).then_some(snapshot)
-            });
-            is_first = false;
-            let verdicts = self.commit_round(&position, &writes, hope, &mut patience).await;
+            let verdicts = self.commit_round(&position, &writes, hope.take(), &mut patience).await;
             let verdicts =
                 verdicts.unwrap_or_else(|e| round.iter().map(|_| Err(e.clone())).collect());
             // Closed before anyone is answered, so that a caller's next write finds it free.

@@ -42,16 +42,11 @@ impl Latest {
         *self.place(position).lock() = Some(entry);
     }
 
-    /// Puts the name's record in `snapshot` if it was written after `as_of`, and says whether.
-    pub(crate) fn mend(
-        &self,
-        position: &Position,
-        as_of: Instant,
-        snapshot: &mut Snapshot,
-    ) -> bool {
+    /// Puts the name's record in `snapshot`, if it was written after `as_of`.
+    pub(crate) fn mend(&self, position: &Position, as_of: Instant, snapshot: &mut Snapshot) {
         let place = self.place(position).lock();
         let newer = place.as_ref().filter(|it| it.position == *position && it.written_at >= as_of);
-        newer.map(|entry| snapshot.insert(position.object(), entry.record.clone())).is_some()
+        snapshot.extend(newer.map(|entry| (position.object(), entry.record.clone())));
     }
 
     fn place(&self, position: &Position) -> &Mutex<Option<Entry>> {
