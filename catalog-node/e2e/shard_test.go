@@ -33,6 +33,8 @@ type shard struct {
 	program  string
 	env      []string
 	settings string // further lines for each config
+	// route, if set, gives the address at which one member finds another.
+	route func(from, to *node) string
 }
 
 type node struct {
@@ -130,7 +132,11 @@ key = "node.key"
 %s
 `, n.name, n.client, n.peer, n.metrics, s.settings)
 		for _, member := range s.members {
-			text += fmt.Sprintf("[[members]]\nname = %q\npeer = %q\n", member.name, member.peer)
+			peer := member.peer
+			if s.route != nil && member != n {
+				peer = s.route(n, member)
+			}
+			text += fmt.Sprintf("[[members]]\nname = %q\npeer = %q\n", member.name, peer)
 		}
 		n.write("node.toml", []byte(text))
 	}

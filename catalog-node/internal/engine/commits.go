@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -26,6 +27,7 @@ type Commit struct{ Checks, Writes []Entry }
 func (e *Engine) Commit(batch []Commit) ([]bool, error) { return e.rounds.run(batch, e.propose) }
 
 func (e *Engine) propose(batch []Commit) ([]bool, error) {
+	defer e.proposals.since(time.Now())
 	response, err := e.server.Txn(e.reigns.current(), transaction(batch))
 	if err != nil {
 		return nil, err

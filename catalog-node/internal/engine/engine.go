@@ -29,6 +29,8 @@ type Engine struct {
 	rounds rounds
 	ids    map[string]types.ID
 	damage <-chan error
+
+	syncs, proposals timings
 }
 
 // Load starts etcd on the data folder, which takes long for a large shard. The
@@ -46,6 +48,7 @@ func Load(cfg *config.Config, run string, peerClient http.RoundTripper) (*Engine
 	*inside.transport = e.links
 	*inside.peerClient = peerClient
 	*inside.applied = durableSwap{*inside.applied, server}
+	*inside.disk = timedLog{*inside.disk, &e.syncs}
 	server.Start()
 	go e.followLeaders(e.reigns.begin())
 	return e, nil
@@ -144,12 +147,16 @@ func (e *Engine) HandOver() {
 			heir = id
 		}
 	}
-	if heir == raft.None {
-		return
+	if heir != raft.None {
+		_ = e.HandOverTo(e.nameOf(types.ID(heir))) // The others can still elect one.
 	}
+}
+
+// HandOverTo passes leadership to the member of that name.
+func (e *Engine) HandOverTo(name string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), e.server.Cfg.ElectionTimeout())
 	defer cancel()
-	_ = e.server.MoveLeader(ctx, status.ID, heir) // The others can still elect one.
+	return e.server.MoveLeader(ctx, uint64(e.server.MemberID()), uint64(e.ids[name]))
 }
 
 // Stop ends etcd. Nothing depends on its finishing: every write is in the log.

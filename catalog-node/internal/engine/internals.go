@@ -23,6 +23,7 @@ import (
 type internals struct {
 	node       *raft.Node
 	log        **raft.MemoryStorage
+	disk       *storage.Storage
 	transport  *rafthttp.Transporter
 	peerClient *http.RoundTripper
 	store      *mvcc.WatchableKV
@@ -38,6 +39,7 @@ func internalsOf(server *etcdserver.EtcdServer) internals {
 	return internals{
 		node:       field[raft.Node](raftFields, "Node"),
 		log:        field[*raft.MemoryStorage](raftFields, "raftStorage"),
+		disk:       field[storage.Storage](raftFields, "storage"),
 		transport:  field[rafthttp.Transporter](raftFields, "transport"),
 		peerClient: field[http.RoundTripper](fields, "peerRt"),
 		store:      field[mvcc.WatchableKV](fields, "kv"),

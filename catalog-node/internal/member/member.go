@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	held := holdClients(ports.client)
 	go tls.Follow(ctx)
 	go func() { fail(m.serveStatus(ports.metrics)) }()
-	go func() { fail(m.peers.Serve(ports.peer, tls.PeerPort(), m.testify)) }()
+	go func() { fail(m.peers.Serve(ports.peer, tls.PeerPort(), m.testify, m.syncTime)) }()
 
 	if crash := dir.TakeCrash(); crash != nil {
 		return m.discardDamaged(ctx, crash)
@@ -111,6 +111,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	go func() { fail(server.Serve(listener)) }()
 	go etcd.Upkeep(ctx)
 	go etcd.Scrub(ctx)
+	go m.yieldWhenSlow(ctx, etcd)
 	m.serving.Store(true)
 	slog.Info("serving", "address", cfg.ClientListen, "leader", etcd.Leader())
 	notifySystemd("READY=1\nSTATUS=serving")

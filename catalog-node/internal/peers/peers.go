@@ -33,6 +33,7 @@ import (
 const (
 	runPath       = "/keelhaul/v1/run"
 	testimonyPath = "/keelhaul/v1/testimony"
+	speedPath     = "/keelhaul/v1/speed"
 
 	requestTimeout = 3 * time.Second
 	maxAnswerBytes = 4096

@@ -22,10 +22,13 @@ const writeTimeout = 5 * time.Second
 // Witness gives this member's testimony.
 type Witness func(context.Context) (rejoin.Testimony, error)
 
+// SyncTime says how long this member takes to save an entry.
+type SyncTime func() (time.Duration, error)
+
 // Serve answers on the peer port until the listener fails.
-func (p *Peers) Serve(listener net.Listener, tlsConfig *tls.Config, witness Witness) error {
+func (p *Peers) Serve(listener net.Listener, tlsConfig *tls.Config, witness Witness, syncTime SyncTime) error {
 	server := &http.Server{
-		Handler:           port{p, witness},
+		Handler:           port{p, witness, syncTime},
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          log.New(io.Discard, "", 0), // The dialler reports failed handshakes.
@@ -35,7 +38,8 @@ func (p *Peers) Serve(listener net.Listener, tlsConfig *tls.Config, witness Witn
 
 type port struct {
 	*Peers
-	witness Witness
+	witness  Witness
+	syncTime SyncTime
 }
 
 func (p port) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -45,7 +49,7 @@ func (p port) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch r.URL.Path {
-	case runPath, testimonyPath:
+	case runPath, testimonyPath, speedPath:
 		p.serveGuard(w, r, sender)
 	default:
 		p.serveEtcd(w, r, sender)
@@ -68,6 +72,10 @@ func (p port) serveGuard(w http.ResponseWriter, r *http.Request, sender *peer) {
 	}
 	if r.URL.Path == runPath {
 		_ = json.NewEncoder(w).Encode(p.Run)
+		return
+	}
+	if r.URL.Path == speedPath {
+		p.serveSpeed(w, r, sender)
 		return
 	}
 	if err := p.recognise(r.Context(), sender, r.FormValue("run")); err != nil {
