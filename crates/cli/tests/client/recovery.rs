@@ -4,8 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_client::{Attempt, AttemptOutcome, Condition, ErrorKind, GetOptions, PutOptions};
+use keelhaul_client::{
+    Attempt, AttemptOutcome, Condition, Config, ErrorKind, GetOptions, PutOptions,
+};
 use keelhaul_testkit::Cluster;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::support::{BUCKET, Farm, Gated, KIB, MIB, connect, eventually, keyed, random_bytes};
 
@@ -229,4 +234,69 @@ async fn a_dns_name_will_do_and_a_dead_address_is_passed_over() {
     })
     .await;
     farm.put("clip", &"x".into()).await;
+}
+
+/// Passes connections on to `address`. What comes back is held up for as long as the sender says.
+async fn relay(address: String) -> (String, watch::Sender<Duration>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (own_address, delay) = (listener.local_addr().unwrap(), watch::Sender::new(Duration::ZERO));
+    let delays = delay.subscribe();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let gateway = TcpStream::connect(&address).await.unwrap();
+            let [(mut from_client, mut to_client), (mut from_gateway, mut to_gateway)] =
+                [client, gateway].map(TcpStream::into_split);
+            let delay = delays.clone();
+            tokio::spawn(async move { copy(&mut from_client, &mut to_gateway).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; MIB];
+                while let Ok(size @ 1..) = from_gateway.read(&mut buffer).await {
+                    let pause = *delay.borrow();
+                    tokio::time::sleep(pause).await;
+                    to_client.write_all(&buffer[..size]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    (own_address.to_string(), delay)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_gateway_keeps_its_streams_but_gets_no_more_until_later() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[1], delay) = relay(addresses[1].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 2);
+    });
+    client.ready().await.unwrap();
+    let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
+    let readers = (0..2).map(|place| client.on_connection(place)).map(async |client| {
+        loop {
+            client.get(BUCKET, "thumb", GetOptions::default()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+
+    let (pinned, body) = (client.on_connection(place), random_bytes(8, 2 * MIB));
+    let (source, mut gate) = Gated::new(&body, false, MIB);
+    let story = async {
+        gate.reached().await;
+        // Too short for it to seem silent.
+        delay.send_replace(Duration::from_millis(200));
+        eventually("the place has left", || log.gateway_at(place) == "gateway-0").await;
+        delay.send_replace(Duration::ZERO);
+        eventually("the place is back", || log.gateway_at(place) == "gateway-1").await;
+        gate.open();
+    };
+    let put = async { tokio::join!(pinned.put(BUCKET, "clip", source, keyed("k")), story).0 };
+    tokio::select! {
+        written = put => assert_eq!(written.unwrap().size, body.len() as u64),
+        _ = join_all(readers) => unreachable!("they read for ever"),
+    }
+    let uploads = log.take_attempts().into_iter().filter(|attempt| attempt.key.is_some());
+    assert_eq!(uploads.count(), 1, "the upload was disturbed");
 }

@@ -1,6 +1,7 @@
 //! Finding gateways and shaking hands with them.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use keelhaul_mux::Error::Unsent;
 use keelhaul_mux::{self as mux, Budget, Dialer, Loss, tls};
 use parking_lot::Mutex;
 use prost::Message;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::Link;
@@ -75,7 +77,7 @@ impl Directory {
     }
 
     /// Connects to one gateway, and records how it went.
-    pub(super) async fn dial(&self, place: usize, address: Address) -> Result<Link, Refusal> {
+    pub(super) async fn dial(&self, place: usize, address: Address) -> Result<Arc<Link>, Refusal> {
         let homes = if self.discover { self.gateways.lock().homes_wanted(place) } else { 0 };
         let token = self.credentials.token();
         let hello = Hello { token: token.to_string(), label: self.label.clone(), homes };
@@ -97,9 +99,17 @@ impl Directory {
                 if homes > 0 {
                     gateways.take_homes(&welcome.gateways);
                 }
-                let (gateway, welcomed_ms) = (welcome.gateway.into(), welcome.time_ms);
-                let welcomed_at = Instant::now();
-                Ok(Link { connection, address, place, gateway, token, welcomed_at, welcomed_ms })
+                Ok(Arc::new(Link {
+                    connection,
+                    address,
+                    place,
+                    gateway: welcome.gateway.into(),
+                    token,
+                    welcomed_at: Instant::now(),
+                    welcomed_ms: welcome.time_ms,
+                    answers: Mutex::default(),
+                    on_late: Notify::new(),
+                }))
             }
             Err(fault) => {
                 gateways.failed(&address);

@@ -1,5 +1,5 @@
 //! The task that keeps one place in the pool connected: it redials when the connection is lost,
-//! leaves a gateway that has gone silent, and goes home when it can.
+//! leaves a gateway that is silent or slow, and goes home when it can.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_mux::Connection;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::answers::Answers;
 use super::dial::Refusal;
 use super::gateways::Address;
 use super::{Link, Pool};
@@ -27,6 +28,14 @@ const HEDGE_AFTER: Duration = Duration::from_millis(1500);
 
 /// How often (and up to twice it) a place that is away from home tries to return.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
+
+/// How long (and up to twice it) a place stays away from a slow gateway. Only work shows whether
+/// that has mended, so each return costs some requests their time, and the wait doubles.
+const SHUN_FOR: Duration = Duration::from_secs(10);
+const MAX_SHUN: Duration = Duration::from_secs(160);
+
+/// With this many connections kept by their stalled streams, a slow gateway is put up with.
+const MAX_RETIRING: usize = 3;
 
 /// A connection is replaced at this age (and up to twice it), since only a welcome tells of
 /// gateways that have joined.
@@ -53,7 +62,7 @@ impl Keeper<'_> {
     async fn supply(self) {
         self.pool.directory.look_up_names().await;
         let mut next = self.connect_first().await;
-        let mut short_lives = 0;
+        let (mut short_lives, mut exile) = (0, Exile::default());
         loop {
             let link = self.publish(next);
             let replacement = tokio::select! {
@@ -69,7 +78,12 @@ impl Keeper<'_> {
                     link.connection.abort();
                     Some(other)
                 }
-                home = self.go_home(&link) => Some(home),
+                other = self.sidestep(&link) => {
+                    tracing::info!(from = %link.gateway, to = %other.gateway, "left a slow gateway");
+                    exile.begin(Instant::now());
+                    Some(other)
+                }
+                home = self.go_home(&link, exile.until) => Some(home),
             };
             let is_short_lived = link.welcomed_at.elapsed() < SHORT_LIVED;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
@@ -86,7 +100,7 @@ impl Keeper<'_> {
 
     /// The first place learns where all belong, and the others wait a little to hear it. A
     /// connection made elsewhere would go home later, but its stalled streams would stay behind.
-    async fn connect_first(self) -> Link {
+    async fn connect_first(self) -> Arc<Link> {
         let Pool { directory, dealt, .. } = self.pool;
         if directory.discover && self.index > 0 {
             // With one gateway to ask, there is nowhere better to be than behind the first place.
@@ -107,8 +121,9 @@ impl Keeper<'_> {
         }
     }
 
-    fn publish(self, link: Link) -> Arc<Link> {
-        let link = Arc::new(link);
+    fn publish(self, link: Arc<Link>) -> Arc<Link> {
+        self.pool.places[self.index].retiring.lock().retain(|old| !Arc::ptr_eq(old, &link));
+        *link.answers.lock() = Answers::default();
         self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
         if let Some(observer) = &self.pool.observer {
             observer.connected(self.index, &link.gateway);
@@ -123,7 +138,7 @@ impl Keeper<'_> {
         let place = &self.pool.places[self.index];
         *place.link.lock() = None;
         if link.connection.open_streams() > 0 {
-            place.retiring.lock().push(link.connection.clone());
+            place.retiring.lock().push(link);
             place.on_retire.notify_one();
         }
         if let Some(observer) = &self.pool.observer {
@@ -132,7 +147,7 @@ impl Keeper<'_> {
     }
 
     /// Dials until some gateway other than `except` answers.
-    async fn connect(self, except: Option<&Address>) -> Link {
+    async fn connect(self, except: Option<&Address>) -> Arc<Link> {
         let mut failures = 0;
         loop {
             let mut delay = backoff(failures);
@@ -152,7 +167,7 @@ impl Keeper<'_> {
     }
 
     /// Dials each gateway once, best first, until one answers.
-    async fn dial_each(self, except: Option<&Address>) -> Result<Link, Option<Refusal>> {
+    async fn dial_each(self, except: Option<&Address>) -> Result<Arc<Link>, Option<Refusal>> {
         let directory = &self.pool.directory;
         let mut tried = Vec::from_iter(except.cloned());
         let mut dials = FuturesUnordered::new();
@@ -187,7 +202,7 @@ impl Keeper<'_> {
     /// Silence alone proves little: this machine, or the network, may be what is slow. So the
     /// link is given up only if a whole handshake with another gateway completes while its ping
     /// is still unanswered. With nowhere else to go, it is never given up here.
-    async fn escape(self, link: &Link) -> Link {
+    async fn escape(self, link: &Link) -> Arc<Link> {
         let connection = &link.connection;
         loop {
             gone_silent(connection).await;
@@ -202,9 +217,39 @@ impl Keeper<'_> {
         }
     }
 
-    /// Returns a connection to this place's home, once `link` is elsewhere or old; or one that
-    /// shows a new token, once there is one.
-    async fn go_home(self, link: &Link) -> Link {
+    /// Returns a connection to another gateway, once `link`'s is far slower than the pool's others.
+    /// Its streams stay where they are, so a false alarm costs only a handshake.
+    async fn sidestep(self, link: &Link) -> Arc<Link> {
+        loop {
+            link.on_late.notified().await;
+            let others = self.pool.links().filter(|other| other.address != link.address);
+            let others: Vec<_> = others.map(|other| *other.answers.lock()).collect();
+            if !link.answers.lock().lag_behind(&others) {
+                continue;
+            }
+            self.pool.directory.gateways.lock().failed(&link.address);
+            if let Some(other) = self.recall(|address| *address != link.address) {
+                return other;
+            }
+            if self.pool.places[self.index].retiring.lock().len() < MAX_RETIRING {
+                return self.connect(Some(&link.address)).await;
+            }
+        }
+    }
+
+    /// A retired connection that could be taken up again, to a gateway that is `wanted`.
+    fn recall(self, wanted: impl Fn(&Address) -> bool) -> Option<Arc<Link>> {
+        let token = self.pool.directory.credentials.token();
+        let is_fit = |link: &Link| {
+            link.token == token && link.connection.is_usable() && !is_silent(&link.connection)
+        };
+        let retiring = self.pool.places[self.index].retiring.lock();
+        retiring.iter().find(|link| wanted(&link.address) && is_fit(link)).cloned()
+    }
+
+    /// Returns a connection to this place's home, once `link` is elsewhere or old, and any exile
+    /// has ended; or one that shows a new token, once there is one.
+    async fn go_home(self, link: &Link, exiled_until: Option<Instant>) -> Arc<Link> {
         let directory = &self.pool.directory;
         let renew_at = link.welcomed_at + at_least(RENEW_AFTER);
         loop {
@@ -213,6 +258,15 @@ impl Keeper<'_> {
                 && let Ok(link) = directory.dial(self.index, link.address.clone()).await
             {
                 return link;
+            }
+            if exiled_until.is_some_and(|until| Instant::now() < until) {
+                continue;
+            }
+            let away_from = directory.gateways.lock().home(self.index);
+            let away_from = away_from.filter(|home| *home != link.address);
+            if let Some(at_home) = self.recall(|address| Some(address) == away_from.as_ref()) {
+                directory.gateways.lock().answered(&at_home.address);
+                return at_home;
             }
             // A stalled stream can keep a connection for ever. One of those is enough.
             if !self.pool.places[self.index].retiring.lock().is_empty() {
@@ -241,7 +295,8 @@ impl Keeper<'_> {
             sleep(SUSPECT_AFTER).await;
             let has_successor =
                 self.pool.link(self.index).is_some_and(|link| link.connection.silence().is_zero());
-            place.retiring.lock().retain(|connection| {
+            place.retiring.lock().retain(|link| {
+                let connection = &link.connection;
                 let is_dead = has_successor && is_silent(connection);
                 if is_dead {
                     connection.abort();
@@ -249,6 +304,21 @@ impl Keeper<'_> {
                 !is_dead && connection.open_streams() > 0
             });
         }
+    }
+}
+
+/// A place's time away from home, after it has left a slow gateway.
+#[derive(Default)]
+struct Exile {
+    until: Option<Instant>,
+    length: Duration,
+}
+
+impl Exile {
+    fn begin(&mut self, now: Instant) {
+        let is_again = self.until.is_some_and(|until| now < until + MAX_SHUN);
+        self.length = if is_again { (2 * self.length).min(MAX_SHUN) } else { SHUN_FOR };
+        self.until = Some(now + at_least(self.length));
     }
 }
 

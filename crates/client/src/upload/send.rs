@@ -15,6 +15,7 @@ use super::{Body, Checkpoint, Stop};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::Operation;
+use crate::pool::Question;
 use crate::{Source, Written};
 
 /// The most blocks to read from the source at once.
@@ -37,13 +38,16 @@ impl<S: Source> Sender<'_, S> {
             // Boxed, so that the many uploads that never resume do not carry room for it.
             Box::pin(self.resume()).await?;
         }
-        if !has_ended {
+        let answer = if has_ended {
+            let Exchange { stream, link, .. } = &*self.exchange;
+            self.operation.time(Question::Write, link, stream.answer()).await?
+        } else {
             self.send_body().await?;
             self.operation.wait("credit", self.exchange.stream.flushed()).await?;
             self.exchange.end(self.body.trailer()?);
             self.operation.retry.restart_clock();
-        }
-        let answer = self.operation.wait("the commit", self.exchange.stream.answer()).await?;
+            self.operation.wait("the commit", self.exchange.stream.answer()).await?
+        };
         let written = Written::decode(answer)?;
         if (BodySum { size: written.size, checksum: written.checksum }) != self.body.tally.sent {
             return Err(Fault::Garbled("the gateway confirmed other bytes than were sent").into());
