@@ -12,7 +12,7 @@ import (
 // timings are how long the last few of something took.
 type timings struct {
 	mutex sync.Mutex
-	took  [5]time.Duration
+	took  [8]time.Duration
 	count int
 }
 
@@ -23,13 +23,16 @@ func (t *timings) since(began time.Time) {
 	t.count++
 }
 
-// usual returns their median, and how many there have ever been.
+// usual returns their mean without the longest, and how many there have ever been.
+// A median would miss a throttled disk, which lets a few through and then stalls.
 func (t *timings) usual() (time.Duration, int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	took := t.took
-	slices.Sort(took[:])
-	return took[len(took)/2], t.count
+	sum := -slices.Max(t.took[:])
+	for _, took := range t.took {
+		sum += took
+	}
+	return sum / time.Duration(len(t.took)-1), t.count
 }
 
 // timedLog notes how long entries take to reach the disk.

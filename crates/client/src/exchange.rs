@@ -14,7 +14,7 @@ use crate::{Attempt, AttemptOutcome, Key, Observer};
 /// An open stream. Dropping it cancels the attempt.
 pub(crate) struct Exchange {
     pub(crate) stream: Stream,
-    pub(crate) link: Arc<Link>,
+    pub(crate) gateway: Arc<str>,
     /// This is a write, and its end mark has been handed to the connection.
     ended_write: bool,
     trace: Option<Box<Trace>>,
@@ -27,13 +27,14 @@ struct Trace {
 }
 
 impl Exchange {
-    pub(crate) fn new(stream: Stream, link: Arc<Link>) -> Self {
-        Self { stream, link, ended_write: false, trace: None }
+    pub(crate) fn new(stream: Stream, link: &Link) -> Self {
+        Self { stream, gateway: link.gateway.clone(), ended_write: false, trace: None }
     }
 
     pub(crate) fn trace(
         &mut self,
         observer: Arc<dyn Observer>,
+        link: &Link,
         request_id: u64,
         key: Option<Key>,
         started: Instant,
@@ -41,8 +42,8 @@ impl Exchange {
         observer.stream_opened();
         let attempt = Attempt {
             request_id,
-            connection: self.link.place,
-            gateway: self.link.gateway.clone(),
+            connection: link.place,
+            gateway: link.gateway.clone(),
             key,
             started,
             last_byte_sent: None,

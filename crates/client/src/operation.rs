@@ -12,7 +12,7 @@ use tokio::time::timeout_at;
 
 use crate::error::{Error, Fault, Result};
 use crate::exchange::Exchange;
-use crate::pool::{Link, Question, Route};
+use crate::pool::{Link, Route};
 use crate::retry::Retry;
 use crate::{Client, Key};
 
@@ -95,9 +95,9 @@ impl Operation {
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
         let key = self.key_for(&link, started);
-        let mut exchange = Exchange::new(stream, link);
+        let mut exchange = Exchange::new(stream, &link);
         if let Some(observer) = self.client.observer.clone() {
-            exchange.trace(observer, self.id, key.clone(), started);
+            exchange.trace(observer, &link, self.id, key.clone(), started);
         }
         if let Some(key) = key {
             self.effect = Effect::Write(key);
@@ -129,21 +129,6 @@ impl Operation {
         }
     }
 
-    /// The same for the answer to a request that has just left, by which its gateway is judged.
-    pub(crate) async fn time<T, E: Into<Fault>>(
-        &self,
-        question: Question,
-        link: &Link,
-        answer: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, Fault> {
-        let sent_at = tokio::time::Instant::now();
-        let what = match question {
-            Question::Read => "an answer",
-            Question::Write => "the commit",
-        };
-        self.wait(what, answer).await.inspect(|_| link.answered(question, sent_at))
-    }
-
     /// Waits for something that may rightly take any time, so that only a deadline cuts it short.
     pub(crate) async fn wait_patiently<T, E: Into<Fault>>(
         &mut self,
@@ -165,7 +150,7 @@ impl Operation {
 
     /// Ends a failed attempt. Returns when it is time for the next, or with the operation's error.
     pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
-        let gateway = exchange.link.gateway.clone();
+        let gateway = exchange.gateway.clone();
         tracing::debug!(request = format_args!("{:016x}", self.id), %gateway, ?fault, "an attempt failed");
         if exchange.fail(&fault) {
             self.retry.doubt();

@@ -20,6 +20,8 @@ pub struct Config {
     pub opening_allowance: u32,
     /// While streams are open, how long the peer may be quiet before it is pinged.
     pub ping_after: Duration,
+    /// While streams are open, how often the peer is pinged even though it is not quiet.
+    pub ping_every: Duration,
     /// How long a ping may go unanswered, with nothing else heard, before the connection is dead.
     pub dead_after: Duration,
     /// How long the TCP, TLS and Keelhaul handshakes may take together.
@@ -42,6 +44,7 @@ impl Default for Config {
             max_window: 1024,
             opening_allowance: 128,
             ping_after: Duration::from_secs(1),
+            ping_every: Duration::from_secs(5),
             dead_after: Duration::from_secs(10),
             handshake_timeout: Duration::from_secs(10),
             max_handshakes: 256,

@@ -179,6 +179,17 @@ impl Connection {
         self.shared().with(|state| state.silence())
     }
 
+    /// How much longer than the best ever the last few pings have all taken.
+    pub fn lag(&self) -> Duration {
+        self.shared().with(|state| state.lag())
+    }
+
+    /// Cancels the streams that were opened with their end mark, and so can be repeated elsewhere
+    /// at little cost. To their holders it looks as if the connection was lost.
+    pub fn give_up_repeatable(&self) {
+        self.shared().with(|state| state.give_up_repeatable());
+    }
+
     /// The connection's credit ledger.
     pub fn balance(&self) -> Balance {
         self.shared().with(|state| state.balance())

@@ -263,9 +263,10 @@ async fn relay(address: String) -> (String, watch::Sender<Duration>) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_slow_gateway_keeps_its_streams_but_gets_no_more_until_later() {
+async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
     let farm = Farm::replicated(|_| {}).await;
-    farm.put("thumb", &"x".into()).await;
+    let master = random_bytes(9, 24 * MIB);
+    farm.put("master", &master).await;
     let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
     let delay;
     (addresses[1], delay) = relay(addresses[1].clone()).await;
@@ -274,29 +275,24 @@ async fn a_slow_gateway_keeps_its_streams_but_gets_no_more_until_later() {
     });
     client.ready().await.unwrap();
     let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
-    let readers = (0..2).map(|place| client.on_connection(place)).map(async |client| {
-        loop {
-            client.get(BUCKET, "thumb", GetOptions::default()).await.unwrap();
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    });
 
     let (pinned, body) = (client.on_connection(place), random_bytes(8, 2 * MIB));
     let (source, mut gate) = Gated::new(&body, false, MIB);
     let story = async {
         gate.reached().await;
+        let download = pinned.get(BUCKET, "master", GetOptions::default()).await.unwrap();
         // Too short for it to seem silent.
         delay.send_replace(Duration::from_millis(200));
         eventually("the place has left", || log.gateway_at(place) == "gateway-0").await;
+        assert!(download.bytes().await.unwrap() == master);
+        let finished_at = log.take_attempts().pop().unwrap().gateway;
+        assert_eq!(&*finished_at, "gateway-0");
         delay.send_replace(Duration::ZERO);
         eventually("the place is back", || log.gateway_at(place) == "gateway-1").await;
         gate.open();
     };
-    let put = async { tokio::join!(pinned.put(BUCKET, "clip", source, keyed("k")), story).0 };
-    tokio::select! {
-        written = put => assert_eq!(written.unwrap().size, body.len() as u64),
-        _ = join_all(readers) => unreachable!("they read for ever"),
-    }
-    let uploads = log.take_attempts().into_iter().filter(|attempt| attempt.key.is_some());
-    assert_eq!(uploads.count(), 1, "the upload was disturbed");
+    tokio::join!(pinned.put(BUCKET, "clip", source, keyed("k")), story).0.unwrap();
+    let sent: Vec<_> =
+        log.take_attempts().iter().map(|it| (it.gateway.clone(), it.bytes_sent)).collect();
+    assert_eq!(sent, [("gateway-1".into(), body.len() as u64)], "the upload was disturbed");
 }

@@ -24,7 +24,6 @@ use self::relief::{Berth, Moored};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
-use crate::pool::Question;
 use crate::{Client, Condition, Error, GetOptions, ObjectInfo, Range, Result};
 
 /// How much [`Download::into_stream`] gathers into one piece, if it has arrived.
@@ -228,7 +227,7 @@ impl Fetcher {
         };
         loop {
             let mut exchange = operation.open(request, Opening::without_body(true)).await?;
-            let head = operation.time(Question::Read, &exchange.link, exchange.stream.head()).await;
+            let head = operation.wait("an answer", exchange.stream.head()).await;
             let accepted = head.and_then(|head| {
                 let start =
                     GetStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?;

@@ -11,7 +11,6 @@ use keelhaul_mux::Error::Unsent;
 use keelhaul_mux::{self as mux, Budget, Dialer, Loss, tls};
 use parking_lot::Mutex;
 use prost::Message;
-use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::Link;
@@ -23,8 +22,8 @@ use crate::{Config, Error, Result};
 /// The name in every gateway's certificate.
 const GATEWAY_NAME: &str = "gateway.keelhaul";
 
-/// How long a connection may be quiet before it is pinged. It is the first part of the time that
-/// it takes to notice a silent gateway.
+/// How often a connection with streams is pinged. It is the first part of the time that it takes
+/// to notice a silent gateway, or a slow one.
 const PING_AFTER: Duration = Duration::from_millis(250);
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -82,7 +81,11 @@ impl Directory {
         let token = self.credentials.token();
         let hello = Hello { token: token.to_string(), label: self.label.clone(), homes };
         let hello = Bytes::from(hello.encode_to_vec());
-        let config = mux::Config { ping_after: PING_AFTER, ..mux::Config::default() };
+        let config = mux::Config {
+            ping_after: PING_AFTER,
+            ping_every: PING_AFTER,
+            ..mux::Config::default()
+        };
         let dialer = Dialer { tls: self.credentials.tls(), budget: self.budget.clone(), config };
         // Boxed, so that a connection's task does not keep room for a handshake all its life.
         let dialled = Box::pin(dialer.dial(&address, GATEWAY_NAME, hello)).await;
@@ -107,8 +110,6 @@ impl Directory {
                     token,
                     welcomed_at: Instant::now(),
                     welcomed_ms: welcome.time_ms,
-                    answers: Mutex::default(),
-                    on_late: Notify::new(),
                 }))
             }
             Err(fault) => {

@@ -1,6 +1,5 @@
 //! The pool of connections, and how an attempt finds a slot in it.
 
-mod answers;
 mod credentials;
 mod dial;
 mod gateways;
@@ -19,8 +18,6 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
-use self::answers::Answers;
-pub(crate) use self::answers::Question;
 use self::dial::Directory;
 use self::gateways::Address;
 use crate::{Config, Error, Observer, Result};
@@ -65,20 +62,9 @@ pub(crate) struct Link {
     welcomed_at: Instant,
     /// The gateway's clock at that time, in Unix milliseconds.
     welcomed_ms: u64,
-    answers: Mutex<Answers>,
-    /// Wakes its place's task when its answers have been late for a while.
-    on_late: Notify,
 }
 
 impl Link {
-    /// Notes the answer to a request that left at `sent_at`.
-    pub(crate) fn answered(&self, question: Question, sent_at: Instant) {
-        let now = Instant::now();
-        if self.answers.lock().note(question, now - sent_at, now) {
-            self.on_late.notify_one();
-        }
-    }
-
     /// What the gateway's clock shows at `now`, or a little less.
     pub(crate) fn time_ms(&self, now: std::time::Instant) -> u64 {
         let since = now.saturating_duration_since(self.welcomed_at.into_std());

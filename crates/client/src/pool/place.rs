@@ -9,7 +9,6 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_mux::Connection;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::answers::Answers;
 use super::dial::Refusal;
 use super::gateways::Address;
 use super::{Link, Pool};
@@ -28,6 +27,12 @@ const HEDGE_AFTER: Duration = Duration::from_millis(1500);
 
 /// How often (and up to twice it) a place that is away from home tries to return.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
+
+/// A gateway is slow when its pings lag by this much, and by so many times as much as most others'.
+/// If all lag, the trouble is at this end, or there is nowhere better.
+const SLOW_LAG: Duration = Duration::from_millis(80);
+const TIMES_THE_LAG: u32 = 5;
+const COMPARE_EVERY: Duration = Duration::from_millis(250);
 
 /// How long (and up to twice it) a place stays away from a slow gateway. Only work shows whether
 /// that has mended, so each return costs some requests their time, and the wait doubles.
@@ -80,6 +85,7 @@ impl Keeper<'_> {
                 }
                 other = self.sidestep(&link) => {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a slow gateway");
+                    link.connection.give_up_repeatable();
                     exile.begin(Instant::now());
                     Some(other)
                 }
@@ -123,7 +129,6 @@ impl Keeper<'_> {
 
     fn publish(self, link: Arc<Link>) -> Arc<Link> {
         self.pool.places[self.index].retiring.lock().retain(|old| !Arc::ptr_eq(old, &link));
-        *link.answers.lock() = Answers::default();
         self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
         if let Some(observer) = &self.pool.observer {
             observer.connected(self.index, &link.gateway);
@@ -218,13 +223,13 @@ impl Keeper<'_> {
     }
 
     /// Returns a connection to another gateway, once `link`'s is far slower than the pool's others.
-    /// Its streams stay where they are, so a false alarm costs only a handshake.
+    /// Uploads that are under way stay where they are, so a false alarm costs little.
+    ///
+    /// It goes by pings, since a slow shard or a hot name would make requests late anywhere.
     async fn sidestep(self, link: &Link) -> Arc<Link> {
         loop {
-            link.on_late.notified().await;
-            let others = self.pool.links().filter(|other| other.address != link.address);
-            let others: Vec<_> = others.map(|other| *other.answers.lock()).collect();
-            if !link.answers.lock().lag_behind(&others) {
+            sleep(COMPARE_EVERY).await;
+            if !self.is_slow(link) {
                 continue;
             }
             self.pool.directory.gateways.lock().failed(&link.address);
@@ -237,11 +242,25 @@ impl Keeper<'_> {
         }
     }
 
+    fn is_slow(self, link: &Link) -> bool {
+        let lag = link.connection.lag();
+        if lag < SLOW_LAG {
+            return false;
+        }
+        let others = self.pool.links().filter(|other| other.address != link.address);
+        let mut lags: Vec<_> = others.map(|other| other.connection.lag()).collect();
+        lags.sort();
+        lags.get(lags.len() / 2).is_some_and(|median| lag >= *median * TIMES_THE_LAG)
+    }
+
     /// A retired connection that could be taken up again, to a gateway that is `wanted`.
     fn recall(self, wanted: impl Fn(&Address) -> bool) -> Option<Arc<Link>> {
         let token = self.pool.directory.credentials.token();
         let is_fit = |link: &Link| {
-            link.token == token && link.connection.is_usable() && !is_silent(&link.connection)
+            link.token == token
+                && link.connection.is_usable()
+                && link.connection.lag() < SLOW_LAG
+                && !is_silent(&link.connection)
         };
         let retiring = self.pool.places[self.index].retiring.lock();
         retiring.iter().find(|link| wanted(&link.address) && is_fit(link)).cloned()

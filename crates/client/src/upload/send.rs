@@ -15,7 +15,6 @@ use super::{Body, Checkpoint, Stop};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::Operation;
-use crate::pool::Question;
 use crate::{Source, Written};
 
 /// The most blocks to read from the source at once.
@@ -38,16 +37,13 @@ impl<S: Source> Sender<'_, S> {
             // Boxed, so that the many uploads that never resume do not carry room for it.
             Box::pin(self.resume()).await?;
         }
-        let answer = if has_ended {
-            let Exchange { stream, link, .. } = &*self.exchange;
-            self.operation.time(Question::Write, link, stream.answer()).await?
-        } else {
+        if !has_ended {
             self.send_body().await?;
             self.operation.wait("credit", self.exchange.stream.flushed()).await?;
             self.exchange.end(self.body.trailer()?);
             self.operation.retry.restart_clock();
-            self.operation.wait("the commit", self.exchange.stream.answer()).await?
-        };
+        }
+        let answer = self.operation.wait("the commit", self.exchange.stream.answer()).await?;
         let written = Written::decode(answer)?;
         if (BodySum { size: written.size, checksum: written.checksum }) != self.body.tally.sent {
             return Err(Fault::Garbled("the gateway confirmed other bytes than were sent").into());

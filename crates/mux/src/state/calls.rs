@@ -44,6 +44,7 @@ impl State {
         }
         if let Some(trailer) = open.end {
             self.wire.end(id, trailer);
+            self.entry(id).was_opened_whole = true;
         }
         self.wake_driver();
         Ok(id)

@@ -35,6 +35,8 @@ pub(super) struct Entry {
     /// How the stream ended; a successful answer is `Closed` with the code OK.
     pub(super) ending: Option<Error>,
     pub(super) end_sent: bool,
+    /// Its end mark came with its request.
+    pub(super) was_opened_whole: bool,
     pub(super) label: Option<Label>,
 
     pub(super) gathered: Gathered,
@@ -58,6 +60,7 @@ impl Entry {
             trailer: None,
             ending: None,
             end_sent: false,
+            was_opened_whole: false,
             label: None,
             gathered: Gathered::default(),
             low_water: 0,

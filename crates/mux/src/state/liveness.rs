@@ -21,11 +21,14 @@ pub(super) struct Liveness {
     waiting_since: Option<Instant>,
     /// The shortest round trip so far.
     pub(super) round_trip: Option<Duration>,
+    /// The last three, newest first.
+    recent: [Duration; 3],
 }
 
 impl Liveness {
     pub(super) fn new(now: Instant) -> Self {
-        Self { heard_at: now, pinged_at: now, waiting_since: None, round_trip: None }
+        let recent = Default::default();
+        Self { heard_at: now, pinged_at: now, waiting_since: None, round_trip: None, recent }
     }
 
     pub(super) fn heard(&mut self, now: Instant) {
@@ -42,6 +45,7 @@ impl Liveness {
         if !more {
             let sample = now - self.pinged_at;
             self.round_trip = Some(self.round_trip.map_or(sample, |best| best.min(sample)));
+            self.recent = [sample, self.recent[0], self.recent[1]];
         }
         self.waiting_since = more.then_some(now);
     }
@@ -49,12 +53,22 @@ impl Liveness {
     pub(super) fn should_ping(&self, now: Instant, has_streams: bool, config: &Config) -> bool {
         self.waiting_since.is_none()
             && (now - self.pinged_at >= ROUTINE_PING
+                || (has_streams && now - self.pinged_at >= config.ping_every)
                 || (has_streams && now - self.heard_at >= config.ping_after))
     }
 
     /// Counted from the ping, so a process that was itself paused does not blame its peers.
     pub(super) fn silence(&self, now: Instant) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since.max(self.heard_at))
+    }
+
+    /// The least of three round trips, so one hiccup does not count. A ping that is still out may
+    /// stand in for the oldest.
+    pub(super) fn lag(&self, now: Instant) -> Duration {
+        let [newest, middle, oldest] = self.recent;
+        let waiting = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        let least = newest.min(middle).min(oldest.max(waiting));
+        least.saturating_sub(self.round_trip.unwrap_or_default())
     }
 
     /// T-52.

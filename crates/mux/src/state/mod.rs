@@ -193,6 +193,20 @@ impl State {
         self.liveness.silence(Instant::now())
     }
 
+    pub(crate) fn lag(&self) -> Duration {
+        self.liveness.lag(Instant::now())
+    }
+
+    pub(crate) fn give_up_repeatable(&mut self) {
+        for (&id, entry) in &mut self.streams {
+            if entry.was_opened_whole && entry.ending.is_none() {
+                entry.end(Error::Lost(Loss::Closed), true, &mut self.wakes);
+                self.wire.close(id, Code::CANCELLED, Bytes::new());
+            }
+        }
+        self.wake_driver();
+    }
+
     pub(crate) fn balance(&self) -> Balance {
         self.wire.balance()
     }
