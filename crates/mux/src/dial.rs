@@ -179,7 +179,7 @@ impl Connection {
         self.shared().with(|state| state.silence())
     }
 
-    /// How much longer than the best ever the last few pings have all taken.
+    /// How much longer than the best ever most of the last few pings have taken.
     pub fn lag(&self) -> Duration {
         self.shared().with(|state| state.lag())
     }

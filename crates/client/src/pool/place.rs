@@ -30,7 +30,7 @@ const RETURN_EVERY: Duration = Duration::from_secs(2);
 
 /// A gateway is slow when its pings lag by this much, and by so many times as much as most others'.
 /// If all lag, the trouble is at this end, or there is nowhere better.
-const SLOW_LAG: Duration = Duration::from_millis(80);
+const SLOW_LAG: Duration = Duration::from_millis(50);
 const TIMES_THE_LAG: u32 = 5;
 const COMPARE_EVERY: Duration = Duration::from_millis(250);
 

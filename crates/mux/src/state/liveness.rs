@@ -62,13 +62,14 @@ impl Liveness {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since.max(self.heard_at))
     }
 
-    /// The least of three round trips, so one hiccup does not count. A ping that is still out may
+    /// The median of three round trips, so one hiccup does not count. A ping that is still out may
     /// stand in for the oldest.
     pub(super) fn lag(&self, now: Instant) -> Duration {
         let [newest, middle, oldest] = self.recent;
         let waiting = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
-        let least = newest.min(middle).min(oldest.max(waiting));
-        least.saturating_sub(self.round_trip.unwrap_or_default())
+        let mut times = [newest, middle, oldest.max(waiting)];
+        times.sort();
+        times[1].saturating_sub(self.round_trip.unwrap_or_default())
     }
 
     /// T-52.
