@@ -83,13 +83,13 @@ impl Keeper<'_> {
                     link.connection.abort();
                     Some(other)
                 }
-                other = self.sidestep(&link) => {
+                other = self.sidestep(&link, exile) => {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a slow gateway");
                     link.connection.give_up_repeatable();
-                    exile.begin(Instant::now());
+                    exile.begin();
                     Some(other)
                 }
-                home = self.go_home(&link, exile.until) => Some(home),
+                home = self.go_home(&link, exile) => Some(home),
             };
             let is_short_lived = link.welcomed_at.elapsed() < SHORT_LIVED;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
@@ -225,11 +225,12 @@ impl Keeper<'_> {
     /// Returns a connection to another gateway, once `link`'s is far slower than the pool's others.
     /// Uploads that are under way stay where they are, so a false alarm costs little.
     ///
-    /// It goes by pings, since a slow shard or a hot name would make requests late anywhere.
-    async fn sidestep(self, link: &Link) -> Arc<Link> {
+    /// It goes by pings, since a slow shard or a hot name would make requests late anywhere. A
+    /// place does not move on during its `exile`: its own bulk may be what delays its pings.
+    async fn sidestep(self, link: &Link, exile: Exile) -> Arc<Link> {
         loop {
             sleep(COMPARE_EVERY).await;
-            if !self.is_slow(link) {
+            if exile.holds() || !self.is_slow(link) {
                 continue;
             }
             self.pool.directory.gateways.lock().failed(&link.address);
@@ -268,7 +269,7 @@ impl Keeper<'_> {
 
     /// Returns a connection to this place's home, once `link` is elsewhere or old, and any exile
     /// has ended; or one that shows a new token, once there is one.
-    async fn go_home(self, link: &Link, exiled_until: Option<Instant>) -> Arc<Link> {
+    async fn go_home(self, link: &Link, exile: Exile) -> Arc<Link> {
         let directory = &self.pool.directory;
         let renew_at = link.welcomed_at + at_least(RENEW_AFTER);
         loop {
@@ -278,7 +279,7 @@ impl Keeper<'_> {
             {
                 return link;
             }
-            if exiled_until.is_some_and(|until| Instant::now() < until) {
+            if exile.holds() {
                 continue;
             }
             let away_from = directory.gateways.lock().home(self.index);
@@ -327,14 +328,19 @@ impl Keeper<'_> {
 }
 
 /// A place's time away from home, after it has left a slow gateway.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Exile {
     until: Option<Instant>,
     length: Duration,
 }
 
 impl Exile {
-    fn begin(&mut self, now: Instant) {
+    fn holds(self) -> bool {
+        self.until.is_some_and(|until| Instant::now() < until)
+    }
+
+    fn begin(&mut self) {
+        let now = Instant::now();
         let is_again = self.until.is_some_and(|until| now < until + MAX_SHUN);
         self.length = if is_again { (2 * self.length).min(MAX_SHUN) } else { SHUN_FOR };
         self.until = Some(now + at_least(self.length));
@@ -355,5 +361,25 @@ async fn gone_silent(connection: &Connection) {
 async fn spoken(connection: &Connection) {
     while is_silent(connection) {
         sleep(RECHECK_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn exile_doubles_while_the_trouble_keeps_coming_back() {
+        let mut exile = Exile::default();
+        for (quiet_s, expected_s) in [(0, 10), (5, 20), (5, 40), (200, 10)] {
+            advance(Duration::from_secs(quiet_s)).await;
+            exile.begin();
+            assert!(exile.holds());
+            assert_eq!(exile.length.as_secs(), expected_s);
+            advance(2 * exile.length).await;
+            assert!(!exile.holds());
+        }
     }
 }
