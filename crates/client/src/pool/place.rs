@@ -28,10 +28,10 @@ const HEDGE_AFTER: Duration = Duration::from_millis(1500);
 /// How often (and up to twice it) a place that is away from home tries to return.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
 
-/// A gateway is slow when its pings lag by this much, and by so many times as much as most others'.
-/// If all lag, the trouble is at this end, or there is nowhere better.
+/// A gateway is slow when its pings lag by this much, and most others' by under the second. If
+/// all lag, the trouble is at this end, or it is an overload that moving would add to.
 const SLOW_LAG: Duration = Duration::from_millis(50);
-const TIMES_THE_LAG: u32 = 5;
+const PROMPT_LAG: Duration = Duration::from_millis(10);
 const COMPARE_EVERY: Duration = Duration::from_millis(250);
 
 /// How long (and up to twice it) a place stays away from a slow gateway. Only work shows whether
@@ -244,14 +244,13 @@ impl Keeper<'_> {
     }
 
     fn is_slow(self, link: &Link) -> bool {
-        let lag = link.connection.lag();
-        if lag < SLOW_LAG {
+        if link.connection.lag() < SLOW_LAG {
             return false;
         }
         let others = self.pool.links().filter(|other| other.address != link.address);
-        let mut lags: Vec<_> = others.map(|other| other.connection.lag()).collect();
-        lags.sort();
-        lags.get(lags.len() / 2).is_some_and(|median| lag >= *median * TIMES_THE_LAG)
+        let (prompt, late): (Vec<_>, Vec<_>) =
+            others.partition(|other| other.connection.lag() < PROMPT_LAG);
+        prompt.len() > late.len()
     }
 
     /// A retired connection that could be taken up again, to a gateway that is `wanted`.
