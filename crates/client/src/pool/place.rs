@@ -31,7 +31,7 @@ const RETURN_EVERY: Duration = Duration::from_secs(2);
 /// A gateway is slow when its pings lag by this much, and most others' by under the second. If
 /// all lag, the trouble is at this end, or it is an overload that moving would add to.
 const SLOW_LAG: Duration = Duration::from_millis(50);
-const PROMPT_LAG: Duration = Duration::from_millis(10);
+const PROMPT_LAG: Duration = Duration::from_millis(20);
 const COMPARE_EVERY: Duration = Duration::from_millis(250);
 
 /// How long (and up to twice it) a place stays away from a slow gateway. Only work shows whether
@@ -226,11 +226,12 @@ impl Keeper<'_> {
     /// Uploads that are under way stay where they are, so a false alarm costs little.
     ///
     /// It goes by pings, since a slow shard or a hot name would make requests late anywhere. A
-    /// place does not move on during its `exile`: its own bulk may be what delays its pings.
+    /// place moves on only once during its `exile`: its own bulk may be what delays its pings.
     async fn sidestep(self, link: &Link, exile: Exile) -> Arc<Link> {
         loop {
             sleep(COMPARE_EVERY).await;
-            if exile.holds() || !self.is_slow(link) {
+            let has_moved_on = exile.holds() && exile.length > SHUN_FOR;
+            if has_moved_on || !self.is_slow(link) {
                 continue;
             }
             self.pool.directory.gateways.lock().failed(&link.address);
