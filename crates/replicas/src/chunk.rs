@@ -17,7 +17,7 @@ use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Block;
 use prost::Message;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::copies::{CaughtUp, Copies};
 use crate::link::Lane;
@@ -37,8 +37,10 @@ const WORTH_AN_APPEND: usize = 32;
 /// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
 
-/// Long enough for a node to finish sealing a chunk.
+/// How often, and for how long, a node that is sealing the chunk already is asked again. That seal
+/// waits for the node's disk, and giving up would only have the client send the chunk again.
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
+const BUSY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long a request that nobody waits for is kept up.
 const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
@@ -215,7 +217,7 @@ impl OpenChunk {
         let members = self.copies.close();
         let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
         let end = self.chunk.size.div_ceil(BLOCK_BYTES);
-        let mut tries = 0;
+        let (mut tries, began) = (0, Instant::now());
         loop {
             // The group may have changed since the chunk was opened.
             let topology = replicas.topology();
@@ -225,14 +227,14 @@ impl OpenChunk {
                 (node.clone(), seal_after(caught_up, node, lane, request.clone()))
             });
             let terms = Terms { group, quorum: topology.quorum(), late_patience };
-            tries += 1;
             match replicas.seal(terms, seals).await {
                 Ok(()) => break,
-                Err(error) if error.kind == ErrorKind::StaleEpoch && tries < MAX_TRIES => {
+                Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {
+                    tries += 1;
                     replicas.await_map_after(topology.map.epoch).await;
                 }
                 // Repair may be copying this very chunk from a replica that sealed it first.
-                Err(error) if error.kind == ErrorKind::Busy && tries < MAX_TRIES => {
+                Err(error) if error.kind == ErrorKind::Busy && began.elapsed() < BUSY_PATIENCE => {
                     sleep(BUSY_PAUSE).await;
                 }
                 Err(error) => return Err(topology.explain(self.chunk.group, error)),
