@@ -47,3 +47,18 @@ a nonce or a bound would be serious. So:
 - Unit tests flip every bit of a record, replay and reorder records, and send what the standard forbids. A fuzz target plays a peer that has the keys.
 
 It does not send an alert when a record fails to decrypt; it closes. The links to the catalog, and the S3 front, still use rustls throughout.
+
+## What a second reader found
+
+Someone who wrote none of it read it against RFC 8446 and against rustls's source. They found no way to repeat a nonce, to get an unauthenticated byte decoded,
+or to see another connection's bytes in a thread's buffer, and no lost wake-up. What had gone missing was rustls's defence against a peer that keeps the rules of
+encryption and wastes our time. Anyone can be such a peer, since a client shows its token only after the handshake.
+
+| Found | Now |
+|---|---|
+| Key updates and empty records had no limit, and the limits on frames never saw them. One read could hold 10,000 updates, each with a key to derive. | More than 32 in a row end the connection. |
+| A turn counted bytes and frames, so a frame in one-byte records, with an update after each, would still have been done in one go. | A turn counts records too. |
+| Waiting for HELLO read on without yielding, in the one task that runs all handshakes, until tokio's own budget ran out. | It yields after each turn. |
+| A server passed over a session ticket, which only a client may be sent. | It is refused. |
+
+Two things are bounded but outside the budget: what is left of a read after a flood (272 KiB a connection), and each thread's spare pages (1 MiB).

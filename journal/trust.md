@@ -46,6 +46,9 @@ A later review found two decoders with no target, and gave the request target an
 
 The last is thin. An input edits one of 22 sample requests, since a fuzzer would guess neither XML nor a signature, and each then crosses two servers.
 
+The target for [TLS records](tls-records.md) came later still. It ran for 10 CPU-minutes and 39 million inputs, and found nothing. It stops at the record, so
+the code that carries one over from read to read has only its tests.
+
 ## What a second reader found
 
 Each of these had a passing test beside it, which tried the neighbouring case.

@@ -24,12 +24,14 @@ pub(super) struct Turn {
     bytes: usize,
     /// Every block takes a whole page, so tiny ones must be counted too.
     frames: usize,
+    /// A frame may be cut into thousands of records, with a key update between each two.
+    records: usize,
 }
 
 impl Turn {
-    pub(super) const FULL: Self = Self { bytes: 272 * 1024, frames: 64 };
+    pub(super) const FULL: Self = Self { bytes: 272 * 1024, frames: 64, records: 128 };
     /// So short that a stranger cannot make us keep much more than a record.
-    pub(super) const ONE_FRAME: Self = Self { bytes: 4096, frames: 1 };
+    pub(super) const ONE_FRAME: Self = Self { bytes: 4096, frames: 1, records: 16 };
 }
 
 #[derive(Default)]
@@ -60,7 +62,7 @@ impl Inbox {
         turn: Turn,
     ) -> Poll<Result<(), Loss>> {
         let Self { kept, cursor, decoder } = self;
-        if cursor.decode(kept, records, decoder, frames, turn.frames)?.is_ready() {
+        if cursor.decode(kept, records, decoder, frames, turn)?.is_ready() {
             return Poll::Ready(Ok(()));
         }
         if cursor.next_record > 0 {
@@ -79,7 +81,7 @@ impl Inbox {
             }
             let bytes = &mut scratch[..end];
             bytes[..start].copy_from_slice(kept);
-            let decoded = cursor.decode(bytes, records, decoder, frames, turn.frames)?;
+            let decoded = cursor.decode(bytes, records, decoder, frames, turn)?;
             *kept = cursor.keep(bytes);
             match decoded {
                 Poll::Ready(()) => Poll::Ready(Ok(())),
@@ -91,17 +93,18 @@ impl Inbox {
 }
 
 impl Cursor {
-    /// Is ready when there are `most` frames, and pending when it needs more bytes.
+    /// Is ready when the turn is over, and pending when it needs more bytes.
     fn decode(
         &mut self,
         bytes: &mut [u8],
         records: &mut Records,
         decoder: &mut Decoder<Buffer>,
         frames: &mut Vec<Frame<Buffer>>,
-        most: usize,
+        mut turn: Turn,
     ) -> Result<Poll<()>, Loss> {
-        while frames.len() < most {
+        while frames.len() < turn.frames && turn.records > 0 {
             if self.plaintext.is_empty() {
+                turn.records -= 1;
                 let start = self.next_record;
                 let Some(record) = records.open(&mut bytes[start..]).map_err(invalid)? else {
                     return Ok(Poll::Pending);
@@ -122,5 +125,39 @@ impl Cursor {
         let kept = [&bytes[self.plaintext.clone()], &bytes[self.next_record..]].concat();
         *self = Self { plaintext: 0..unread, next_record: unread };
         kept
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_wire::Content;
+
+    use super::*;
+    use crate::budget::Block;
+    use crate::tls::records::MOST_OVERHEAD;
+    use crate::tls::records::pair::pair;
+
+    #[test]
+    fn p5_i_a_frame_in_tiny_records_takes_many_turns() {
+        let [mut us, mut peer] = pair();
+        let (mut plaintext, mut bytes) = (Vec::new(), Vec::new());
+        let hello = vec![7; 4 * Turn::FULL.records];
+        let _ =
+            Frame::<Block>::connection(Content::Hello(hello.clone().into())).encode(&mut plaintext);
+        for byte in plaintext {
+            let mut record = [0; 1 + MOST_OVERHEAD];
+            let size = peer.seal(&[byte], &mut record).unwrap();
+            bytes.extend(&record[..size]);
+        }
+
+        let Inbox { mut cursor, mut decoder, .. } = Inbox::default();
+        let (mut frames, mut turns) = (Vec::new(), 0);
+        while frames.is_empty() {
+            let _ =
+                cursor.decode(&mut bytes, &mut us, &mut decoder, &mut frames, Turn::FULL).unwrap();
+            (bytes, turns) = (cursor.keep(&bytes), turns + 1);
+        }
+        assert_eq!(turns, 5);
+        assert!(matches!(&frames[0].content, Content::Hello(payload) if *payload == hello));
     }
 }

@@ -90,14 +90,12 @@ impl Socket {
         let Self { tcp, records, inbox, .. } = self;
         let mut frames = Vec::new();
         poll_fn(|cx| {
-            loop {
-                let read = inbox.poll_read(cx, tcp, records, &mut frames, Turn::ONE_FRAME)?;
-                match frames.pop() {
-                    Some(frame) => return Poll::Ready(Ok(frame)),
-                    None if read.is_pending() => return Poll::Pending,
-                    None => {}
-                }
+            let read = inbox.poll_read(cx, tcp, records, &mut frames, Turn::ONE_FRAME)?;
+            if read.is_ready() && frames.is_empty() {
+                // All handshakes share one task, which a stranger must not keep.
+                cx.waker().wake_by_ref();
             }
+            frames.pop().map_or(Poll::Pending, |frame| Poll::Ready(Ok(frame)))
         })
         .await
     }

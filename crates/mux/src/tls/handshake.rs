@@ -5,6 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
+use keelhaul_wire::Side;
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
@@ -38,7 +39,7 @@ pub(crate) async fn connect(
         .await?;
     let (protocol, certificate) = learnt(&tls);
     let (secrets, schedule) = tls.dangerous_into_kernel_connection().map_err(invalid)?;
-    let records = Records::new(secrets, Box::new(schedule)).map_err(invalid)?;
+    let records = Records::new(Side::Client, secrets, Box::new(schedule)).map_err(invalid)?;
     Ok(Agreed { records, protocol, certificate })
 }
 
@@ -48,7 +49,7 @@ pub(crate) async fn accept(tcp: &mut TcpStream, config: Arc<ServerConfig>) -> io
         .await?;
     let (protocol, certificate) = learnt(&tls);
     let (secrets, schedule) = tls.dangerous_into_kernel_connection().map_err(invalid)?;
-    let records = Records::new(secrets, Box::new(schedule)).map_err(invalid)?;
+    let records = Records::new(Side::Server, secrets, Box::new(schedule)).map_err(invalid)?;
     Ok(Agreed { records, protocol, certificate })
 }
 
@@ -58,16 +59,16 @@ fn learnt(tls: &CommonState) -> (Option<Vec<u8>>, Option<CertificateDer<'static>
 }
 
 /// rustls has this method for each side, and no trait for both.
-type Process<Side> = for<'c, 'i> fn(
-    &'c mut UnbufferedConnectionCommon<Side>,
+type Process<Data> = for<'c, 'i> fn(
+    &'c mut UnbufferedConnectionCommon<Data>,
     &'i mut [u8],
-) -> UnbufferedStatus<'c, 'i, Side>;
+) -> UnbufferedStatus<'c, 'i, Data>;
 
 /// Never reads past the handshake's last record, so that rustls sees none of the traffic.
-async fn run<Side>(
+async fn run<Data>(
     tcp: &mut TcpStream,
-    tls: &mut UnbufferedConnectionCommon<Side>,
-    process: Process<Side>,
+    tls: &mut UnbufferedConnectionCommon<Data>,
+    process: Process<Data>,
 ) -> io::Result<()> {
     let (mut incoming, mut outgoing) = (Vec::new(), Vec::new());
     // A header is shown to rustls alone, which then refuses at once what is not TLS.
@@ -123,7 +124,7 @@ async fn read_piece(
     Ok(announced.is_none().then(|| u16::from_be_bytes([incoming[end - 2], incoming[end - 1]])))
 }
 
-fn encode<Side>(mut data: EncodeTlsData<'_, Side>, outgoing: &mut Vec<u8>) -> io::Result<()> {
+fn encode<Data>(mut data: EncodeTlsData<'_, Data>, outgoing: &mut Vec<u8>) -> io::Result<()> {
     if let Err(EncodeError::InsufficientSize(needed)) = data.encode(&mut []) {
         let start = outgoing.len();
         outgoing.resize(start + needed.required_size, 0);

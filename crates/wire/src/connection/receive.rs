@@ -3,8 +3,7 @@
 use bytes::Bytes;
 
 use super::{Connection, Side};
-use crate::credit::Outflow;
-use crate::credit::Reclaim;
+use crate::credit::{Outflow, Reclaim};
 use crate::stream::{Heard, Stream};
 use crate::{Code, Content, Frame, StreamId, Violation};
 

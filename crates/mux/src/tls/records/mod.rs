@@ -13,6 +13,7 @@ use std::io;
 use std::ops::Range;
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use keelhaul_wire::Side;
 use rustls::kernel::KernelConnection;
 use rustls::{
     AlertDescription, ConnectionTrafficSecrets as Secrets, Error, ExtractedSecrets, InvalidMessage,
@@ -33,6 +34,10 @@ pub(crate) const MOST_OVERHEAD: usize = 2 * OVERHEAD + 5;
 /// AES-GCM is good for 2^24.5 full records under one key (section 5.5).
 const RECORDS_A_KEY: u64 = 1 << 23;
 
+/// How many records in a row may have no application data. The layers above never see them, so
+/// their limits on floods do not apply, and a key update costs us far more than its 27 bytes.
+const MOST_EMPTY_RECORDS: u8 = 32;
+
 /// Types of content.
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
@@ -48,7 +53,7 @@ pub(crate) trait Schedule: Send + Sync {
     fn next_to_receive(&mut self) -> Result<(u64, Secrets), Error>;
 }
 
-impl<Side: Send + Sync> Schedule for KernelConnection<Side> {
+impl<Data: Send + Sync> Schedule for KernelConnection<Data> {
     fn next_to_send(&mut self) -> Result<(u64, Secrets), Error> {
         self.update_tx_secret()
     }
@@ -66,6 +71,8 @@ pub(crate) struct Records {
     /// The peer has asked for a new key. However often it asks, it gets one before the next record.
     owes_key: bool,
     late: LateMessage,
+    /// Since the last that had application data.
+    empty_records: u8,
 }
 
 /// A record that has been taken from the front of some bytes.
@@ -77,9 +84,14 @@ pub(crate) struct Opened {
 }
 
 impl Records {
-    pub(crate) fn new(keys: ExtractedSecrets, schedule: Box<dyn Schedule>) -> Result<Self, Error> {
+    pub(crate) fn new(
+        side: Side,
+        keys: ExtractedSecrets,
+        schedule: Box<dyn Schedule>,
+    ) -> Result<Self, Error> {
         let (sending, receiving) = (Key::new(keys.tx)?, Key::new(keys.rx)?);
-        Ok(Self { sending, receiving, schedule, owes_key: false, late: LateMessage::default() })
+        let late = LateMessage { side, start: Vec::new(), skipping: 0 };
+        Ok(Self { sending, receiving, schedule, owes_key: false, late, empty_records: 0 })
     }
 
     /// Writes `plaintext` as one record at the front of `out`, and returns how much it wrote.
@@ -127,6 +139,11 @@ impl Records {
             (ALERT, &[_, alert]) => return Err(Error::AlertReceived(alert.into())),
             _ => return Err(InvalidMessage::InvalidContentType.into()),
         }
+        self.empty_records = match self.empty_records {
+            _ if !plaintext.is_empty() => 0,
+            MOST_EMPTY_RECORDS => return Err(PeerMisbehaved::TooManyEmptyFragments.into()),
+            count => count + 1,
+        };
         Ok(Some(Opened { size: HEADER_SIZE + length, plaintext }))
     }
 
@@ -146,8 +163,9 @@ impl Records {
 }
 
 /// A handshake message that is being read. It may be cut across records anywhere.
-#[derive(Default)]
 struct LateMessage {
+    /// Ours. Only a client may be sent tickets.
+    side: Side,
     start: Vec<u8>,
     /// What is left of a ticket.
     skipping: usize,
@@ -163,7 +181,7 @@ impl LateMessage {
             [] | [NEW_SESSION_TICKET | KEY_UPDATE] | [_, _] | [_, _, _] | [KEY_UPDATE, 0, 0, 1] => {
                 return Ok(None);
             }
-            [NEW_SESSION_TICKET, a, b, c] => {
+            [NEW_SESSION_TICKET, a, b, c] if self.side == Side::Client => {
                 self.skipping = u32::from_be_bytes([0, a, b, c]) as usize;
                 None
             }

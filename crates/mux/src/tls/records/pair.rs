@@ -21,10 +21,11 @@ impl Schedule for Counting {
     }
 }
 
-pub(super) fn pair() -> [Records; 2] {
-    [[0, 1], [1, 0]].map(|[tx, rx]| {
+/// A server and its client.
+pub(crate) fn pair() -> [Records; 2] {
+    [(Side::Server, 0, 1), (Side::Client, 1, 0)].map(|(side, tx, rx)| {
         let keys = ExtractedSecrets { tx: key(tx), rx: key(rx) };
-        Records::new(keys, Box::new(Counting([tx, rx]))).expect("the keys are AES's")
+        Records::new(side, keys, Box::new(Counting([tx, rx]))).expect("the keys are AES's")
     })
 }
 

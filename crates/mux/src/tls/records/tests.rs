@@ -112,3 +112,31 @@ fn what_the_standard_forbids_is_refused() {
     let oversized = pair()[0].open(&mut [APPLICATION_DATA, 3, 3, 0x41, 1]);
     assert_eq!(oversized, Err(Error::PeerSentOversizedRecord));
 }
+
+#[test]
+fn a_server_takes_no_ticket() {
+    let [mut server, mut client] = pair();
+    let ticket = [NEW_SESSION_TICKET, 0, 0, 1, 0];
+    assert!(open(&mut client, server.forge(HANDSHAKE, &ticket)).is_ok());
+    assert!(open(&mut server, client.forge(HANDSHAKE, &ticket)).is_err());
+}
+
+#[test]
+fn p5_i_a_flood_of_records_with_no_data_is_refused() {
+    let ticket = [NEW_SESSION_TICKET, 0, 0, 1, 0];
+    for (kind, content) in [(APPLICATION_DATA, &[][..]), (HANDSHAKE, &UPDATE), (HANDSHAKE, &ticket)]
+    {
+        let [mut peer, mut us] = pair();
+        let mut send = |kind, content: &[u8]| {
+            let record = peer.forge(kind, content);
+            if content == UPDATE {
+                peer.sending = Key::new(peer.schedule.next_to_send()?)?;
+            }
+            open(&mut us, record).map(drop)
+        };
+        (0..MOST_EMPTY_RECORDS).try_for_each(|_| send(kind, content)).unwrap();
+        send(APPLICATION_DATA, b"hello").unwrap();
+        (0..MOST_EMPTY_RECORDS).try_for_each(|_| send(kind, content)).unwrap();
+        assert_eq!(send(kind, content), Err(PeerMisbehaved::TooManyEmptyFragments.into()));
+    }
+}
