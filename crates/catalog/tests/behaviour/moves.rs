@@ -9,7 +9,7 @@ use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
 use keelhaul_model::cluster::{ClusterMap, RangeMove};
 use keelhaul_model::object::List;
 
-use crate::harness::{BUCKET, Gateway, World, key, new_key, request};
+use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request};
 use crate::uploads::{checkpointed, resumed};
 
 /// Enough that some are on each side of every boundary here.
@@ -230,7 +230,7 @@ async fn a_shard_that_leaves_gives_up_its_ranges_and_an_empty_one_gets_half_of_o
 async fn growing(world: World) -> (World, Gateway) {
     let world = world.emptied();
     let (keeper, mut map) = (world.gateway(), world.map());
-    let second = map.shards.pop().unwrap();
+    let second = map.shards.split_off(1).remove(0);
     keeper.create_map(map).await.unwrap();
     keeper.create_bucket(BUCKET, new_key()).await.unwrap();
     edit_map(&keeper, |map| map.shards.push(second)).await;
@@ -306,6 +306,41 @@ async fn p3_e_a_move_that_is_called_off_leaves_nothing_for_a_later_one_to_trip_o
         let objects = stored(&world, b'o').await;
         assert!(objects[1] > 0 && objects[0] + objects[1] == kept.len(), "{commits}: {objects:?}");
     }
+}
+
+/// The mover's own destination still takes its pages, so only the source can tell it to stop.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_another_shard() {
+    let (world, keeper) = growing(World::etcd(Arc::new(Shards::start(3))).await).await;
+    let names = names("name");
+    let put = async |name: &String| keeper.put(name, new_key(), "x").await.unwrap().version;
+    advance_to(&keeper, Step::Copied).await;
+    // A log so long that a mover goes over it a second time before it freezes the range.
+    for name in names.iter().cycle().take(4 * NAMES) {
+        put(name).await;
+    }
+    assert!(stored(&world, b'+').await[0] > NAMES);
+
+    let sleeper = world.gateway();
+    let mut pause = sleeper.tap.pause_after(1);
+    let move_elsewhere = async {
+        pause.reached().await;
+        edit_map(&keeper, |map| map.shards[1].leaving = true).await;
+        finish(&keeper).await;
+        edit_map(&keeper, |map| map.shards.push(world.map().shards.remove(2))).await;
+        assert_eq!(keeper.plan_move().await, Ok(true));
+        advance_to(&keeper, Step::Copied).await;
+        let versions = join_all(names.iter().map(put)).await;
+        pause.wake();
+        versions
+    };
+    let (step, versions) = tokio::join!(sleeper.advance_move(), move_elsewhere);
+    assert_eq!(step, Ok(Some(Step::Overtaken)));
+
+    finish(&keeper).await;
+    assert_eq!(keeper.map().await.ranges[1].shard, 2);
+    let found = join_all(names.iter().map(|name| keeper.version(name))).await;
+    assert_eq!(found, Vec::from_iter(versions.into_iter().map(Some)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
