@@ -67,6 +67,14 @@ In `farm-peak` on this VM it made no visible difference: there every process wai
 Reads had been cut into steps of 256 KiB for the sake of small requests. Without the steps, cold reads cost a node 1.92 and 2.03 s/GB
 against 2.21 and 2.20, and cached ones the same as before (0.85). Much of what is left is the trip to a thread that may block.
 
+## What can hold up a link's thread
+
+A link stays on one thread, so whatever blocks there stalls all its streams (P5.e). A second reader followed every call that an append or a read makes.
+Only one lock was held across the disk: the cache of handles closed files under it, and closing can flush. It now closes them outside.
+
+Two waits remain, both in the kernel and neither seen. A read that must not wait can still wait for a filesystem's own metadata, and a read that races
+with the removal of its file may be the one to close it.
+
 ## Fan-out or chain
 
 The chain (`b1aac55`, removed in `475d95a`) passed each request on while it stored it. It waited for a request's whole body first, up

@@ -42,6 +42,7 @@ struct State {
     capacity: u64,
     /// Syncs of files whose names end with this wait.
     stalled: Option<&'static str>,
+    stalls_closes: bool,
     waiting: usize,
     syncs: u64,
     bytes_read: u64,
@@ -68,6 +69,7 @@ impl SimulatedDisk {
             halted: false,
             capacity: 1 << 40,
             stalled: None,
+            stalls_closes: false,
             waiting: 0,
             syncs: 0,
             bytes_read: 0,
@@ -135,6 +137,12 @@ impl SimulatedDisk {
 
     pub(crate) fn stall_syncs(&self, suffix: Option<&'static str>) {
         self.state().stalled = suffix;
+        self.0.resumed.notify_all();
+    }
+
+    /// Some filesystems flush a file as it closes. These count as stalled syncs.
+    pub(crate) fn stall_closes(&self, stalls: bool) {
+        self.state().stalls_closes = stalls;
         self.0.resumed.notify_all();
     }
 
@@ -272,6 +280,15 @@ struct SimulatedFile {
     disk: SimulatedDisk,
     name: String,
     inode: usize,
+}
+
+impl Drop for SimulatedFile {
+    fn drop(&mut self) {
+        let mut state = self.disk.state();
+        state.waiting += 1;
+        self.disk.0.resumed.wait_while(&mut state, |state| state.stalls_closes);
+        state.waiting -= 1;
+    }
 }
 
 impl File for SimulatedFile {

@@ -104,16 +104,26 @@ impl Files {
         }
         let _turnover = self.turnover.lock();
         let file = self.disk.open(&id.name(), Mode::Existing)?;
-        let mut handles = self.handles.write();
-        if handles.len() >= self.max_handles {
-            // A miss costs only an open, so chance chooses as well as a ranking would.
-            let unlucky = rand::random_range(0..=handles.len().saturating_sub(1));
-            if let Some(id) = handles.keys().nth(unlucky).copied() {
-                handles.remove(&id);
-            }
+        if let Some(unlucky) = self.handle_to_evict() {
+            self.replace_handle(unlucky, None);
         }
-        handles.insert(id, Arc::clone(&file));
+        self.replace_handle(id, Some(Arc::clone(&file)));
         Ok(file)
+    }
+
+    /// A miss costs only an open, so chance chooses as well as a ranking would.
+    fn handle_to_evict(&self) -> Option<FileId> {
+        let handles = Some(self.handles.read()).filter(|it| it.len() >= self.max_handles)?;
+        handles.keys().nth(rand::random_range(0..=handles.len().saturating_sub(1))).copied()
+    }
+
+    /// Closes the old one outside the lock. Closing can wait for the disk, and the threads that
+    /// serve links take this lock for every read (P5.e).
+    fn replace_handle(&self, id: FileId, new: Option<Arc<dyn File>>) {
+        let _old = match new {
+            Some(new) => self.handles.write().insert(id, new),
+            None => self.handles.write().remove(&id),
+        };
     }
 
     /// Removes a file, if it is there. Reads that are under way carry on.
@@ -122,10 +132,43 @@ impl Files {
         // and with this one held it happens outside the locks.
         let _last_handle = self.writer(id);
         let _turnover = self.turnover.lock();
-        self.handles.write().remove(&id);
+        self.replace_handle(id, None);
         match self.disk.remove(&id.name()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::disk::simulated::SimulatedDisk;
+
+    #[test]
+    fn p5_e_a_cached_read_does_not_wait_for_another_file_to_close() {
+        let disk = SimulatedDisk::new(0);
+        let files = Files { max_handles: 1, ..Files::new(Arc::new(disk.clone())) };
+        let ids = [(); 2].map(|()| files.next_id(Kind::Small));
+        ids.iter().for_each(|&id| drop(files.create(id, Mode::Create).unwrap()));
+        let evict = || files.reader(ids[1], Reach::Device).map(drop);
+        let remove = || files.remove(ids[0]);
+        for close in [&evict as &(dyn Fn() -> _ + Sync), &remove] {
+            files.reader(ids[0], Reach::Device).unwrap();
+            disk.stall_closes(true);
+            let is_free = thread::scope(|scope| {
+                scope.spawn(|| close().unwrap());
+                while disk.stalled_syncs() == 0 {
+                    thread::sleep(Duration::from_millis(1));
+                }
+                let is_free = files.handles.try_read().is_some();
+                disk.stall_closes(false);
+                is_free
+            });
+            assert!(is_free);
         }
     }
 }
