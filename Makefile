@@ -90,7 +90,7 @@ fuzz: setup
 	@set -e; for target in $$($(CARGO) fuzz list); do \
 		$(CARGO) fuzz run --sanitizer none --debug-assertions $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -len_control=0 -verbosity=0 -print_funcs=0 -print_final_stats=1; done
-	go -C catalog-node test ./internal/clients -fuzz FuzzRequests -fuzztime $(FUZZ_SECONDS)000x
+	go -C catalog-node test ./internal/batch -fuzz FuzzRequests -fuzztime $(FUZZ_SECONDS)000x
 	go -C catalog-node test ./internal/datadir -fuzz FuzzLabel -fuzztime $(FUZZ_SECONDS)0000x
 	go -C sdk/go test ./internal/frame -fuzz FuzzFrames -fuzztime $(FUZZ_SECONDS)0000x
 

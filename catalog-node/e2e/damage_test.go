@@ -3,10 +3,13 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -206,4 +209,67 @@ func TestP4f_AFlippedBitInThePlaceInTheLogSkipsNoEntry(t *testing.T) {
 	writes.save(leader, 300)
 	s.start(victim)
 	writes.verify(victim)
+}
+
+// bbolt would note each of the billion pages that the header now claims.
+func TestP4f_AFlippedBitInAPageHeaderDoesNotExhaustMemory(t *testing.T) {
+	s := startFlushingShard(t)
+	leader, victim, _ := s.roles()
+	writes := new(ledger)
+	writes.save(leader, 200)
+	victim.settle("all is on the disk")
+	victim.kill()
+
+	// The root is the first page that bbolt looks at, so it meets no other on its way.
+	content, size := must(os.ReadFile(victim.path(database))), os.Getpagesize()
+	meta := content
+	if other := content[size:]; binary.NativeEndian.Uint64(other[64:]) > binary.NativeEndian.Uint64(meta[64:]) {
+		meta = other
+	}
+	further := content[int(binary.NativeEndian.Uint64(meta[32:]))*size+12:]
+	binary.NativeEndian.PutUint32(further, binary.NativeEndian.Uint32(further)^1<<30)
+	victim.write(database, content)
+
+	victim.launch()
+	s.eventually("it notices", func() bool {
+		if resident := victim.residentBytes(); resident > 1<<30 {
+			t.Fatalf("it has taken %d MiB", resident>>20)
+		}
+		return strings.Contains(victim.log(), "the data folder is damaged")
+	})
+	victim.awaitRefill()
+	writes.verify(victim)
+}
+
+func (n *node) residentBytes() int {
+	var size, resident int
+	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", n.process.Process.Pid))
+	_, _ = fmt.Sscan(string(statm), &size, &resident)
+	return resident * os.Getpagesize()
+}
+
+// The file is keyed by revision, and one bit makes an old row's the same as the next one's.
+func TestP4f_AFlippedBitInARevisionBringsBackNoOlderValue(t *testing.T) {
+	s := startFlushingShard(t)
+	leader, victim, _ := s.roles()
+	var older int64
+	s.eventually("two values have revisions that differ in one bit", func() bool {
+		first, err := leader.kv.Put(context.Background(), &pb.PutRequest{Key: []byte("hot"), Value: []byte("older")})
+		if err != nil || first.Header.Revision%2 != 0 {
+			return false
+		}
+		older = first.Header.Revision
+		return leader.put("hot", []byte("newer")) == nil
+	})
+	for range 8 {
+		s.eventually("the page is left behind", func() bool { return leader.put("filler", make([]byte, 4096)) == nil })
+	}
+	victim.settle("all is on the disk")
+	victim.flip(string(binary.BigEndian.AppendUint64(nil, uint64(older)))+"_", 7)
+
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	if found, err := victim.kv.Range(ctx, &pb.RangeRequest{Key: []byte("hot")}); err == nil && string(found.Kvs[0].Value) != "newer" {
+		t.Fatalf("it gave the %s value", found.Kvs[0].Value)
+	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"keelhaul/catalog-node/internal/batch"
 	"keelhaul/catalog-node/internal/engine"
 	"keelhaul/catalog-node/internal/socket"
 )
@@ -95,7 +96,7 @@ func (p *Port) exchange(conn net.Conn, b *buffers) error {
 	}
 	length := binary.BigEndian.Uint32(b.request)
 	if length == 0 || length > maxRequestBytes {
-		return errMalformed
+		return batch.ErrMalformed
 	}
 	b.request = resized(b.request, int(length))
 	if _, err := io.ReadFull(conn, b.request); err != nil {
@@ -135,7 +136,7 @@ func (p *Port) answer(kind byte, body []byte, standing engine.Standing, out *[]b
 	case askStanding:
 		return done, nil
 	case askRead, askConfirmedRead:
-		queries, err := decodeQueries(body)
+		queries, err := batch.DecodeQueries(body)
 		if err != nil {
 			return refused, err
 		}
@@ -145,13 +146,12 @@ func (p *Port) answer(kind byte, body []byte, standing engine.Standing, out *[]b
 		} else if err := p.engine.Confirm(); err != nil {
 			return refused, err
 		}
-		err = p.engine.Look(queries, func(query engine.Query, rows []engine.Row) { *out = appendRows(*out, query, rows) })
-		if err != nil {
+		if *out, err = p.engine.Look(queries, *out); err != nil {
 			return refused, err
 		}
 		return outcome, nil
 	case askCommit:
-		commits, err := decodeCommits(body)
+		commits, err := batch.DecodeCommits(body)
 		if err != nil {
 			return refused, err
 		}
@@ -164,7 +164,7 @@ func (p *Port) answer(kind byte, body []byte, standing engine.Standing, out *[]b
 		}
 		return done, nil
 	default:
-		return refused, errMalformed
+		return refused, batch.ErrMalformed
 	}
 }
 

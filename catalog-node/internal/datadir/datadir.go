@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	labelFile    = "keelhaul-catalog.label"
-	labelFormat  = 2
-	etcdFolder   = "member" // etcd's choice
-	damagedAside = "member.damaged"
+	labelFile   = "keelhaul-catalog.label"
+	labelFormat = 3
+	// Its log has no batches. Such a folder needs only a new label.
+	oldestLabelFormat = 2
+	etcdFolder        = "member" // etcd's choice
+	damagedAside      = "member.damaged"
 
 	// OverrideFile is what an operator creates to end a wait for proof.
 	OverrideFile = "proceed-without-proof"
@@ -217,14 +219,17 @@ func (d *Dir) readLabel() error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("has an unreadable %s: %w", labelFile, err)
-	case found.Format != labelFormat:
+	case found.Format < oldestLabelFormat || found.Format > labelFormat:
 		return fmt.Errorf("has format %d, and this program reads %d", found.Format, labelFormat)
 	case !reflect.DeepEqual(found.Owner, d.label.Owner):
 		return fmt.Errorf("belongs to %v, not to %v", found.Owner, d.label.Owner)
 	case !slices.Contains([]State{Created, Kept, Emptied, Refilling}, found.State):
 		return fmt.Errorf("is in the unknown state %q", found.State)
 	}
-	d.label = found
+	d.label.State = found.State
+	if found.Format < labelFormat {
+		return d.mark(found.State)
+	}
 	if !bytes.Equal(text[:len(text)/2], text[len(text)/2:]) {
 		_ = d.mark(found.State) // If that fails, the good copy is still there.
 	}

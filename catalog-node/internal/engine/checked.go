@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +33,9 @@ type checkedStore struct {
 	// Only the goroutine that applies the log uses this.
 	backend backend.Backend
 	ledger  atomic.Pointer[ledger]
+	memory  memory
+	// proposed has a channel for the verdicts of each batch that this member awaits.
+	proposed sync.Map
 	// damaged never returns: etcd takes an error in a comparison for "false".
 	damaged func(error)
 }
@@ -68,13 +74,16 @@ func (s *checkedStore) adopt(database backend.Backend) {
 	}
 	tx.RUnlock()
 	s.ledger.Store(&stored)
-	if err := s.verify(context.Background()); err != nil {
+	counts := map[uint32]uint32{}
+	if err := s.verify(context.Background(), func(key []byte) { counts[hashOf(key)]++ }); err != nil {
 		s.damaged(err)
 	}
+	s.memory.reset(stored.revision, counts)
 }
 
 // Restore is given the leader's database, which may be damaged too.
 func (s *checkedStore) Restore(database backend.Backend) error {
+	s.memory.reset(0, nil)
 	if err := s.WatchableKV.Restore(database); err != nil {
 		return err
 	}
@@ -83,7 +92,7 @@ func (s *checkedStore) Restore(database backend.Backend) error {
 }
 
 // verify compares the rows with the ledger. An error means that it could not.
-func (s *checkedStore) verify(ctx context.Context) error {
+func (s *checkedStore) verify(ctx context.Context, visit func(key []byte)) error {
 	expected := s.ledger.Load()
 	options := mvcc.RangeOptions{Rev: expected.revision, Limit: scrubPageRows}
 	var sum uint64
@@ -93,6 +102,9 @@ func (s *checkedStore) verify(ctx context.Context) error {
 		view.End()
 		if err != nil {
 			return err
+		}
+		for _, row := range page.KVs {
+			visit(row.Key)
 		}
 		sum, from = sum+sumOf(page.KVs), nil
 		if len(page.KVs) == scrubPageRows {
@@ -106,7 +118,7 @@ func (s *checkedStore) verify(ctx context.Context) error {
 }
 
 // scrub finds damage that nothing reads, before a second member has some too.
-func (s *checkedStore) scrub(ctx context.Context) {
+func (s *checkedStore) scrub(ctx context.Context, checkFile func()) {
 	for rest := scrubLeastRest; ; {
 		select {
 		case <-ctx.Done():
@@ -114,7 +126,8 @@ func (s *checkedStore) scrub(ctx context.Context) {
 		case <-time.After(rest):
 		}
 		started := time.Now()
-		if err := s.verify(ctx); err != nil && ctx.Err() == nil {
+		checkFile()
+		if err := s.verify(ctx, func([]byte) {}); err != nil && ctx.Err() == nil {
 			slog.Warn("a scrub was cut short, and will be tried again", "error", err)
 		}
 		rest = max(scrubLeastRest, scrubShare*time.Since(started))
@@ -150,7 +163,34 @@ func (s *checkedStore) read(
 		}
 		row.Value = row.Value[:size]
 	}
-	return found, nil
+	if len(found.KVs) == 0 {
+		return found, nil
+	}
+	// The file is keyed by revision. With a bit flipped in one of those, it can
+	// give a good row in place of another, such as an older value of the same key.
+	options.FastKeysOnly = true
+	indexed, err := view.Range(ctx, key, end, options)
+	if err == nil && !slices.EqualFunc(found.KVs, indexed.KVs, sameRow) {
+		s.damaged(fmt.Errorf("the rows from %q are not those that the index names", key))
+	}
+	return found, err
+}
+
+func sameRow(a, b *mvccpb.KeyValue) bool {
+	return a.ModRevision == b.ModRevision && bytes.Equal(a.Key, b.Key)
+}
+
+// get returns a key's value, or nil, in one of this store's views that has no changes yet.
+func (s *checkedStore) get(view mvcc.ReadView, key []byte) ([]byte, error) {
+	if value, known := s.memory.recall(view.Rev(), key); known {
+		return value, nil
+	}
+	found, err := view.Range(context.Background(), key, nil, mvcc.RangeOptions{})
+	if err != nil || len(found.KVs) == 0 {
+		return nil, err
+	}
+	s.memory.learn(view.Rev(), key, found.KVs[0].Value)
+	return found.KVs[0].Value, nil
 }
 
 func (s *checkedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
@@ -158,7 +198,7 @@ func (s *checkedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.T
 }
 
 func (s *checkedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
-	return &checkedWrite{s.WatchableKV.Write(trace), s, s.ledger.Load().sum}
+	return &checkedWrite{s.WatchableKV.Write(trace), s, s.ledger.Load().sum, map[uint32]bool{}}
 }
 
 type checkedRead struct {
@@ -174,6 +214,8 @@ type checkedWrite struct {
 	mvcc.TxnWrite
 	store *checkedStore
 	sum   uint64
+	// The hashes of the keys that it has changed, of which memory knows nothing yet.
+	touched map[uint32]bool
 }
 
 func (w *checkedWrite) Range(ctx context.Context, key, end []byte, options mvcc.RangeOptions) (*mvcc.RangeResult, error) {
@@ -181,6 +223,14 @@ func (w *checkedWrite) Range(ctx context.Context, key, end []byte, options mvcc.
 }
 
 func (w *checkedWrite) Put(key, value []byte, id lease.LeaseID) int64 {
+	if bytes.Equal(key, batchKey) {
+		w.applyBatch(value)
+		return w.Rev() + int64(min(len(w.Changes()), 1))
+	}
+	return w.putRow(key, value, id)
+}
+
+func (w *checkedWrite) putRow(key, value []byte, id lease.LeaseID) int64 {
 	w.deduct(key, nil)
 	sum := checksum(key, value)
 	w.sum += uint64(sum)
@@ -194,9 +244,21 @@ func (w *checkedWrite) DeleteRange(key, end []byte) (count, revision int64) {
 }
 
 func (w *checkedWrite) deduct(key, end []byte) {
+	if hash := hashOf(key); end == nil && !w.touched[hash] {
+		w.touched[hash] = true
+		if old, known := w.store.memory.recall(w.Rev(), key); known {
+			if old != nil {
+				w.sum -= uint64(checksum(key, old))
+			}
+			return
+		}
+	}
 	old, err := w.Range(context.Background(), key, end, mvcc.RangeOptions{})
 	if err != nil {
 		w.store.damaged(err)
+	}
+	for _, row := range old.KVs {
+		w.touched[hashOf(row.Key)] = true
 	}
 	w.sum -= sumOf(old.KVs)
 }
@@ -210,6 +272,8 @@ func (w *checkedWrite) End() {
 	}
 	next := ledger{revision: w.Rev() + 1, sum: w.sum}
 	w.store.backend.BatchTx().UnsafePut(schema.Meta, ledgerKey, binary.AppendUvarint(nil, w.sum))
+	// First, since etcd may now flush the database, and hold up its own readers.
+	w.store.memory.advance(w.Changes())
 	w.TxnWrite.End()
 	w.store.ledger.Store(&next)
 }

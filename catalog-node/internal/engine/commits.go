@@ -2,79 +2,98 @@ package engine
 
 import (
 	"bytes"
-	"slices"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/lease"
+
+	"keelhaul/catalog-node/internal/batch"
 )
 
-// MaxOperations bounds the checks and writes, or the queries, of one batch.
-const MaxOperations = 4096
+// The parts of a batch.
+type (
+	Entry  = batch.Entry
+	Commit = batch.Commit
+)
 
-// Entry is a key and its value. A nil value stands for an absent key.
-type Entry struct{ Key, Value []byte }
+// To etcd, a batch is a put of this key. Its value is an id and then the commits,
+// and checkedWrite makes those in its place. So quotas and the log are etcd's
+// as ever, and no member builds a tree of messages for each comparison.
+var batchKey = []byte("\x00keelhaul batch")
 
-func (e Entry) equals(other Entry) bool {
-	return bytes.Equal(e.Key, other.Key) && bytes.Equal(e.Value, other.Value) && (e.Value == nil) == (other.Value == nil)
-}
-
-// Commit makes its writes if all its checks hold.
-type Commit struct{ Checks, Writes []Entry }
+const batchIDBytes = 8
 
 // Commit puts the batch in one entry of the log, and says which commits applied.
 // All checks are judged before any write, so no commit may use a key that an
 // earlier one writes. After an error, the outcome is unknown.
-func (e *Engine) Commit(batch []Commit) ([]bool, error) { return e.rounds.run(batch, e.propose) }
+func (e *Engine) Commit(commits []Commit) ([]bool, error) { return e.rounds.run(commits, e.propose) }
 
-func (e *Engine) propose(batch []Commit) ([]bool, error) {
+func (e *Engine) propose(commits []Commit) ([]bool, error) {
 	defer e.proposals.since(time.Now())
-	response, err := e.server.Txn(e.reigns.current(), transaction(batch))
-	if err != nil {
+	if !e.peers.ReadBatches() {
+		return e.proposeNested(commits)
+	}
+	id, judged := rand.Uint64(), make(chan []bool, 1)
+	e.store.proposed.Store(id, judged)
+	defer e.store.proposed.Delete(id)
+
+	operations, size := sizeOf(commits)
+	value := binary.BigEndian.AppendUint64(make([]byte, 0, batchIDBytes+size+8*(operations+len(commits))), id)
+	put := &pb.PutRequest{Key: batchKey, Value: batch.AppendCommits(value, commits)}
+	if _, err := e.server.Put(e.reigns.current(), put); err != nil {
 		return nil, err
 	}
-	verdicts := make([]bool, len(batch))
-	for i, nested := range response.Responses {
-		verdicts[i] = nested.GetResponseTxn().GetSucceeded()
+	select {
+	case verdicts := <-judged:
+		return verdicts, nil
+	default:
+		return nil, errors.New("the batch was not understood")
 	}
-	return verdicts, nil
 }
 
-// transaction nests the commits, so that each succeeds or fails by itself.
-// Checks that all have in common, as the guard's usually is, are made once.
-func transaction(batch []Commit) *pb.TxnRequest {
-	common := slices.Clone(batch[0].Checks)
-	for _, other := range batch[1:] {
-		common = slices.DeleteFunc(common, func(check Entry) bool { return !slices.ContainsFunc(other.Checks, check.equals) })
+// applyBatch does the same on every member. So it ignores one that is malformed,
+// or that is not alone in its entry.
+func (w *checkedWrite) applyBatch(value []byte) {
+	commits, err := batch.DecodeCommits(value[min(batchIDBytes, len(value)):])
+	if err != nil || len(w.Changes()) > 0 {
+		return
 	}
-	outer := &pb.TxnRequest{Success: make([]*pb.RequestOp, len(batch))}
-	for _, check := range common {
-		outer.Compare = append(outer.Compare, comparison(check))
+	verdicts := make([]bool, len(commits))
+	for i, commit := range commits {
+		verdicts[i] = w.holds(commit.Checks)
 	}
-	for i, commit := range batch {
-		nested := &pb.TxnRequest{Compare: make([]*pb.Compare, 0, len(commit.Checks))}
-		for _, check := range commit.Checks {
-			if !slices.ContainsFunc(common, check.equals) {
-				nested.Compare = append(nested.Compare, comparison(check))
-			}
+	for i, commit := range commits {
+		if !verdicts[i] {
+			continue
 		}
 		for _, write := range commit.Writes {
-			nested.Success = append(nested.Success, operation(write))
+			// etcd's index keeps the key, and must not keep the whole entry with it.
+			if key := bytes.Clone(write.Key); write.Value == nil {
+				w.DeleteRange(key, nil)
+			} else {
+				w.putRow(key, write.Value, lease.NoLease)
+			}
 		}
-		outer.Success[i] = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}}
 	}
-	return outer
+	if judged, ok := w.store.proposed.LoadAndDelete(binary.BigEndian.Uint64(value)); ok {
+		judged.(chan []bool) <- verdicts
+	}
 }
 
-func comparison(check Entry) *pb.Compare {
-	if check.Value == nil {
-		return &pb.Compare{Key: check.Key} // Its version equals 0.
+func (w *checkedWrite) holds(checks []Entry) bool {
+	for _, check := range checks {
+		value, err := w.store.get(w, check.Key)
+		if err != nil {
+			w.store.damaged(err)
+		}
+		if !sameValue(value, check.Value) {
+			return false
+		}
 	}
-	return &pb.Compare{Key: check.Key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: check.Value}}
+	return true
 }
 
-func operation(write Entry) *pb.RequestOp {
-	if write.Value == nil {
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: write.Key}}}
-	}
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: write.Key, Value: write.Value}}}
-}
+func sameValue(a, b []byte) bool { return bytes.Equal(a, b) && (a == nil) == (b == nil) }

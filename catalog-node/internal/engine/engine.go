@@ -24,6 +24,8 @@ type Engine struct {
 	server *etcdserver.EtcdServer
 	node   raft.Node
 	log    *raft.MemoryStorage
+	store  *checkedStore
+	peers  Peers
 	links  *links
 	reigns reigns
 	rounds rounds
@@ -33,9 +35,16 @@ type Engine struct {
 	syncs, proposals timings
 }
 
+// Peers are the shard's other members.
+type Peers interface {
+	http.RoundTripper
+	// ReadBatches reports whether both have programs that understand batchKey.
+	ReadBatches() bool
+}
+
 // Load starts etcd on the data folder, which takes long for a large shard. The
-// run names this process to its peers; peerClient sends requests to them.
-func Load(cfg *config.Config, run string, peerClient http.RoundTripper) (*Engine, error) {
+// run names this process to its peers.
+func Load(cfg *config.Config, run string, peers Peers) (*Engine, error) {
 	hook := &fatalHook{failures: make(chan error, 1)}
 	server, err := newServer(cfg, hook)
 	if err != nil {
@@ -43,10 +52,10 @@ func Load(cfg *config.Config, run string, peerClient http.RoundTripper) (*Engine
 	}
 	inside := internalsOf(server)
 	e := &Engine{cfg: cfg, server: server, node: *inside.node, log: *inside.log, ids: memberIDs(server.Cfg)}
-	e.damage = hook.failures
+	e.store, e.peers, e.damage = server.KV().(*checkedStore), peers, hook.failures
 	e.links = takeOverLinks(*inside.transport, run)
 	*inside.transport = e.links
-	*inside.peerClient = peerClient
+	*inside.peerClient = peers
 	*inside.applied = durableSwap{*inside.applied, server}
 	*inside.disk = timedLog{*inside.disk, &e.syncs}
 	server.Start()
@@ -134,7 +143,7 @@ func (e *Engine) Stopped() <-chan struct{} { return e.server.StopNotify() }
 func (e *Engine) Damage() <-chan error { return e.damage }
 
 // Scrub looks for damage until ctx ends.
-func (e *Engine) Scrub(ctx context.Context) { e.server.KV().(*checkedStore).scrub(ctx) }
+func (e *Engine) Scrub(ctx context.Context) { e.store.scrub(ctx, e.checkLivePages) }
 
 // HandOver passes leadership, if this member has it, to the follower that has
 // most of the log. It gives up after an election timeout.

@@ -36,7 +36,9 @@ func newServer(cfg *config.Config, hook *fatalHook) (*etcdserver.EtcdServer, err
 				hook.failures <- fmt.Errorf("%v", reason)
 			}
 		}()
-		if server, err := etcdserver.NewServer(settings(cfg, newLogger(cfg.Verbose, hook))); err != nil {
+		if err := checkDatabases(cfg.DataDir); err != nil {
+			hook.failures <- err
+		} else if server, err := etcdserver.NewServer(settings(cfg, newLogger(cfg.Verbose, hook))); err != nil {
 			hook.failures <- err
 		} else {
 			checkPlace(server, hook)

@@ -2,10 +2,12 @@ package engine
 
 import (
 	"context"
+	"runtime"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"keelhaul/catalog-node/internal/batch"
 )
 
 // Role is what a member believes itself to be. It is a hint, and decides nothing.
@@ -66,24 +68,59 @@ func (e *Engine) Confirm() error {
 	return e.server.LinearizableReadNotify(ctx)
 }
 
-// Query is one key, or with an End, the first Limit keys from Key up to End.
-type Query struct {
-	Key, End []byte
-	Limit    int
-}
-
-// Row is a key that was found.
-type Row = *mvccpb.KeyValue
-
 // A long read copies the buffer of recent writes, so as not to hold up the next
 // write. For a short one the copy would be most of the cost.
 const longReadRows = 256
 
-// Look answers the queries, in order, from one instant of this member's state.
+// Look appends the answers to the queries, from one instant of this member's state.
 //
 // It stops at each limit. etcd's own Range walks on to the end of the run to
 // count it, so that a page of a list would cost as much as the bucket is large.
-func (e *Engine) Look(queries []Query, found func(Query, []Row)) error {
+func (e *Engine) Look(queries []batch.Query, out []byte) ([]byte, error) {
+	answered, least := e.store.lookInMemory(queries, out)
+	if answered != nil {
+		return answered, nil
+	}
+	view := e.store.viewFor(queries, least)
+	defer view.End()
+	for _, query := range queries {
+		if query.End == nil {
+			value, err := e.store.get(view, query.Key)
+			if err != nil {
+				return out, err
+			}
+			out = batch.AppendValue(out, value)
+			continue
+		}
+		found, err := view.Range(context.Background(), query.Key, query.End, mvcc.RangeOptions{Limit: int64(query.Limit)})
+		if err != nil {
+			return out, err
+		}
+		out = batch.AppendNumber(out, len(found.KVs))
+		for _, row := range found.KVs {
+			out = batch.AppendValue(batch.AppendValue(out, row.Key), row.Value)
+		}
+	}
+	return out, nil
+}
+
+// lookInMemory returns nil unless memory has every answer, and the revision that it is at.
+func (s *checkedStore) lookInMemory(queries []batch.Query, out []byte) ([]byte, int64) {
+	s.memory.RLock()
+	defer s.memory.RUnlock()
+	for _, query := range queries {
+		value, known := s.memory.find(query.Key)
+		if !known || query.End != nil {
+			return nil, s.memory.revision
+		}
+		out = batch.AppendValue(out, value)
+	}
+	return out, s.memory.revision
+}
+
+// viewFor waits for a revision. Memory has each one a moment before etcd does,
+// and an earlier read may have seen it there.
+func (s *checkedStore) viewFor(queries []batch.Query, least int64) mvcc.TxnRead {
 	mode, rows := mvcc.SharedBufReadTxMode, 0
 	for _, query := range queries {
 		rows += max(query.Limit, 1)
@@ -91,14 +128,12 @@ func (e *Engine) Look(queries []Query, found func(Query, []Row)) error {
 	if rows > longReadRows {
 		mode = mvcc.ConcurrentReadTxMode
 	}
-	view := e.server.KV().Read(mode, traceutil.TODO())
-	defer view.End()
-	for _, query := range queries {
-		result, err := view.Range(context.Background(), query.Key, query.End, mvcc.RangeOptions{Limit: int64(query.Limit)})
-		if err != nil {
-			return err
+	for {
+		view := s.Read(mode, traceutil.TODO())
+		if view.Rev() >= least {
+			return view
 		}
-		found(query, result.KVs)
+		view.End()
+		runtime.Gosched()
 	}
-	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
+	"keelhaul/catalog-node/internal/batch"
 	"keelhaul/catalog-node/internal/config"
 	"keelhaul/catalog-node/internal/trust"
 )
@@ -75,7 +76,7 @@ func settings(cfg *config.Config, logger *zap.Logger) etcdconfig.ServerConfig {
 		CompactionBatchLimit:    500,
 		CompactionSleepInterval: 5 * time.Millisecond,
 
-		MaxTxnOps:            MaxOperations,
+		MaxTxnOps:            batch.MaxOperations,
 		MaxRequestBytes:      8 << 20,
 		MaxConcurrentStreams: 4096,
 

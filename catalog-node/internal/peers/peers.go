@@ -35,6 +35,9 @@ const (
 	testimonyPath = "/keelhaul/v1/testimony"
 	speedPath     = "/keelhaul/v1/speed"
 
+	// A run ends with this if its program understands batches in the log.
+	readsBatches = "-2"
+
 	requestTimeout = 3 * time.Second
 	maxAnswerBytes = 4096
 )
@@ -65,11 +68,22 @@ type peer struct {
 	run     string
 	// digest is of run, and can be read without waiting for a meeting.
 	digest atomic.Uint64
+	// isCurrent stays true once a run of it has ended with readsBatches.
+	isCurrent atomic.Bool
 }
 
 func (p *peer) setRun(run string) {
 	p.run = run
 	p.digest.Store(digest(run))
+	if strings.HasSuffix(run, readsBatches) {
+		p.isCurrent.Store(true)
+	}
+}
+
+// ReadBatches reports whether the log may hold batches. From then on, a peer with
+// an older program is refused.
+func (p *Peers) ReadBatches() bool {
+	return p.others[0].isCurrent.Load() && p.others[1].isCurrent.Load()
 }
 
 // digest is a run as clients see it. That of no run matches no process.
@@ -85,7 +99,7 @@ func (p *Peers) Runs() [3]uint64 {
 
 // New returns the peers that cfg names.
 func New(cfg *config.Config, tls *trust.Trust) *Peers {
-	p := &Peers{Run: rand.Text(), cfg: cfg}
+	p := &Peers{Run: rand.Text() + readsBatches, cfg: cfg}
 	p.digest = digest(p.Run)
 	for _, member := range cfg.Others() {
 		other := &peer{name: member.Name}
@@ -156,6 +170,9 @@ func (p *Peers) recognise(ctx context.Context, other *peer, run string) error {
 	defer other.meeting.Unlock()
 	if run != "" && run == other.run {
 		return nil
+	}
+	if other.isCurrent.Load() && !strings.HasSuffix(run, readsBatches) {
+		return fmt.Errorf("%s has gone back to a program that cannot read the log", other.name)
 	}
 	p.refreshAddress(other)
 	var current string
