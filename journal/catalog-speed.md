@@ -88,3 +88,33 @@ With 128 puts in flight through one gateway, overwriting one name ran at 7,992 a
 eight gateways, with [offers](hot-names.md) as well, 64 puts in flight on one name ran at 2,044 / 2,379 a second with a p99 of 66 / 43 ms (baseline: 857 / 1,223; 266 / 178). With 512 in flight
 it was 4,434 / 7,987 and 618 / 87 ms (4,561 / 4,939; 336 / 309), so one run in two had the worse tail. Without offers, eight processes that did nothing but overwrite one name had a p99 of 2 to 3 s
 on this path: a winner kept winning.
+
+## Second round
+
+Profiles on 16 quiet cores. In `small-put`, a third of a member went on applying: a tree of protobuf messages for each commit, and a walk of etcd's index for each of five keys
+that did not exist. In `small-get`, two fifths went on that index and on bbolt. And Go's monitor thread still took a sixth, as each sync of the log wakes it.
+
+1. **A batch goes into the log as it came,** as one put that the member unpacks. Members that cannot read that get the old form, so a rolling upgrade works.
+2. **Memory in front of etcd:** a count of keys for each 32-bit hash, which shows that a key is absent, and 16 MiB of values. A read that it can answer does not wait for a flush.
+3. **The monitor thread never sleeps,** so it never wakes to poll every 20 us. `schedtrace` has that effect, and needs no privilege. If both of a member's threads are in system
+   calls, a read can now wait 10 ms for one to be replaced. We did not see that in a p99, and a third thread gained nothing.
+4. **No second read request** leaves a gateway while one of four reads or more is in flight.
+
+Members' CPU, each run listed, alternating with 3335ab0:
+
+| | Before | 1 and 2 | and 3 | and 4 |
+|---|---|---|---|---|
+| `small-put`, us an operation | 194 / 213 / 194 | 178 / 165 (disturbed) | 129 / 118 / 139 | |
+| `small-get`, us an operation | 20.1 / 19.7 | | 11.7 / 11.6 | 8.0 / 8.4 |
+| its p99, ms | 4.0 / 3.6 | | 3.2 / 3.3 | 3.0 / 3.2 |
+| `farm-mix`'s control, cores | 0.72 / 0.72 | 0.73 / 0.74 | 0.63 / 0.55 | |
+| `farm-peak`, cores | 1.34 | 1.32 | 0.97 / 0.95 | |
+| its get and put p99, ms | 8.3, 33 | 8.2, 36 | 6.1, 26 / 7.6, 34 | |
+
+**At the farm's rates the first two gain nothing.** A lone commit still costs the three members about 3,000 us, nearly all of it waking threads, and a small put's wait has not changed.
+
+| Tried, and not kept | |
+|---|---|
+| Always one read request in flight | 7.6 / 8.1 us, no better than 4, and a lone read would wait for another |
+| `GOGC=400` | No gain: 168 / 179 us against 178 / 165 |
+| Writing zeros through the log's file beforehand, so that a sync changes no metadata | Beside `farm-peak`, a 1,200-byte sync had a p50 of 0.69 ms against 0.64, and a p99 of 6.9 against 7.4. This disk has no journal; one that has may differ |

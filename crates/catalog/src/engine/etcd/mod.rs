@@ -29,6 +29,8 @@ use super::{Answer, Cluster, Engine, Fault, Opinion, Query, Transaction};
 const READS_IN_FLIGHT: usize = 2;
 const COMMITS_IN_FLIGHT: usize = 1;
 const SCANS_IN_FLIGHT: usize = 4;
+/// With this many reads in a request the shard is busy, and a second would only halve the batches.
+const CROWD_OF_READS: usize = 4;
 
 /// The etcd shards of one Keelhaul cluster.
 pub struct Etcd {
@@ -112,9 +114,9 @@ impl Shard {
         let members = Arc::new(Members::start(&endpoints, tls));
         Arc::new(Self {
             endpoints,
-            reads: Queue::start(&members, READS_IN_FLIGHT),
-            scans: Queue::start(&members, SCANS_IN_FLIGHT),
-            commits: Queue::start(&members, COMMITS_IN_FLIGHT),
+            reads: Queue::start(&members, READS_IN_FLIGHT, CROWD_OF_READS),
+            scans: Queue::start(&members, SCANS_IN_FLIGHT, usize::MAX),
+            commits: Queue::start(&members, COMMITS_IN_FLIGHT, usize::MAX),
             members,
         })
     }

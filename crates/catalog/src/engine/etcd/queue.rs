@@ -28,11 +28,12 @@ struct Operation<B: Batch> {
 pub(super) struct Queue<B: Batch>(mpsc::Sender<Operation<B>>);
 
 impl<B: Batch> Queue<B> {
-    pub(super) fn start(members: &Arc<Members>, in_flight: usize) -> Self {
+    /// No further request leaves while one of `crowd` operations or more is in flight.
+    pub(super) fn start(members: &Arc<Members>, in_flight: usize, crowd: usize) -> Self {
         let (sender, queued) = mpsc::channel(QUEUE);
         let waiting = Arc::new(Mutex::new(Waiting { queued, next: None }));
         for _ in 0..in_flight {
-            tokio::spawn(carry::<B>(members.clone(), waiting.clone()));
+            tokio::spawn(carry::<B>(members.clone(), waiting.clone(), crowd));
         }
         Self(sender)
     }
@@ -48,9 +49,11 @@ impl<B: Batch> Queue<B> {
 }
 
 /// A batch is closed before it is sent, so no read shares a request that left before it began.
-async fn carry<B: Batch>(members: Arc<Members>, waiting: Arc<Mutex<Waiting<B>>>) {
+async fn carry<B: Batch>(members: Arc<Members>, waiting: Arc<Mutex<Waiting<B>>>, crowd: usize) {
     loop {
-        let Some((batch, replies)) = waiting.lock().await.gather().await else { return };
+        let mut turn = waiting.lock().await;
+        let Some((batch, replies)) = turn.gather().await else { return };
+        let _turn = (replies.len() >= crowd).then_some(turn);
         if !replies.is_empty() {
             send(&members, batch, replies).await;
         }
