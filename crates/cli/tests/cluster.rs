@@ -178,8 +178,8 @@ fn an_operator_changes_a_cluster_with_its_topology_and_an_admin_token() {
     // Here nothing is really restarted.
     let log = cluster.dir().join("restarted");
     let with = format!("echo $ROLE $NAME $HOST >> {}", log.display());
-    cluster.run(&["admin", "restart", topology, "--with", &with, "--from=keeper-1"]);
-    let expected = ["keeper keeper-1", "gateway gateway-0", "gateway gateway-1"];
+    cluster.run(&["admin", "restart", topology, "--with", &with, "--from=gateway-1"]);
+    let expected = ["gateway gateway-1", "keeper keeper-0", "keeper keeper-1"];
     assert_eq!(fs::read_to_string(log).unwrap(), expected.join(" 127.0.0.1\n") + " 127.0.0.1\n");
 
     let apply = || refusal(cluster.command().args(["admin", "apply", dir]));

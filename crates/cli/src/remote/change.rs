@@ -84,7 +84,8 @@ pub(crate) async fn restart_in_turn(
 }
 
 /// A domain has at most one copy of a chunk and one member of a shard, so its nodes of those roles
-/// go together. Nothing keeps gateways or keepers apart, so they go one by one.
+/// go together. Nothing keeps gateways or keepers apart, so they go one by one. Keepers are last, as
+/// they are the ones that begin to use a new format.
 fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
     let mut batches = Vec::new();
     for role in [Role::Catalog, Role::Storage] {
@@ -93,6 +94,6 @@ fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
         let domains = nodes.chunk_by(|a, b| topology.domain(a) == topology.domain(b));
         batches.extend(domains.map(<[_]>::to_vec));
     }
-    batches.extend(topology.of(Role::Keeper).chain(topology.of(Role::Gateway)).map(|it| vec![it]));
+    batches.extend(topology.of(Role::Gateway).chain(topology.of(Role::Keeper)).map(|it| vec![it]));
     batches
 }
