@@ -29,6 +29,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
 | [Collection](collection.md) | Fence the upload first, then look for references. No clock decides. |
 | [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
+| [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
 | [Flaky tests](flaky-tests.md) | One was a bug in form uploads, one damaged nothing, and three need a machine that is not starved. |
 | [How long the tests take](test-time.md) | Most of them wait, so they run side by side. The fault suite computes, and runs alone. |
@@ -45,6 +46,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Tuning the catalog member](catalog-node-tuning.md) | Few threads, and a tie-break that shortens elections. |
 | [Reads in one round trip](catalog-reads.md) | The leader answers, and one follower vouches for its term. |
 | [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |
+| [A catalog that stops growing](catalog-size.md) | A library's keys are remembered for minutes, versions need no fence, and grace is counted in the catalog. |
+| [Watching 500 nodes](keeper-squads.md) | The keeper asks sixteen of them, and they ask the rest. |
 | [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. |
 
 ## Growing, running and using it

@@ -139,8 +139,7 @@ between one and six tests. The epoch is caught only on etcd, since embedded shar
 ## Limits
 
 - An attempt that outlasts the retention fails, and must resume from its checkpoint.
-- Every value has a CRC bound to its key, and a damaged one is read from another member. That does not cover a damaged *key*, which
-  looks absent; and a damaged member judges checks differently from its peers, so it must be wiped. The log names it; nothing wipes it yet.
-- The orphan check reads all of a name's replaced versions, so it should be made once for a name, not once for a chunk.
+- Every value has a CRC bound to its key, and a damaged one is read from another member. A member [finds damage itself](catalog-damage.md), and is refilled.
+- Receipts and fences were all kept for a day, which [the farm could not afford](catalog-size.md).
 - Nothing moves ranges yet. A mover must copy every space and the range's closures, carry the guard, and change the old guard rather
   than remove it. One test does such a move by hand.

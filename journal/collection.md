@@ -48,6 +48,8 @@ to 256 rows, and a batch is closed at 1,024 rows *asked for*: four proofs to a r
 its backlog is little more than the grace time's worth of writes. Hurrying takes room in the batches that clients' commits wait in, so the
 collector stays at 64 until a note is late by a whole grace time.
 
+That was not enough for the farm. Versions are now [collected in batches, with no fence](catalog-size.md#collection).
+
 ## Repair and collection fought twice
 
 - A node that was away comes back with chunks that the others have deleted, and repair would copy them back. So before it copies a chunk's

@@ -43,8 +43,18 @@ cell is the median of three runs: puts a second; p50 and p99 in ms.
 Once a round took longer than that, all forty stepped in, each with everybody's writes: p50 1,324 ms at 3,000 a second. Now a waiter
 watches one key, and the nth steps in after n times 40 ms. The next run gave 179 ms, though the table shows how much that varies.
 
+## A second reading
+
+Someone who had not written it read it against P2.e, P3 and P4, moves and collection, and found no wrong answer. What holds it up: every write in an offer is in
+doubt from before the offer is sent; an offer is no reference, so the collector's fence stops it like any commit (now tested); and offers are keyed by position, so
+they are logged and carried by a move. Three lesser things were fixed:
+
+- With 48 offers or more queued, a process could not see that its own had been taken. It waited for the queue to shorten, which under load it need never do.
+- A dead process's offer stayed until the name was next fought over, perhaps for ever. The purge now removes it.
+- A delete that was in doubt, and then found its bucket deleted on a later look, could say `BucketNotFound` where it owed "unknown". That was found by reading, and has no test.
+
 ## Limits
 
 - A process that never loses never looks at the offers, so one fast writer in a tight loop can still starve a distant one.
 - Checkpoints, multipart completions and rounds of over 32 KiB still race.
-- A process that dies leaves its offer until the name is next fought over. After ten seconds it is dropped, and not applied.
+- An offer is dropped, and not applied, after ten seconds by the taker's clock. A process whose clock is further out than that is back to racing.

@@ -4,23 +4,32 @@
 //! it from a checkpoint or a part. A fence stops the first. After that a chunk can only move
 //! forwards, from checkpoint to part to record to replaced version, or drop out. So reading those
 //! four in that order misses nothing, and needs neither a snapshot nor a quiet moment.
+//!
+//! A replaced version needs no fence. The attempts that it inherited from have theirs, and the one
+//! that committed it is stopped by its own receipt, and then by the horizon that passed that.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use keelhaul_model::chunk::{Layout, Owner, UploadId};
+use keelhaul_model::chunk::{Extent, Layout, Owner, UploadId};
+use prost::Message;
 
-use crate::keys::{self, Position, Space};
-use crate::records::{self, Discard, Progress, Record, StoredPart};
+use crate::keys::{self, Note, Position, Space};
+use crate::records::{self, Discard, Fence, Guard, Progress, Record, StoredPart};
 use crate::routes::Place;
 use crate::transact::Bounds;
 use crate::view::{Snapshot, View};
-use crate::{Catalog, Object, Result, now_ms, rules};
+use crate::{Catalog, Error, Object, Pace, Result, now_ms, rules};
 
 pub(crate) const PAGE_ROWS: usize = 256;
 const FIRST_ROWS: usize = 4;
 
-/// A place in a scan of the whole catalog. The default is the beginning.
+/// What is left of a scan. The default is all of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cursor(Vec<u8>);
+pub struct Cursor {
+    from: Vec<u8>,
+    until: Option<Vec<u8>>,
+}
 
 /// Part of a scan. It may be empty without being the last.
 #[derive(Clone, Debug)]
@@ -36,12 +45,14 @@ pub struct Page<T> {
 pub struct Garbage {
     /// The name that they were written for.
     pub owner: Owner,
-    /// When the note was made.
-    pub since_ms: u64,
+    /// How many [ticks](Catalog::tick) a version's note has seen.
+    pub ticks: u64,
     /// The candidates.
     pub layout: Layout,
     /// The replaced or deleted version that they belong to, which downloads may still be reading.
     pub version: Option<u64>,
+    result: Option<u64>,
+    brief: bool,
     key: Bytes,
 }
 
@@ -59,13 +70,33 @@ pub struct Unfinished {
 }
 
 impl Catalog {
+    /// Divides a scan by key ranges, so that the shards can work on it side by side.
+    pub async fn cursors(&self) -> Result<Vec<Cursor>> {
+        let routes = self.routes(&mut self.patience()).await?;
+        let ranges = routes.ranges.iter();
+        Ok(ranges.map(|it| Cursor { from: it.start.clone(), until: it.end.clone() }).collect())
+    }
+
     /// Scans the garbage notes.
     pub async fn garbage(&self, cursor: &Cursor) -> Result<Page<Garbage>> {
-        let parse = |owner, key, value: &[u8]| {
-            let Discard { since_ms, layout, info } = records::decode(value)?;
-            Ok(Garbage { owner, since_ms, layout, version: info.map(|info| info.version), key })
+        let (rows, guard) = self.rows(Space::Garbage, cursor, PAGE_ROWS).await?;
+        let parse = |(key, value): (Bytes, Bytes)| {
+            let Discard { layout, info, tick, result, brief, .. } = records::decode(&value)?;
+            let (owner, ticks) = (keys::owner_at(&key[1..])?, guard.tick.saturating_sub(tick));
+            Ok(Garbage {
+                owner,
+                ticks,
+                layout,
+                version: info.map(|it| it.version),
+                result,
+                brief,
+                key,
+            })
         };
-        self.page(Space::Garbage, cursor, parse).await
+        Ok(Page {
+            items: rows.items.into_iter().map(parse).collect::<Result<_>>()?,
+            next: rows.next,
+        })
     }
 
     /// Scans the checkpoints.
@@ -88,8 +119,8 @@ impl Catalog {
         let position = self.position_of(&seen.owner).await?;
         let expire = |view: &mut View<'_>| match view.get::<Progress>(&seen.key)? {
             Some(now) if now.holder == seen.holder && now.updated_ms == seen.updated_ms => {
-                view.remove(seen.key.clone());
-                rules::evict(view, &position, now, now_ms());
+                let digest = &seen.key[1 + position.as_bytes().len()..];
+                rules::drop_checkpoint(view, &position, digest, now, now_ms());
                 Ok(true)
             }
             _ => Ok(false),
@@ -97,15 +128,23 @@ impl Catalog {
         self.transact(Place::At(position.as_bytes()), &mut self.patience(), expire).await
     }
 
-    /// The layouts of a name's checkpoints, parts, record and replaced versions.
+    /// The layouts of a name's checkpoints, parts and record, and of those replaced versions that
+    /// may have chunks of `uploads`.
     ///
     /// It shows which chunks to leave alone. It does not show that the others may be deleted:
     /// an upload could be about to name them.
-    pub async fn references(&self, owner: &Owner) -> Result<Vec<Layout>> {
-        self.layouts(&self.position_of(owner).await?, true).await
+    pub async fn references(&self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
+        self.layouts(&self.position_of(owner).await?, uploads, None).await
     }
 
-    /// Whether `upload` can no longer commit. Once true, it stays true.
+    /// Whether `upload` holds a checkpoint, and so may well be alive.
+    pub async fn has_checkpoint(&self, owner: &Owner, upload: &UploadId) -> Result<bool> {
+        let position = self.position_of(owner).await?;
+        let held = |it: Progress| (it.holder == *upload).then_some(());
+        Ok(!self.pick(Space::Checkpoint, position.as_bytes(), held).await?.is_empty())
+    }
+
+    /// Whether `upload` is known to be unable to commit, now or later.
     ///
     /// It may have committed already: only [references](Self::references) read *after* a true
     /// answer show which of its chunks are garbage.
@@ -120,35 +159,76 @@ impl Catalog {
     pub async fn fence(&self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
         let position = self.position_of(owner).await?;
         self.raise_fences(&position, uploads, None).await?;
-        self.layouts(&position, true).await
+        self.layouts(&position, uploads, None).await
     }
 
     /// Like [`Self::fence`], for the `uploads` that wrote a note's chunks, and removes the note.
-    ///
-    /// The note goes first, so that a reader is told that its version is gone instead of finding
-    /// holes in it. If the caller crashes before it has deleted the chunks, they are orphans.
     pub async fn collect(&self, note: &Garbage, uploads: &[UploadId]) -> Result<Vec<Layout>> {
         let position = self.position_of(&note.owner).await?;
-        self.raise_fences(&position, uploads, Some(&note.key)).await?;
-        // A version shares no chunks with another, or with a part that can still be used. And a
-        // hot name has thousands of versions waiting.
-        self.layouts(&position, note.version.is_none()).await
+        self.raise_fences(&position, uploads, Some(note)).await?;
+        self.layouts(&position, uploads, note.result).await
+    }
+
+    /// Removes the notes of some versions, which must be in the order of their scan. It takes as
+    /// many of the first as suit one transaction, and gives that number and their names' layouts.
+    /// A chunk of those versions that the layouts do not name may be deleted.
+    ///
+    /// A note goes before its chunks, so that a reader is told that its version is gone instead of
+    /// finding holes in it. If the caller crashes before it has deleted them, they are orphans.
+    pub async fn collect_versions(
+        &self,
+        notes: &[Garbage],
+        pace: &mut Pace,
+    ) -> Result<(usize, Vec<Layout>)> {
+        let notes = &notes[..notes.len().min(pace.rows())];
+        let (Some(first), true) = (notes.first(), notes.iter().all(|it| it.version.is_some()))
+        else {
+            return Err(Error::Invalid("only versions can be collected together".into()));
+        };
+        let (place, patience) = (Place::At(&first.key[1..]), &mut self.patience());
+        let remove = |view: &mut View<'_>| {
+            let taken = view.range().share_of(notes, |note| &note.key);
+            notes[..taken].iter().for_each(|note| view.remove(note.key.clone()));
+            Ok(taken)
+        };
+        let removal = self.transact_hoping(place, patience, Some(Snapshot::new()), remove);
+        let taken = pace.time(removal).await?;
+
+        // No two versions share a chunk. But a restore may have brought one of these back.
+        let record = |note: &Garbage| keys::object_of_version(&note.key);
+        let records = Vec::from_iter(BTreeSet::from_iter(notes[..taken].iter().map(record)));
+        let (mut layouts, mut unread) = (Vec::new(), &records[..]);
+        while let Some(first) = unread.first() {
+            let (range, read) =
+                self.snapshot(Place::At(&first[1..]), patience, unread.to_vec()).await?;
+            for key in unread.split_off(..range.share_of(unread, |key| key)).unwrap_or_default() {
+                layouts.extend(read[key].as_deref().map(Object::decode).transpose()?);
+            }
+        }
+        Ok((taken, layouts.into_iter().map(|object| object.layout).collect()))
     }
 
     async fn raise_fences(
         &self,
         position: &Position,
         uploads: &[UploadId],
-        note: Option<&Bytes>,
+        note: Option<&Garbage>,
     ) -> Result<()> {
         let mut groups = uploads.chunks(PAGE_ROWS).peekable();
         loop {
             let group = groups.next().unwrap_or_default();
             let last = groups.peek().is_none();
             let raise = |view: &mut View<'_>| {
-                group.iter().for_each(|upload| rules::fence(view, position, *upload));
+                for &upload in group {
+                    if note.is_some_and(|note| note.brief) {
+                        let fence = Fence { stamp_ms: upload.started_ms, brief: true };
+                        view.put(position.fence(upload), &fence);
+                    } else {
+                        rules::fence(view, position, upload);
+                    }
+                }
                 if let Some(note) = note.filter(|_| last) {
-                    view.remove(note.clone());
+                    view.remove(note.key.clone());
                 }
                 Ok(())
             };
@@ -161,39 +241,55 @@ impl Catalog {
     }
 
     /// The order of these reads is what makes collection safe. See the module's comment.
-    async fn layouts(&self, position: &Position, thorough: bool) -> Result<Vec<Layout>> {
-        let mut layouts = Vec::new();
-        for value in self.values_under(Space::Checkpoint, position.as_bytes()).await? {
-            layouts.push(records::decode::<Progress>(&value)?.layout);
-        }
-        if thorough {
-            for value in self.values_under(Space::Part, position.as_bytes()).await? {
-                layouts.push(records::decode::<StoredPart>(&value)?.layout);
-            }
-        }
-        let (place, key) = (Place::At(position.as_bytes()), position.object());
+    async fn layouts(
+        &self,
+        position: &Position,
+        uploads: &[UploadId],
+        only_version: Option<u64>,
+    ) -> Result<Vec<Layout>> {
+        let name = position.as_bytes();
+        let mut layouts =
+            self.pick(Space::Checkpoint, name, |it: Progress| Some(it.layout)).await?;
+        layouts.extend(self.pick(Space::Part, name, |it: StoredPart| Some(it.layout)).await?);
+        let (place, key) = (Place::At(name), position.object());
         let record = self.transact(place, &mut self.patience(), |view| view.get(&key)).await?;
         layouts.extend(record.map(|record: Record| record.layout));
-        if thorough {
-            for value in self.values_under(Space::Garbage, &position.versions()).await? {
-                layouts.push(records::decode::<Discard>(&value)?.layout);
-            }
-        }
+
+        // A hot name has a hundred thousand versions waiting.
+        let versions = match only_version {
+            Some(version) => position.garbage(Note::Version(version))[1..].to_vec(),
+            None => position.versions(),
+        };
+        let uploads: BTreeSet<_> = uploads.iter().copied().map(keys::upload_bytes).collect();
+        let matters = |extent: &Extent| match extent.chunk.and_then(|chunk| chunk.id?.upload) {
+            Some(upload) if extent.depth == 0 => uploads.contains(&keys::upload_bytes(upload)),
+            _ => true,
+        };
+        let relevant =
+            |note: Discard| Some(note.layout).filter(|it| it.extents.iter().any(matters));
+        layouts.extend(self.pick(Space::Garbage, &versions, relevant).await?);
         Ok(layouts)
     }
 
-    async fn values_under(&self, space: Space, prefix: &[u8]) -> Result<Vec<Bytes>> {
+    /// What `choose` makes of each record whose position begins with `prefix`.
+    async fn pick<R: Message + Default, T>(
+        &self,
+        space: Space,
+        prefix: &[u8],
+        choose: impl Fn(R) -> Option<T>,
+    ) -> Result<Vec<T>> {
         let until = keys::successor(prefix);
-        let (mut values, mut next) = (Vec::new(), Some(prefix.to_vec()));
+        // There is nearly always nothing, and a scan takes room in a batch by its limit.
+        let (mut chosen, mut next, mut limit) = (Vec::new(), Some(prefix.to_vec()), FIRST_ROWS);
         while let Some(from) = next {
-            // There is nearly always nothing, and a scan takes room in a batch by its limit.
-            let limit = if values.is_empty() { FIRST_ROWS } else { PAGE_ROWS };
             let bounds = Bounds { space, from: &from, until: until.as_deref(), limit };
             let scan = self.scan(bounds, None, &mut self.patience()).await?;
-            values.extend(scan.rows.into_iter().map(|(_, value)| value));
-            next = scan.next;
+            for (_, value) in scan.rows {
+                chosen.extend(choose(records::decode(&value)?));
+            }
+            (next, limit) = (scan.next, PAGE_ROWS);
         }
-        Ok(values)
+        Ok(chosen)
     }
 
     pub(crate) async fn page<T>(
@@ -202,11 +298,24 @@ impl Catalog {
         cursor: &Cursor,
         parse: impl Fn(Owner, Bytes, &[u8]) -> Result<T>,
     ) -> Result<Page<T>> {
-        let bounds = Bounds { space, from: &cursor.0, until: None, limit: PAGE_ROWS };
+        let (Page { items, next }, _) = self.rows(space, cursor, PAGE_ROWS).await?;
+        let item = |(key, value): (Bytes, Bytes)| parse(keys::owner_at(&key[1..])?, key, &value);
+        Ok(Page { items: items.into_iter().map(item).collect::<Result<_>>()?, next })
+    }
+
+    /// A page of keys and values, all of one range, and that range's guard.
+    pub(crate) async fn rows(
+        &self,
+        space: Space,
+        cursor: &Cursor,
+        limit: usize,
+    ) -> Result<(Page<(Bytes, Bytes)>, Guard)> {
+        let Cursor { from, until } = cursor;
+        let bounds = Bounds { space, from, until: until.as_deref(), limit };
         let scan = self.scan(bounds, None, &mut self.patience()).await?;
-        let item = |(at, value): &(Bytes, Bytes)| parse(keys::owner_at(at)?, space.key(at), value);
-        let items = scan.rows.iter().map(item).collect::<Result<_>>()?;
-        Ok(Page { items, next: scan.next.map(Cursor) })
+        let items = scan.rows.into_iter().map(|(at, value)| (space.key(&at), value)).collect();
+        let next = scan.next.map(|from| Cursor { from, until: until.clone() });
+        Ok((Page { items, next }, scan.guard))
     }
 
     pub(crate) async fn position_of(&self, owner: &Owner) -> Result<Position> {

@@ -43,9 +43,13 @@ impl WriteKey {
         Self { digest: digest([&self.digest[..], purpose].into_iter()), ..self }
     }
 
+    pub(crate) fn is_dated(&self) -> bool {
+        self.issued_ms != 0
+    }
+
     /// Whether a receipt for this key could have been purged.
     pub(crate) fn is_behind(&self, horizon_ms: u64) -> bool {
-        self.issued_ms != 0 && self.issued_ms < horizon_ms
+        self.is_dated() && self.issued_ms < horizon_ms
     }
 }
 

@@ -170,6 +170,11 @@ impl Position {
     }
 }
 
+/// The key of the record that a [`Note::Version`] with this key was made from.
+pub(crate) fn object_of_version(note: &[u8]) -> Bytes {
+    Space::Object.key(&note[1..note.len() - b"v".len() - size_of::<u64>()])
+}
+
 /// The name that a stored position belongs to.
 pub(crate) fn owner_at(position: &[u8]) -> Result<Owner> {
     let parse = || {

@@ -98,8 +98,15 @@ impl Catalog {
             let mut queue = self.offers(position, patience).await?;
             let rank = queue.iter().position(|(key, _)| key == own);
             *had_company |= rank.is_none() || queue.len() > 1;
-            let Some(rank) = rank.or((queue.len() == MAX_OFFERS).then_some(MAX_OFFERS)) else {
-                return Ok(Queue::new());
+            let rank = match rank {
+                Some(rank) => rank,
+                // A long queue need never get shorter, so do not wait for that to tell.
+                None if queue.len() == MAX_OFFERS
+                    && self.exists(position, own, patience).await? =>
+                {
+                    MAX_OFFERS
+                }
+                None => return Ok(Queue::new()),
             };
             // One at a time steps in: a crowd would slow the shard, and so draw a greater crowd.
             let turn = Instant::now() + TURN * rank as u32;
@@ -122,14 +129,19 @@ impl Catalog {
         key: &Bytes,
         patience: &mut Patience,
     ) -> Result<bool> {
-        let place = Place::At(position.as_bytes());
         while Instant::now() < time {
             sleep(POLL).await;
-            if self.snapshot(place, patience, vec![key.clone()]).await?.1[key].is_none() {
+            if !self.exists(position, key, patience).await? {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    async fn exists(&self, at: &Position, key: &Bytes, patience: &mut Patience) -> Result<bool> {
+        let (_, read) =
+            self.snapshot(Place::At(at.as_bytes()), patience, vec![key.clone()]).await?;
+        Ok(read[key].is_some())
     }
 
     async fn offers(&self, position: &Position, patience: &mut Patience) -> Result<Queue> {

@@ -1,16 +1,37 @@
-//! Forgets old receipts, tombstones and fences.
+//! Forgets old receipts, tombstones, fences and offers.
 //!
 //! Each is removed in a transaction that raises the range's guard above it, so what it used to
 //! prevent is still refused. The caller's clock chooses only *when* that happens.
+//!
+//! Nearly all of them are *brief*: their going can end nothing but the retries of a dated key. The
+//! rest are kept much longer, for they take an application's key or a slow upload with them.
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 
 use crate::collect::PAGE_ROWS;
 use crate::keys::Space;
-use crate::records::{self, Fence, Guard, Receipt, Tombstone};
-use crate::transact::Bounds;
+use crate::records::{self, Fence, Guard, Offer, Receipt, Tombstone};
 use crate::view::View;
-use crate::{Catalog, Result};
+use crate::{Catalog, Cursor, Pace, Result};
+
+const PARALLEL_RANGES: usize = 16;
+/// Receipts are small and many, and a pass waits a round trip for each page.
+const RECEIPT_PAGE_ROWS: usize = 1024;
+
+/// A purge removes what was stamped before these times.
+#[derive(Clone, Copy, Debug)]
+pub struct Cutoffs {
+    /// For tombstones, and for the results of keys that a library made. Such keys are refused once
+    /// they are as old as a result that is gone, unless they have a checkpoint or are reserved.
+    pub brief_ms: u64,
+    /// Such a result also stays until its range has one that is this much newer. So the caller's
+    /// clock, however fast, cannot by itself expire the keys of writes that are under way.
+    pub lead_ms: u64,
+    /// For everything. Uploads as old as anything that this removes are refused, so it must be
+    /// further back than the longest upload.
+    pub long_ms: u64,
+}
 
 /// How many records a pass removed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,55 +42,102 @@ pub struct Purged {
     pub tombstones: u64,
     /// Of collected or overtaken uploads.
     pub fences: u64,
+    /// Of processes that died while they fought over a name.
+    pub offers: u64,
+    /// How many it read and left that are not brief, and so will be there for many more passes.
+    pub lasting: u64,
+}
+
+/// What a purge needs to know of a record.
+struct Entry {
+    stamp_ms: u64,
+    is_brief: bool,
+    /// The version that must not come again, if it is a tombstone.
+    floor: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    removed: u64,
+    lasting: u64,
 }
 
 impl Catalog {
-    /// One pass over the catalog, removing what was stamped before `before_ms`.
-    ///
-    /// Keys and uploads as old as anything that it removes are refused from then on, so
-    /// `before_ms` must be further back than the longest upload with its retries.
-    pub async fn purge(&self, before_ms: u64) -> Result<Purged> {
-        let receipts = self.purge_space(Space::BucketReceipt, before_ms).await?;
+    /// One pass over the catalog.
+    pub async fn purge(&self, cutoffs: Cutoffs) -> Result<Purged> {
+        let root = self.purge_part(Space::BucketReceipt, Cursor::default(), cutoffs).await?;
+        let receipts = self.purge_space(Space::Receipt, cutoffs).await?;
+        let fences = self.purge_space(Space::Fence, cutoffs).await?;
         Ok(Purged {
-            receipts: receipts + self.purge_space(Space::Receipt, before_ms).await?,
-            tombstones: self.purge_space(Space::Tombstone, before_ms).await?,
-            fences: self.purge_space(Space::Fence, before_ms).await?,
+            receipts: root.removed + receipts.removed,
+            tombstones: self.purge_space(Space::Tombstone, cutoffs).await?.removed,
+            fences: fences.removed,
+            offers: self.purge_space(Space::Offer, cutoffs).await?.removed,
+            lasting: root.lasting + receipts.lasting + fences.lasting,
         })
     }
 
-    async fn purge_space(&self, space: Space, before_ms: u64) -> Result<u64> {
-        let (mut purged, mut next) = (0, Some(Vec::new()));
-        while let Some(from) = next {
-            let bounds = Bounds { space, from: &from, until: None, limit: PAGE_ROWS };
-            let scan = self.scan(bounds, None, &mut self.patience()).await?;
-            next = scan.next;
-            let mut due = Vec::new();
-            for (position, value) in scan.rows {
-                if cover(space, &value)?.horizon_ms <= before_ms {
-                    due.push(position);
-                }
+    async fn purge_space(&self, space: Space, cutoffs: Cutoffs) -> Result<Tally> {
+        let parts = futures::stream::iter(self.cursors().await?);
+        let tallies = parts.map(|part| self.purge_part(space, part, cutoffs));
+        let add = async |a: Tally, b: Tally| {
+            Ok(Tally { removed: a.removed + b.removed, lasting: a.lasting + b.lasting })
+        };
+        tallies.buffer_unordered(PARALLEL_RANGES).try_fold(Tally::default(), add).await
+    }
+
+    async fn purge_part(&self, space: Space, part: Cursor, asked: Cutoffs) -> Result<Tally> {
+        let (mut tally, mut due, mut next) = (Tally::default(), Vec::new(), Some(part));
+        let (mut pace, mut cutoffs, mut newest_ms) = (Pace::default(), asked, 0);
+        let page_rows = if space == Space::Receipt { RECEIPT_PAGE_ROWS } else { PAGE_ROWS };
+        while let Some(cursor) = next {
+            let (page, _) = self.rows(space, &cursor, page_rows).await?;
+            next = page.next;
+            let entries = page.items.iter().map(|(_, value)| Entry::decode(space, value));
+            let entries = entries.collect::<Result<Vec<_>>>()?;
+            if space == Space::Receipt {
+                newest_ms = entries.iter().map(|entry| entry.stamp_ms).fold(newest_ms, u64::max);
+                let led_ms = newest_ms.saturating_add(1).saturating_sub(asked.lead_ms);
+                cutoffs.brief_ms = asked.brief_ms.min(led_ms);
             }
-            if !due.is_empty() {
-                let remove = |view: &mut View<'_>| remove(view, space, &due, before_ms);
-                purged += self.transact(space.place(&due[0]), &mut self.patience(), remove).await?;
+            for (row, entry) in page.items.into_iter().zip(entries) {
+                tally.lasting += u64::from(!entry.is_due(cutoffs) && !entry.is_brief);
+                due.extend(entry.is_due(cutoffs).then_some(row));
+            }
+            while due.len() >= if next.is_some() { pace.rows() } else { 1 } {
+                let rows = &due[..due.len().min(pace.rows())];
+                let hope = rows.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+                let (place, patience) = (space.place(&rows[0].0[1..]), &mut self.patience());
+                let remove = |view: &mut View<'_>| remove(view, space, rows, cutoffs);
+                let removal = self.transact_hoping(place, patience, Some(hope.collect()), remove);
+                let (taken, removed) = pace.time(removal).await?;
+                due.drain(..taken);
+                tally.removed += removed;
             }
         }
-        Ok(purged)
+        Ok(tally)
     }
 }
 
-fn remove(view: &mut View<'_>, space: Space, due: &[Bytes], before_ms: u64) -> Result<u64> {
+/// Says how many of `rows` were this range's, and how many of those it removed.
+fn remove(
+    view: &mut View<'_>,
+    space: Space,
+    rows: &[(Bytes, Bytes)],
+    cutoffs: Cutoffs,
+) -> Result<(usize, u64)> {
     let old = view.guard()?;
     let (mut guard, mut removed) = (old.clone(), 0);
-    // The range may have been split since the scan.
-    let end = view.range().end.as_deref();
-    for position in due.iter().filter(|position| end.is_none_or(|end| position[..] < *end)) {
-        let key = space.key(position);
-        let needed = view.bytes(&key).map(|value| cover(space, &value)).transpose()?;
-        if let Some(needed) = needed.filter(|needed| needed.horizon_ms <= before_ms) {
-            guard.horizon_ms = guard.horizon_ms.max(needed.horizon_ms);
-            guard.floor = guard.floor.max(needed.floor);
-            view.remove(key);
+    let taken = view.range().share_of(rows, |(key, _)| key);
+    for (key, scanned) in &rows[..taken] {
+        let mut entry = Some(Entry::decode(space, scanned)?);
+        // A brief receipt's key is never written again, which saves every member a comparison.
+        if !(space == Space::Receipt && entry.as_ref().is_some_and(|entry| entry.is_brief)) {
+            entry = view.bytes(key).map(|value| Entry::decode(space, &value)).transpose()?;
+        }
+        if let Some(entry) = entry.filter(|entry| entry.is_due(cutoffs)) {
+            entry.raise(&mut guard, space, cutoffs);
+            view.remove(key.clone());
             removed += 1;
         }
     }
@@ -77,15 +145,37 @@ fn remove(view: &mut View<'_>, space: Space, due: &[Bytes], before_ms: u64) -> R
     if guard != old {
         view.put(view.range().guard_key.clone(), &guard);
     }
-    Ok(removed)
+    Ok((taken, removed))
 }
 
-/// The lowest guard that makes a record unnecessary.
-fn cover(space: Space, value: &[u8]) -> Result<Guard> {
-    let (stamp_ms, floor) = match space {
-        Space::Tombstone => records::decode(value).map(|t: Tombstone| (t.stamp_ms, t.version))?,
-        Space::Fence => (records::decode::<Fence>(value)?.stamp_ms, 0),
-        _ => (records::decode::<Receipt>(value)?.stamp_ms, 0),
-    };
-    Ok(Guard { horizon_ms: stamp_ms.saturating_add(1), floor, ..Guard::default() })
+impl Entry {
+    fn decode(space: Space, value: &[u8]) -> Result<Self> {
+        let (stamp_ms, is_brief, floor) = match space {
+            Space::Tombstone => {
+                records::decode(value).map(|t: Tombstone| (t.stamp_ms, true, t.version))
+            }
+            Space::Offer => records::decode(value).map(|it: Offer| (it.made_ms, true, 0)),
+            Space::Fence => records::decode(value).map(|it: Fence| (it.stamp_ms, it.brief, 0)),
+            _ => records::decode(value).map(|it: Receipt| (it.stamp_ms, it.brief, 0)),
+        }?;
+        Ok(Self { stamp_ms, is_brief, floor })
+    }
+
+    fn is_due(&self, cutoffs: Cutoffs) -> bool {
+        self.stamp_ms < cutoffs.long_ms || self.is_brief && self.stamp_ms < cutoffs.brief_ms
+    }
+
+    /// Makes `guard` refuse whatever this record did.
+    fn raise(&self, guard: &mut Guard, space: Space, cutoffs: Cutoffs) {
+        let after_ms = self.stamp_ms.saturating_add(1);
+        guard.floor = guard.floor.max(self.floor);
+        let long_ms = if self.stamp_ms < cutoffs.long_ms {
+            guard.long_horizon().max(after_ms)
+        } else if space == Space::Receipt {
+            guard.long_horizon()
+        } else {
+            return;
+        };
+        (guard.horizon_ms, guard.long_horizon_ms) = (guard.horizon_ms.max(after_ms), Some(long_ms));
+    }
 }

@@ -1,5 +1,7 @@
 //! The stored records: a format byte, then protobuf. Engines see only bytes.
 
+use std::any::Any;
+
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{Condition, Metadata, ObjectInfo, PartInfo, Tag};
@@ -7,18 +9,25 @@ use prost::{Enumeration, Message};
 
 use crate::{Error, Result};
 
-const FORMAT: u8 = 1;
+const FIRST_FORMAT: u8 = 1;
+/// Only a guard has this, once it has a long horizon or a tick. Everything in a range checks its
+/// guard, so that stops the programs which know of neither, and nothing stops them sooner.
+const FORMAT: u8 = 2;
 
-pub(crate) fn encode(record: &impl Message) -> Bytes {
+pub(crate) fn encode(record: &(impl Message + 'static)) -> Bytes {
+    let guard = (record as &dyn Any).downcast_ref::<Guard>();
+    let is_second = guard.is_some_and(|it| it.long_horizon_ms.is_some() || it.tick > 0);
     let mut bytes = Vec::with_capacity(1 + record.encoded_len());
-    bytes.push(FORMAT);
+    bytes.push(if is_second { FORMAT } else { FIRST_FORMAT });
     record.encode_raw(&mut bytes);
     bytes.into()
 }
 
 pub(crate) fn decode<T: Message + Default>(bytes: &[u8]) -> Result<T> {
     match bytes {
-        [FORMAT, body @ ..] => T::decode(body).map_err(|error| Error::Corrupt(error.to_string())),
+        [FIRST_FORMAT..=FORMAT, body @ ..] => {
+            T::decode(body).map_err(|error| Error::Corrupt(error.to_string()))
+        }
         [format, ..] if *format > FORMAT => {
             Err(Error::Corrupt(format!("it has format {format}, which is newer than this program")))
         }
@@ -33,7 +42,7 @@ pub(crate) struct Guard {
     /// range away must change its guard, not remove it: a slow creator would write it again.
     #[prost(uint64, tag = "1")]
     pub(crate) epoch: u64,
-    /// Receipts and fences stamped before this may be gone, so older keys and uploads are refused.
+    /// Receipts stamped before this may be gone, so older dated keys are refused.
     #[prost(uint64, tag = "2")]
     pub(crate) horizon_ms: u64,
     /// No purged tombstone had a higher version.
@@ -42,6 +51,25 @@ pub(crate) struct Guard {
     /// Set while part of the range is on its way to another shard.
     #[prost(message, optional, tag = "4")]
     pub(crate) departure: Option<Departure>,
+    /// See [`Self::long_horizon`].
+    #[prost(uint64, optional, tag = "5")]
+    pub(crate) long_horizon_ms: Option<u64>,
+    /// Counts the time that the range's garbage has waited. See [`crate::ticks`].
+    #[prost(uint64, tag = "6")]
+    pub(crate) tick: u64,
+}
+
+impl Guard {
+    /// Before this, even the receipts and fences that are not brief may be gone, so older uploads
+    /// are refused. It is never after `horizon_ms`.
+    pub(crate) fn long_horizon(&self) -> u64 {
+        self.long_horizon_ms.unwrap_or(self.horizon_ms)
+    }
+
+    /// Whether a purge could have taken this receipt already.
+    pub(crate) fn covers(&self, receipt: &Receipt) -> bool {
+        receipt.stamp_ms < if receipt.brief { self.horizon_ms } else { self.long_horizon() }
+    }
 }
 
 /// What a move asks of a range's writers.
@@ -105,6 +133,8 @@ pub(crate) struct Record {
     /// How far the receipt's stamp is after `info.modified_ms`. Zero unless clocks disagree.
     #[prost(uint64, tag = "5")]
     pub(crate) stamp_lead_ms: u64,
+    #[prost(bool, tag = "6")]
+    pub(crate) brief: bool,
 }
 
 impl Record {
@@ -117,6 +147,7 @@ impl Record {
             size: self.info.size,
             checksum: self.info.checksum,
             modified_ms: self.info.modified_ms,
+            brief: self.brief,
         }
     }
 }
@@ -141,9 +172,22 @@ pub(crate) struct Receipt {
     pub(crate) checksum: u64,
     #[prost(uint64, tag = "7")]
     pub(crate) modified_ms: u64,
+    /// Its key is dated, and so can be refused once this is gone. That may then be soon.
+    #[prost(bool, tag = "8")]
+    pub(crate) brief: bool,
 }
 
 impl Receipt {
+    /// Holds the place of a key's receipt, and so proves that none has been purged. A write that
+    /// takes long needs that proof, as the horizon may pass its key.
+    pub(crate) fn reservation(stamp_ms: u64) -> Self {
+        Self { stamp_ms, outcome: Outcome::Reserved.into(), ..Self::default() }
+    }
+
+    pub(crate) fn is_reservation(&self) -> bool {
+        self.outcome() == Outcome::Reserved
+    }
+
     /// The answer that a request with this digest gets, the first time and ever after.
     pub(crate) fn answer(self, request: u64) -> Result<Self> {
         if self.request != request {
@@ -156,7 +200,7 @@ impl Receipt {
             Ok(Outcome::BucketExists) => Err(Error::BucketExists),
             Ok(Outcome::BucketNotFound) => Err(Error::BucketNotFound),
             Ok(Outcome::BucketNotEmpty) => Err(Error::BucketNotEmpty),
-            Err(error) => Err(Error::Corrupt(error.to_string())),
+            Ok(Outcome::Reserved) | Err(_) => Err(Error::Corrupt("a receipt's outcome".into())),
         }
     }
 }
@@ -170,6 +214,8 @@ pub(crate) enum Outcome {
     BucketExists = 3,
     BucketNotFound = 4,
     BucketNotEmpty = 5,
+    /// None yet.
+    Reserved = 6,
 }
 
 /// Keeps a deleted object's version from being used again.
@@ -187,6 +233,9 @@ pub(crate) struct Fence {
     /// When the upload started.
     #[prost(uint64, tag = "1")]
     pub(crate) stamp_ms: u64,
+    /// The upload could not commit anyway, and this only lets repair see that.
+    #[prost(bool, tag = "2")]
+    pub(crate) brief: bool,
 }
 
 /// The durable prefix of an unfinished upload. Whoever removes it or takes it over fences its
@@ -296,6 +345,16 @@ pub(crate) struct Discard {
     /// Set for a replaced or deleted version, which can be read for as long as this note lasts.
     #[prost(message, optional, tag = "3")]
     pub(crate) info: Option<ObjectInfo>,
+    /// For a version: the guard's, when the note was made.
+    #[prost(uint64, tag = "4")]
+    pub(crate) tick: u64,
+    /// For an attempt at a put whose key has a result: the version that it made, or 0. No other
+    /// replaced version has the attempt's chunks.
+    #[prost(uint64, optional, tag = "5")]
+    pub(crate) result: Option<u64>,
+    /// That key is dated, so the attempt can never commit, and its fence need not last.
+    #[prost(bool, tag = "6")]
+    pub(crate) brief: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -357,8 +416,8 @@ mod tests {
     #[test]
     fn a_record_of_a_newer_format_is_refused() {
         let mut stored = encode(&Counter { value: 7 }).to_vec();
-        stored[0] += 1;
+        stored[0] = FORMAT + 1;
         let error = decode::<Counter>(&stored).unwrap_err().to_string();
-        assert!(error.contains("format 2, which is newer"), "{error}");
+        assert!(error.contains("format 3, which is newer"), "{error}");
     }
 }

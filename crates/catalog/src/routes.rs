@@ -117,6 +117,12 @@ pub(crate) struct Range {
 }
 
 impl Range {
+    /// How many of `items` are its own, if their keys are in order and the first is. It may have
+    /// been split since they were scanned.
+    pub(crate) fn share_of<T>(&self, items: &[T], key: impl Fn(&T) -> &[u8]) -> usize {
+        items.partition_point(|it| self.end.as_deref().is_none_or(|end| key(it)[1..] < *end))
+    }
+
     pub(crate) fn closure_key(&self, bucket_id: u64) -> Bytes {
         Space::Closure.suffixed(&keys::tuple(&[&self.start]), &bucket_id.to_be_bytes())
     }

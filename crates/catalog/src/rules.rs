@@ -13,9 +13,9 @@ use keelhaul_model::object::{Condition, ObjectInfo};
 use crate::intent::Intent;
 use crate::keys::{Note, Position};
 use crate::multipart::{self, Ending};
-use crate::records::{Discard, Fence, Outcome, Progress, Receipt, Record, Tombstone};
+use crate::records::{Discard, Fence, Guard, Outcome, Progress, Receipt, Record, Tombstone};
 use crate::view::View;
-use crate::{Body, Checkpoint, Error, Result, WriteKey};
+use crate::{Body, Checkpoint, Error, Result};
 
 /// Whether `condition` is true of `object`, or with `None`, of there being none.
 pub fn holds(condition: Option<&Condition>, object: Option<&ObjectInfo>) -> bool {
@@ -85,7 +85,8 @@ pub(crate) struct State {
     progress: Option<Progress>,
     /// The highest version that the name can ever have had.
     last_version: u64,
-    horizon_ms: u64,
+    guard: Guard,
+    is_reserved: bool,
 }
 
 /// The result that an attempt gave its key.
@@ -104,7 +105,8 @@ pub(crate) fn admit(view: &mut View<'_>, intent: &Intent) -> Result<Verdict<Stat
         Some(record) if record.key == key.digest => Some(record.receipt()),
         _ => view.get(&position.receipt(&key.digest))?,
     };
-    if let Some(receipt) = receipt.filter(|_| !Defect::NoReceipt.is_planted()) {
+    let is_reserved = receipt.is_some_and(|receipt| receipt.is_reservation());
+    if let Some(receipt) = receipt.filter(|_| !is_reserved && !Defect::NoReceipt.is_planted()) {
         return Ok(Verdict::Decided(receipt));
     }
     if view.has(&view.range().closure_key(intent.bucket_id)) {
@@ -114,7 +116,7 @@ pub(crate) fn admit(view: &mut View<'_>, intent: &Intent) -> Result<Verdict<Stat
     let guard = view.guard()?;
     let progress = view.get::<Progress>(&position.checkpoint(&key.digest))?;
     // A checkpoint and a receipt never coexist, so a checkpoint proves that none was purged.
-    if progress.is_none() && key.is_behind(guard.horizon_ms) {
+    if progress.is_none() && !is_reserved && key.is_behind(guard.horizon_ms) {
         return Err(Error::KeyExpired);
     }
     if let Some(upload) = intent.upload
@@ -128,13 +130,17 @@ pub(crate) fn admit(view: &mut View<'_>, intent: &Intent) -> Result<Verdict<Stat
         Some(record) => record.info.version,
         None => view.get::<Tombstone>(&position.tombstone())?.map_or(guard.floor, |t| t.version),
     };
-    Ok(Verdict::Proceed(State { record, progress, last_version, horizon_ms: guard.horizon_ms }))
+    Ok(Verdict::Proceed(State { record, progress, last_version, guard, is_reserved }))
 }
 
-/// Whether a write with this key has a result or a checkpoint.
-pub(crate) fn has_history(view: &mut View<'_>, at: &Position, key: WriteKey) -> Result<bool> {
-    let is_noted = view.has(&at.receipt(&key.digest)) | view.has(&at.checkpoint(&key.digest));
-    Ok(view.get::<Record>(&at.object())?.is_some_and(|it| it.key == key.digest) || is_noted)
+/// Keeps the horizon from passing a key, unless it has no need of that.
+pub(crate) fn reserve(view: &mut View<'_>, intent: &Intent, now_ms: u64) -> Result<Verdict<()>> {
+    admit(view, intent)?.and_then(|state| {
+        if intent.key.is_dated() && !state.is_reserved {
+            view.put(intent.position.receipt(&intent.key.digest), &Receipt::reservation(now_ms));
+        }
+        Ok(Verdict::Proceed(()))
+    })
 }
 
 /// Gives the key its result, unless it has one.
@@ -146,14 +152,22 @@ pub(crate) fn commit(
 ) -> Result<Verdict<Applied>> {
     let verdict =
         admit(view, intent)?.and_then(|state| apply(view, intent, change, state, now_ms))?;
-    let lost = match &verdict {
-        Verdict::Proceed(applied) => applied.receipt.outcome() != Outcome::Done,
+    let lost_to = match &verdict {
+        Verdict::Proceed(it) => Some(it.receipt).filter(|it| it.outcome() != Outcome::Done),
         // The receipt may be this very attempt's. That is why a note is only a candidate.
-        Verdict::Decided(_) => true,
-        Verdict::Closed | Verdict::Overtaken { .. } => false,
+        Verdict::Decided(receipt) => Some(*receipt),
+        Verdict::Closed | Verdict::Overtaken { .. } => None,
     };
-    if let (true, Some(body), Some(upload)) = (lost, change.body(), intent.upload) {
-        discard(view, &intent.position, Note::Attempt(upload), body.layout.clone(), now_ms);
+    if let (Some(receipt), Some(body), Some(upload)) = (lost_to, change.body(), intent.upload)
+        && !body.layout.extents.is_empty()
+    {
+        // Parts' chunks go on to belong to a write with another key.
+        let is_put = intent.part.is_none() && matches!(change, Change::Store(_));
+        let is_known = is_put && receipt.request == intent.request;
+        let (layout, result) = (body.layout.clone(), is_known.then_some(receipt.version));
+        let brief = is_known && intent.key.is_dated();
+        let note = Discard { since_ms: now_ms, layout, result, brief, ..Discard::default() };
+        view.put(intent.position.garbage(Note::Attempt(upload)), &note);
     }
     Ok(verdict)
 }
@@ -168,7 +182,8 @@ fn apply(
     let Intent { position, key, .. } = intent;
     let started_ms = intent.upload.map_or(0, |upload| upload.started_ms);
     let stamp_ms = now_ms.max(key.issued_ms).max(started_ms);
-    let mut receipt = Receipt { stamp_ms, request: intent.request, ..Receipt::default() };
+    let (request, brief) = (intent.request, key.is_dated());
+    let mut receipt = Receipt { stamp_ms, request, brief, ..Receipt::default() };
     if let Some(body) = change.body() {
         check_layout(&body.layout, body.sum)?;
         (receipt.size, receipt.checksum) = (body.sum.size, body.sum.checksum);
@@ -191,7 +206,7 @@ fn apply(
                 receipt.version = old.info.version;
                 view.remove(position.object());
                 view.put(position.tombstone(), &Tombstone { stamp_ms, version: receipt.version });
-                retire(view, position, old, state.horizon_ms, now_ms);
+                retire(view, position, old, &state.guard, now_ms);
             }
         }
         Change::Store(body) | Change::Complete(body, _) => {
@@ -199,7 +214,7 @@ fn apply(
                 multipart::complete(view, position, ending)?;
             }
             if let Some(old) = state.record {
-                retire(view, position, old, state.horizon_ms, now_ms);
+                retire(view, position, old, &state.guard, now_ms);
             } else if !fresh {
                 view.remove(position.tombstone());
             }
@@ -210,6 +225,8 @@ fn apply(
     }
     if !stored {
         view.put(position.receipt(&key.digest), &receipt);
+    } else if state.is_reserved {
+        view.remove(position.receipt(&key.digest));
     }
     if let Some(progress) = state.progress {
         view.remove(position.checkpoint(&key.digest));
@@ -229,16 +246,18 @@ fn record(intent: &Intent, body: &Body, receipt: &Receipt) -> Record {
         key: intent.key.digest.to_vec(),
         request: intent.request,
         stamp_lead_ms: receipt.stamp_ms - modified_ms,
+        brief: receipt.brief,
     }
 }
 
 /// Gives a version that is being replaced or deleted a garbage note, and its receipt a new home.
-fn retire(view: &mut View<'_>, position: &Position, old: Record, horizon_ms: u64, now_ms: u64) {
+fn retire(view: &mut View<'_>, position: &Position, old: Record, guard: &Guard, now_ms: u64) {
     let receipt = old.receipt();
-    if receipt.stamp_ms >= horizon_ms {
+    if !guard.covers(&receipt) {
         view.put(position.receipt(&old.key), &receipt);
     }
-    let note = Discard { since_ms: now_ms, layout: old.layout, info: Some(old.info) };
+    let (layout, info, tick) = (old.layout, Some(old.info), guard.tick);
+    let note = Discard { since_ms: now_ms, layout, info, tick, ..Discard::default() };
     view.put(position.garbage(Note::Version(receipt.version)), &note);
 }
 
@@ -265,8 +284,7 @@ pub(crate) fn resume(
 pub(crate) fn start_over(view: &mut View<'_>, intent: &Intent, now_ms: u64) -> Result<Verdict<()>> {
     admit(view, intent)?.and_then(|state| {
         if let Some(progress) = state.progress.filter(|old| Some(old.holder) != intent.upload) {
-            view.remove(intent.position.checkpoint(&intent.key.digest));
-            evict(view, &intent.position, progress, now_ms);
+            drop_checkpoint(view, &intent.position, &intent.key.digest, progress, now_ms);
         }
         Ok(Verdict::Proceed(()))
     })
@@ -291,26 +309,39 @@ pub(crate) fn checkpoint(
     })
 }
 
+/// Removes the checkpoint of a key that has no result, and keeps the key usable.
+pub(crate) fn drop_checkpoint(
+    view: &mut View<'_>,
+    at: &Position,
+    digest: &[u8],
+    progress: Progress,
+    now_ms: u64,
+) {
+    view.remove(at.checkpoint(digest));
+    view.put(at.receipt(digest), &Receipt::reservation(now_ms));
+    evict(view, at, progress, now_ms);
+}
+
 /// Must go with removing a checkpoint from under its holder.
-pub(crate) fn evict(view: &mut View<'_>, position: &Position, progress: Progress, now_ms: u64) {
+fn evict(view: &mut View<'_>, position: &Position, progress: Progress, now_ms: u64) {
     fence(view, position, progress.holder);
     discard(view, position, Note::Checkpoint(progress.holder), progress.layout, now_ms);
 }
 
-/// Behind the horizon a fence may have been purged, so every upload there counts as fenced.
+/// Behind the long horizon a fence may have been purged, so every upload there counts as fenced.
 pub(crate) fn is_fenced(view: &mut View<'_>, at: &Position, upload: UploadId) -> Result<bool> {
-    Ok(upload.started_ms < view.guard()?.horizon_ms || view.has(&at.fence(upload)))
+    Ok(upload.started_ms < view.guard()?.long_horizon() || view.has(&at.fence(upload)))
 }
 
 pub(crate) fn fence(view: &mut View<'_>, position: &Position, upload: UploadId) {
     if !Defect::NoFence.is_planted() {
-        view.put(position.fence(upload), &Fence { stamp_ms: upload.started_ms });
+        view.put(position.fence(upload), &Fence { stamp_ms: upload.started_ms, brief: false });
     }
 }
 
 pub(crate) fn discard(view: &mut View<'_>, at: &Position, note: Note, layout: Layout, now_ms: u64) {
     if !layout.extents.is_empty() {
-        view.put(at.garbage(note), &Discard { since_ms: now_ms, layout, info: None });
+        view.put(at.garbage(note), &Discard { since_ms: now_ms, layout, ..Discard::default() });
     }
 }
 

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::engine::{Answer, Fault, Query, Span, Transaction};
 use crate::keys::{self, Space};
 use crate::moves::log;
+use crate::records::{self, Guard};
 use crate::routes::{Place, Range};
 use crate::view::{Snapshot, View};
 use crate::{Catalog, Error, Result};
@@ -63,6 +64,7 @@ impl Patience {
 }
 
 /// Part of a run of positions.
+#[derive(Default)]
 pub(crate) struct Scan {
     /// Positions and values.
     pub(crate) rows: Vec<(Bytes, Bytes)>,
@@ -70,6 +72,8 @@ pub(crate) struct Scan {
     pub(crate) next: Option<Vec<u8>>,
     /// The bucket that was asked about is closed in this range.
     pub(crate) closed: bool,
+    /// The range's, as of the rows.
+    pub(crate) guard: Guard,
 }
 
 /// The positions to scan.
@@ -235,7 +239,9 @@ impl Catalog {
             Some((last, _)) if rows.len() >= limit => Some(keys::just_after(last)),
             _ => cut(&range),
         };
-        Ok(Scan { rows, next, closed: bucket_id.is_some() && answer.values[0].is_some() })
+        let guard = answer.values.last().and_then(Option::as_deref).map(records::decode);
+        let closed = bucket_id.is_some() && answer.values[0].is_some();
+        Ok(Scan { rows, next, closed, guard: guard.transpose()?.unwrap_or_default() })
     }
 
     async fn locate(&self, place: Place<'_>, patience: &mut Patience) -> Result<Arc<Range>> {

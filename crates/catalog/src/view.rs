@@ -53,7 +53,7 @@ impl<'a> View<'a> {
         value
     }
 
-    pub(crate) fn put(&mut self, key: Bytes, record: &impl Message) {
+    pub(crate) fn put(&mut self, key: Bytes, record: &(impl Message + 'static)) {
         self.changed.insert(key, Some(records::encode(record)));
     }
 

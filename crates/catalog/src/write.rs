@@ -1,7 +1,7 @@
 //! Puts, copies and deletes, as a gateway drives them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keelhaul_model::checksum::BodySum;
@@ -112,6 +112,7 @@ impl Catalog {
             began: Instant::now(),
             read_ahead: Mutex::default(),
             in_doubt: AtomicBool::default(),
+            result: OnceLock::new(),
         })))
     }
 
@@ -127,7 +128,7 @@ impl Catalog {
         let request = request_digest(&[b"delete", &condition.unwrap_or_default().encode_to_vec()]);
         let change = Arc::new(Change::Delete);
         loop {
-            let known = self.resolve(bucket, patience).await?;
+            let known = self.resolve(bucket, patience).await.map_err(|e| patience.blame(e))?;
             let intent = Arc::new(Intent {
                 position: self.position(known.id, name, patience).await?,
                 bucket_id: known.id,
@@ -175,6 +176,8 @@ struct Attempt {
     read_ahead: Mutex<Option<Snapshot>>,
     /// An earlier call to commit may yet take effect.
     in_doubt: AtomicBool,
+    /// The key's, if a step has seen it. A slow replay can outlast the receipt.
+    result: OnceLock<Receipt>,
 }
 
 impl Write {
@@ -223,6 +226,11 @@ impl Write {
     /// Throws away what earlier attempts achieved, so that this one can make checkpoints of its own.
     pub async fn start_over(&self) -> Result<()> {
         self.step(|view| rules::start_over(view, &self.0.intent, now_ms())).await.map(drop)
+    }
+
+    /// Keeps the key from expiring, for a slow upload that has nothing to make a checkpoint of.
+    pub async fn reserve(&self) -> Result<()> {
+        self.step(|view| rules::reserve(view, &self.0.intent, now_ms())).await.map(drop)
     }
 
     /// Makes a prefix durable. False means that another attempt holds the key's checkpoint, or
@@ -326,7 +334,7 @@ impl Write {
                     }
                     tokio::time::sleep(SUCCESSOR_POLL).await;
                 }
-                Err(error) => break Err(error),
+                Err(error) => break self.0.result.get().copied().ok_or(error),
             }
         };
         self.0.in_doubt.store(patience.in_doubt, Ordering::Relaxed);
@@ -341,7 +349,11 @@ impl Write {
         let Attempt { catalog, bucket, intent, .. } = &*self.0;
         let patience = &mut catalog.patience();
         loop {
+            if let Some(&receipt) = self.0.result.get() {
+                return Ok(Verdict::Decided(receipt));
+            }
             match catalog.transact(self.place(), patience, &rule).await? {
+                Verdict::Decided(receipt) => _ = self.0.result.set(receipt),
                 Verdict::Closed => catalog.settle(bucket, &intent.position, patience).await?,
                 verdict => return Ok(verdict),
             }

@@ -20,7 +20,8 @@ impl Key {
     /// A key of the application's choice, from 1 to 128 bytes long.
     ///
     /// The cluster remembers it for its retention time (a day, by default) after the write. Sent
-    /// later than that, it counts as new. One from [`Client::new_key`] is refused instead.
+    /// later than that, it counts as new. One from [`Client::new_key`] is refused instead, and
+    /// much sooner: after the cluster's retry window, which is 15 minutes by default.
     ///
     /// [`Client::new_key`]: crate::Client::new_key
     pub fn new(id: impl Into<Bytes>) -> Self {

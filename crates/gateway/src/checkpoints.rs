@@ -31,6 +31,8 @@ pub(crate) struct Checkpoints<'a> {
     wanted: u64,
     /// The catalog has been asked whether this write is already decided.
     looked_up: bool,
+    /// When to reserve the key, if there is no checkpoint by then to keep it from expiring.
+    reserve_at: Option<Instant>,
     /// Only a prefix whose size is a multiple of this is recorded.
     alignment: u64,
 }
@@ -39,7 +41,8 @@ impl<'a> Checkpoints<'a> {
     pub(crate) fn new(call: Call<'a>, write: &'a Write) -> Self {
         // A client's body cannot go on after a short block.
         let alignment = BLOCK_SIZE as u64;
-        Self { call, write, latest: None, recording: None, wanted: 0, looked_up: false, alignment }
+        let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + REFRESH_EVERY));
+        Self { call, write, latest, recording, wanted: 0, looked_up: false, reserve_at, alignment }
     }
 
     /// The source of a copy has a short block wherever one of its parts ended.
@@ -68,7 +71,7 @@ impl<'a> Checkpoints<'a> {
     /// Records the next checkpoint when it is due, and tells the client. Cancel-safe. An error
     /// means that the upload cannot succeed.
     pub(crate) async fn keep(&mut self) -> Result<(), Error> {
-        let Some((latest, due)) = &mut self.latest else { return pending().await };
+        let Some((latest, due)) = &mut self.latest else { return self.reserve().await };
         let recording = match &mut self.recording {
             Some(recording) => recording,
             idle => {
@@ -102,6 +105,16 @@ impl<'a> Checkpoints<'a> {
                 *due = Instant::now() + RETRY_AFTER;
             }
         }
+        Ok(())
+    }
+
+    async fn reserve(&mut self) -> Result<(), Error> {
+        let Some(due) = self.reserve_at else { return pending().await };
+        sleep_until(due).await;
+        // If the key has been refused, the commit says so.
+        let is_passing = |error| Error::from(error).outcome() != Outcome::Failed;
+        let failed = Box::pin(self.write.reserve()).await.is_err_and(is_passing);
+        self.reserve_at = failed.then(|| Instant::now() + RETRY_AFTER);
         Ok(())
     }
 

@@ -30,8 +30,13 @@ impl<'a> Comparison<'a> {
     ) -> Result<Self, Error> {
         let mut from_ms = 0;
         for skip_from_ms in AGES_MS.map(|age| crate::now_ms().saturating_sub(age)) {
-            let older =
-                Status { digests: true, groups: vec![group], skip_from_ms, skip_to_ms: u64::MAX };
+            let older = Status {
+                digests: true,
+                groups: vec![group],
+                skip_from_ms,
+                skip_to_ms: u64::MAX,
+                ..Status::default()
+            };
             let digest = async |&node: &u32| {
                 Ok::<_, Error>((node, digest_of(&fleet.status(node, older.clone()).await?, group)))
             };

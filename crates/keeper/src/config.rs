@@ -34,8 +34,13 @@ pub struct Config {
     /// those of `keelhaul cp` do, goes by `abandon_after` instead. Default: 7 days.
     #[serde(default = "seconds::<604_800>")]
     pub multipart_expiry: Time,
-    /// How long an idempotency key is remembered. It is also the longest that one attempt of an
-    /// upload may take. Default: 24 hours.
+    /// How long a write with a key that a library made can be retried, if `retention` is no less.
+    /// An upload that is under way keeps its key alive. The catalog holds a record for each
+    /// overwrite and delete of this time, and no gateway's clock may be so far behind. Default: 15 minutes.
+    #[serde(default = "seconds::<900>")]
+    pub retry_window: Time,
+    /// How long a key that an application chose is remembered. It is also the longest that one
+    /// attempt of an upload may take. Default: 24 hours.
     #[serde(default = "seconds::<86_400>")]
     pub retention: Time,
     /// The most that repairs and moves write to any one storage node. Clients' traffic on that

@@ -1,9 +1,12 @@
 //! The keeper's requests to storage nodes.
 
+use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Inventory, InventoryPage, Layout,
@@ -15,37 +18,86 @@ use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
 use keelhaul_replicas::{Lane, Replicas};
+use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 /// A node answers these from memory, so one that takes longer is as good as down.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How much of that a squad's deputy gets, before the others are asked one by one.
+const DEPUTY_TIMEOUT: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A fetch queues behind others on a disk that clients are using too.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// It also shares the repair rate with other groups' fetches, and may be left a quarter of it.
 const FETCH_SLOWDOWN: f64 = 64.0;
 
+/// Even a quiet link costs something. This keeps those that each pass of the collector uses.
+const LINK_IDLE: Duration = Duration::from_secs(20);
+
 /// Well above a full page of an inventory, with the longest names.
 const MAX_RESULT_BYTES: usize = 16 << 20;
 /// So many ids fit in a request.
 const IDS_PER_REMOVE: usize = 200;
 
+type Answer = (u32, Result<NodeStatus, Error>);
+
 /// The storage nodes, by id.
 pub(crate) struct Fleet {
     replicas: Replicas,
     account: Account,
+    /// The nodes that did not answer when they were last asked for their status.
+    silent: Mutex<HashSet<u32>>,
 }
 
 impl Fleet {
     pub(crate) fn new(node: &Node, maps: watch::Receiver<Arc<ClusterMap>>) -> Self {
         let (tls, budget) = (node.client_tls(), node.budget());
-        let replicas = Replicas::new(tls, budget.clone(), maps, Default::default());
-        Self { replicas, account: budget.account("keeper") }
+        let config = keelhaul_replicas::Config { link_idle: LINK_IDLE, ..Default::default() };
+        let replicas = Replicas::new(tls, budget.clone(), maps, config);
+        Self { replicas, account: budget.account("keeper"), silent: Mutex::default() }
     }
 
     pub(crate) async fn status(&self, node: u32, status: Status) -> Result<NodeStatus, Error> {
         self.ask(node, Operation::Status(status), STATUS_TIMEOUT).await
+    }
+
+    /// The status of each of `squad`. One of them is asked, and asks the rest.
+    ///
+    /// Whoever it leaves out is asked directly, so it can never make another node seem dead.
+    pub(crate) async fn statuses(&self, squad: &[u32], status: &Status) -> Vec<Answer> {
+        let deadline = Instant::now() + STATUS_TIMEOUT;
+        let directly = async |node| {
+            let patience = deadline.saturating_duration_since(Instant::now());
+            (node, self.ask(node, Operation::Status(status.clone()), patience).await)
+        };
+        // Waiting for a node that is likely to be silent would make the deputy late.
+        let (silent, mut neighbours): (Vec<_>, Vec<_>) =
+            squad.iter().partition(|node| self.silent.lock().contains(node));
+        let through_deputy = async {
+            let Some(deputy) = neighbours.pop() else { return Vec::new() };
+            let request = Status { neighbours: neighbours.clone(), ..status.clone() };
+            let mut asking = pin!(self.status(deputy, request));
+            let mut early = timeout(DEPUTY_TIMEOUT, &mut asking).await.ok();
+            let own = early.iter_mut().flatten().next();
+            let mut relayed = own.map(|it| std::mem::take(&mut it.neighbours)).unwrap_or_default();
+            let mut answers = Vec::new();
+            neighbours.retain(|node| {
+                relayed.remove(node).map(|status| answers.push((*node, Ok(status)))).is_none()
+            });
+            let own = async { if let Some(own) = early { own } else { asking.await } };
+            let (own, rest) = tokio::join!(own, join_all(neighbours.into_iter().map(directly)));
+            answers.into_iter().chain([(deputy, own)]).chain(rest).collect()
+        };
+        let (mut answers, rest) =
+            tokio::join!(through_deputy, join_all(silent.into_iter().map(directly)));
+        answers.extend(rest);
+        let mut silent = self.silent.lock();
+        for (node, answer) in &answers {
+            _ = if answer.is_ok() { silent.remove(node) } else { silent.insert(*node) };
+        }
+        answers
     }
 
     pub(crate) async fn inventory(
@@ -98,7 +150,7 @@ impl Fleet {
         patience: Duration,
     ) -> Result<T, Error> {
         let late = || Error::new(ErrorKind::TimedOut, format!("no answer in {patience:?}"));
-        let body = tokio::time::timeout(patience, self.exchange(node, operation)).await;
+        let body = timeout(patience, self.exchange(node, operation)).await;
         T::decode(&*body.map_err(|_| late())??)
             .map_err(|error| Error::new(ErrorKind::Internal, error.to_string()))
     }

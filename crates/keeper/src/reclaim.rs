@@ -1,14 +1,14 @@
 //! The only way in which a chunk is ever deleted.
 //!
 //! A garbage note, an old age or a missing copy makes a chunk a candidate, and no more. It is
-//! deleted when its upload has been fenced, and the references that were read after that do not
+//! deleted when its upload can commit no more, and the references that were read after that do not
 //! name it. Such a proof never expires, so it does not matter how late the deletion arrives.
 
 use std::collections::{BTreeMap, HashSet};
 
 use futures::StreamExt;
-use keelhaul_catalog::Garbage;
-use keelhaul_model::chunk::{ChunkId, Layout};
+use keelhaul_catalog::{Garbage, Pace};
+use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use parking_lot::Mutex;
 
 use crate::walk::{Copies, Key};
@@ -53,24 +53,40 @@ impl Drop for Listed<'_> {
 }
 
 impl Keeper {
-    /// Removes a garbage note, and gives those of its chunks that can go.
+    /// Removes an attempt's garbage note, and gives those of its chunks that can go.
     pub(crate) async fn condemn_note(&self, note: &Garbage) -> Result<Vec<Condemned>, Error> {
         // A manifest that cannot be read must not keep its note for ever. The sweep finds the rest.
         let chunks = self.fleet.known_chunks(&note.layout).await;
-        let mut uploads: Vec<_> = chunks.iter().map(|chunk| Key::of(chunk).upload()).collect();
-        uploads.sort_by_key(|upload| (upload.started_ms, upload.random));
-        uploads.dedup();
-        let named = self.named_by(&self.catalog.collect(note, &uploads).await?).await?;
-        let unnamed = chunks.iter().filter(|chunk| !named.contains(&Key::of(chunk)));
-        Ok(unnamed
-            .map(|it| Condemned { group: it.group, key: Key::of(it), seen_on: Vec::new() })
-            .collect())
+        let uploads = uploads_of(chunks.iter().map(Key::of));
+        Ok(unnamed(&chunks, &self.named_by(&self.catalog.collect(note, &uploads).await?).await?))
+    }
+
+    /// The same for the first few of some versions' notes, which it takes off the list. If the
+    /// catalog fails it takes them all, and they wait for the next pass.
+    pub(crate) async fn condemn_versions(
+        &self,
+        notes: &mut Vec<Garbage>,
+        pace: &mut Pace,
+    ) -> Result<Vec<Condemned>, Error> {
+        let collected = self.catalog.collect_versions(notes, pace).await;
+        let (taken, current) = collected.inspect_err(|_| notes.clear())?;
+        let mut chunks = Vec::new();
+        for note in notes.drain(..taken) {
+            chunks.extend(self.fleet.known_chunks(&note.layout).await);
+        }
+        // Versions share no chunks, so a record either is one of these or names none of theirs.
+        let outermost = |layout: &Layout| layout.extents.first()?.chunk.as_ref().map(Key::of);
+        let candidates: HashSet<_> = chunks.iter().map(Key::of).collect();
+        let is_back =
+            |layout: &Layout| outermost(layout).is_some_and(|it| candidates.contains(&it));
+        let restored: Vec<_> = current.into_iter().filter(is_back).collect();
+        Ok(unnamed(&chunks, &self.named_by(&restored).await?))
     }
 
     /// Deletes the orphans among `candidates`, and gives back the others.
     ///
     /// Fencing ends an upload. So a chunk is looked into only if its upload is fenced already, or
-    /// is said to be `abandoned`.
+    /// is said to be `abandoned` and has no checkpoint to say otherwise.
     pub(crate) async fn delete_orphans(
         &self,
         group: u32,
@@ -81,34 +97,54 @@ impl Keeper {
         if self.map().restored.is_some() {
             return candidates;
         }
-        let judge = async |copies: Copies| {
-            let verdict = self.is_orphan(&copies, abandoned(copies.key)).await;
-            (copies, verdict)
+        let spare = |error: &Error| tracing::debug!(%error, "sparing a chunk");
+        let examine = async |copies: &Copies| {
+            let (owner, key) = (copies.owner()?, copies.key);
+            let is_over = self.is_over(owner, &key.upload(), abandoned(key)).await;
+            is_over.inspect_err(spare).ok()?.then(|| ((owner.bucket_id, owner.name.clone()), key))
         };
-        let mut verdicts = futures::stream::iter(candidates).map(judge).buffered(PARALLEL_PROOFS);
-        let (mut orphans, mut others) = (Vec::new(), Vec::new());
-        while let Some((copies, verdict)) = verdicts.next().await {
-            let verdict = verdict.inspect_err(|error| tracing::debug!(%error, "sparing a chunk"));
-            if verdict.unwrap_or(false) {
-                let seen_on = copies.held.iter().map(|(node, _)| *node).collect();
-                orphans.push(Condemned { group, key: copies.key, seen_on });
-            } else {
-                others.push(copies);
-            }
+        let suspects = futures::stream::iter(&candidates).map(examine).buffered(PARALLEL_PROOFS);
+        // A proof reads all of a name's versions, so it is made once for all of its chunks.
+        let mut by_name = BTreeMap::<_, Vec<_>>::new();
+        for (name, key) in suspects.collect::<Vec<_>>().await.into_iter().flatten() {
+            by_name.entry(name).or_default().push(key);
         }
+        let prove = async |((bucket_id, name), keys)| {
+            let orphans = self.orphans_among(&Owner { bucket_id, name }, keys).await;
+            orphans.inspect_err(spare).unwrap_or_default()
+        };
+        let proofs = futures::stream::iter(by_name).map(prove).buffer_unordered(PARALLEL_PROOFS);
+        let proven: HashSet<_> = proofs.concat().await.into_iter().collect();
+
+        let (orphans, others): (Vec<_>, _) =
+            candidates.into_iter().partition(|copies| proven.contains(&copies.key));
         self.metrics.orphan_chunks.inc_by(orphans.len() as u64);
-        self.delete(orphans).await;
+        let condemn = |Copies { key, held }| Condemned {
+            group,
+            key,
+            seen_on: held.iter().map(|(node, _)| *node).collect(),
+        };
+        self.delete(orphans.into_iter().map(condemn).collect()).await;
         others
     }
 
-    async fn is_orphan(&self, copies: &Copies, abandoned: bool) -> Result<bool, Error> {
-        let Some(owner) = copies.owner() else { return Ok(false) };
-        let upload = copies.key.upload();
-        if !abandoned && !self.catalog.is_fenced(owner, &upload).await? {
-            return Ok(false);
+    async fn is_over(&self, owner: &Owner, id: &UploadId, abandoned: bool) -> Result<bool, Error> {
+        let catalog = &self.catalog;
+        Ok(abandoned && !catalog.has_checkpoint(owner, id).await?
+            || catalog.is_fenced(owner, id).await?)
+    }
+
+    async fn orphans_among(&self, owner: &Owner, mut keys: Vec<Key>) -> Result<Vec<Key>, Error> {
+        // This proves nothing, but saves making a fence for each live object that repair asks about.
+        let uploads = uploads_of(keys.iter().copied());
+        let named = self.named_by(&self.catalog.references(owner, &uploads).await?).await?;
+        keys.retain(|key| !named.contains(key));
+        if !keys.is_empty() {
+            let uploads = uploads_of(keys.iter().copied());
+            let named = self.named_by(&self.catalog.fence(owner, &uploads).await?).await?;
+            keys.retain(|key| !named.contains(key));
         }
-        let references = self.catalog.fence(owner, &[upload]).await?;
-        Ok(!self.named_by(&references).await?.contains(&copies.key))
+        Ok(keys)
     }
 
     async fn named_by(&self, layouts: &[Layout]) -> Result<HashSet<Key>, Error> {
@@ -142,4 +178,16 @@ impl Keeper {
         };
         futures::stream::iter(orders).for_each_concurrent(PARALLEL_REMOVES, remove).await;
     }
+}
+
+fn uploads_of(keys: impl Iterator<Item = Key>) -> Vec<UploadId> {
+    let mut uploads: Vec<_> = keys.map(|key| key.upload()).collect();
+    uploads.sort_by_key(|upload| (upload.started_ms, upload.random));
+    uploads.dedup();
+    uploads
+}
+
+fn unnamed(chunks: &[Chunk], named: &HashSet<Key>) -> Vec<Condemned> {
+    let unnamed = chunks.iter().filter(|chunk| !named.contains(&Key::of(chunk)));
+    unnamed.map(|it| Condemned { group: it.group, key: Key::of(it), seen_on: Vec::new() }).collect()
 }

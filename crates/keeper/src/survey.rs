@@ -10,6 +10,10 @@ use keelhaul_model::cluster::{ClusterMap, Group};
 
 use crate::fleet::Fleet;
 
+/// A request costs the keeper about 0.1 ms, so beyond this many nodes some ask for others.
+const SQUADS: usize = 16;
+const LARGEST_SQUAD: usize = 32;
+
 pub(crate) struct Survey {
     pub(crate) map: Arc<ClusterMap>,
     /// One for each storage node of the map.
@@ -30,14 +34,27 @@ pub(crate) struct Sighting {
 
 impl Survey {
     pub(crate) async fn take(fleet: &Fleet, map: Arc<ClusterMap>, request: &Status) -> Self {
-        let ask = |id| async move { (id, fleet.status(id, request.clone()).await) };
-        let statuses = join_all(map.storage_nodes.iter().map(|node| ask(node.id))).await;
-        Self { map, statuses: statuses.into_iter().collect() }
+        let nodes: Vec<_> = map.storage_nodes.iter().map(|node| node.id).collect();
+        let squads = nodes.chunks(nodes.len().div_ceil(SQUADS).clamp(1, LARGEST_SQUAD));
+        let statuses = join_all(squads.map(|squad| fleet.statuses(squad, request))).await;
+        Self { map, statuses: statuses.into_iter().flatten().collect() }
     }
 
     /// `None` if the node did not answer.
     pub(crate) fn status(&self, node: u32) -> Option<&NodeStatus> {
         self.statuses.get(&node)?.as_ref().ok()
+    }
+
+    /// Whether every node answered both, and said nothing new that placement or repair looks at.
+    pub(crate) fn repeats(&self, earlier: &Self) -> bool {
+        fn gist(it: &NodeStatus) -> impl PartialEq {
+            (it.incarnation, it.health, it.map_epoch, &it.digests)
+        }
+        self.map.epoch == earlier.map.epoch
+            && self.statuses.values().zip(earlier.statuses.values()).all(|pair| match pair {
+                (Ok(now), Ok(then)) => gist(now) == gist(then),
+                _ => false,
+            })
     }
 
     /// Whether enough disks have been replaced, since every chunk was last accounted for, to have

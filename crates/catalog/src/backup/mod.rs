@@ -117,7 +117,7 @@ impl Catalog {
         backup.rewind()?;
         let objects = self.load(Reader::start(backup)?, &routes, &loading, leap).await?;
         // The horizon refuses retries whose receipts are lost, and fences every earlier upload.
-        let guard = Guard { epoch: leap, horizon_ms, floor: leap, departure: None };
+        let guard = Guard { epoch: leap, horizon_ms, floor: leap, ..Guard::default() };
         self.set_guards(&routes, &records::encode(&guard)).await?;
 
         let publish = |view: &mut View<'_>| {

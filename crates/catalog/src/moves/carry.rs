@@ -173,7 +173,7 @@ impl Side<'_> {
     }
 
     /// Replaces the record at `key` and makes `writes`, if that record is still `old`.
-    pub(super) async fn swap<T: Message>(
+    pub(super) async fn swap<T: Message + 'static>(
         &self,
         key: &Bytes,
         old: Option<&T>,

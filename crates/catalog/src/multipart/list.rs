@@ -122,7 +122,7 @@ impl Catalog {
         let mut from = if request.after_name.is_empty() { start } else { after.max(start) };
         loop {
             if until.as_ref().is_some_and(|until| from >= *until) {
-                return Ok(Scan { rows: Vec::new(), next: None, closed: true });
+                return Ok(Scan { closed: true, ..Scan::default() });
             }
             let (until, limit) = (until.as_deref(), UPLOADS_PER_STRIPE);
             let bounds = Bounds { space: Space::Multipart, from: &from, until, limit };

@@ -21,7 +21,7 @@ pub use self::list::{Assembly, Part};
 pub use self::upkeep::Standing;
 use crate::intent::{Intent, request_digest};
 use crate::keys::{self, Note, Position};
-use crate::records::{Multipart, Receipt, StoredPart};
+use crate::records::{Multipart, Receipt, Record, StoredPart};
 use crate::routes::Place;
 use crate::rules::{self, Change};
 use crate::view::View;
@@ -150,8 +150,15 @@ fn create(
     fresh: UploadId,
 ) -> Result<Option<UploadId>> {
     let CreateMultipart { metadata, tag, for_put, .. } = request.clone();
-    if for_put && rules::has_history(view, at, key)? {
-        return Ok(None);
+    let put_receipt = if for_put { view.get::<Receipt>(&at.receipt(&key.digest))? } else { None };
+    let is_reserved = put_receipt.is_some_and(|receipt| receipt.is_reservation());
+    if for_put {
+        let has_result = put_receipt.is_some() && !is_reserved;
+        let has_checkpoint = view.has(&at.checkpoint(&key.digest));
+        let is_current = view.get::<Record>(&at.object())?.is_some_and(|it| it.key == key.digest);
+        if has_result || has_checkpoint || is_current {
+            return Ok(None);
+        }
     }
     let digest = request_digest(&[
         &metadata.clone().unwrap_or_default().encode_to_vec(),
@@ -167,7 +174,8 @@ fn create(
             Ok(()) | Err(Error::UploadNotFound) => return Ok(Some(id)),
             Err(error) => return Err(error),
         }
-    } else if key.is_behind(view.guard()?.horizon_ms) {
+    }
+    if !is_reserved && key.is_behind(view.guard()?.horizon_ms) {
         return Err(Error::KeyExpired);
     }
     // An upload that ends leaves a fence, so no id is ever open twice.
@@ -185,6 +193,10 @@ fn create(
         ..Receipt::default()
     };
     view.put(receipt_key, &receipt);
+    if for_put && key.is_dated() {
+        // The parts may take hours, and the completion still needs the key.
+        view.put(at.receipt(&key.digest), &Receipt::reservation(active_ms));
+    }
     Ok(Some(fresh))
 }
 

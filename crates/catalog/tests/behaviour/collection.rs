@@ -1,6 +1,8 @@
 //! The collector against uploads that are slow, paused or retried.
 
-use keelhaul_catalog::{Cursor, Error, Resume, Unfinished};
+use std::time::Duration;
+
+use keelhaul_catalog::{Cursor, Error, Resume, Ticks, Unfinished};
 
 use crate::harness::{Gateway, World, key, new_key, request};
 use crate::uploads::{checkpointed, resumed};
@@ -11,9 +13,13 @@ on_both_engines!(
     p1_d_an_expired_checkpoint_takes_its_holder_with_it,
     p2_f_cleaning_up_a_dead_attempt_spares_what_its_retry_inherited,
     p2_f_chunks_that_lose_are_noted,
+    p1_d_a_collected_version_needs_no_fence_to_stay_gone,
+    many_versions_are_collected_by_one_commit_and_one_read,
+    p4_d_garbage_ages_by_whole_periods_whoever_counts_them,
+    p4_d_a_lost_answers_note_spares_its_version_without_reading_the_others,
 );
 
-async fn only_checkpoint(keeper: &Gateway) -> Unfinished {
+pub(crate) async fn only_checkpoint(keeper: &Gateway) -> Unfinished {
     let mut cursor = Cursor::default();
     loop {
         let mut page = keeper.checkpoints(&cursor).await.unwrap();
@@ -74,7 +80,7 @@ async fn p1_d_an_expired_checkpoint_takes_its_holder_with_it(world: World) {
     assert_eq!(keeper.expire_checkpoint(&before_resuming).await, Ok(false));
 
     let before_heartbeat = only_checkpoint(&keeper).await;
-    tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+    tokio::time::sleep(Duration::from_millis(3)).await;
     assert_eq!(second.write.checkpoint(second.progress()).await, Ok(true));
     assert_eq!(keeper.expire_checkpoint(&before_heartbeat).await, Ok(false));
 
@@ -114,4 +120,82 @@ async fn p2_f_chunks_that_lose_are_noted(world: World) {
         (note.owner, note.layout, note.version),
         (replay.write.owner(), replay.layout, None)
     );
+}
+
+async fn p1_d_a_collected_version_needs_no_fence_to_stay_gone(world: World) {
+    let gateway = world.gateway();
+    for (name, key, refusal) in
+        [("dated", new_key(), Error::KeyExpired), ("chosen", key("k"), Error::Superseded)]
+    {
+        let first = gateway.upload(name, key, "collected").await;
+        let written = first.clone().finish().await.unwrap();
+        let second = gateway.upload(name, new_key(), "current").await;
+        second.clone().finish().await.unwrap();
+        let mut notes = gateway.notes().await;
+        notes.retain(|note| note.version.is_some());
+        assert_eq!(gateway.drop_versions(&notes).await, Ok((1, vec![second.layout])));
+
+        assert_eq!(first.clone().finish().await, Ok(written));
+        assert_eq!(gateway.purge_brief().await.fences, 0);
+        if name == "chosen" {
+            assert_eq!(first.clone().finish().await, Ok(written));
+            gateway.purge_all().await;
+        }
+        assert_eq!(first.finish().await, Err(refusal));
+        assert_eq!(gateway.version(name).await, Some(2));
+    }
+}
+
+async fn many_versions_are_collected_by_one_commit_and_one_read(world: World) {
+    let gateway = world.gateway();
+    for name in ["a", "b", "c", "d", "e", "f"].repeat(6) {
+        gateway.put(name, new_key(), "bytes").await.unwrap();
+    }
+    let (mut notes, mut calls) = (gateway.notes().await, 0);
+    gateway.tap.counts();
+    while !notes.is_empty() {
+        let (taken, _) = gateway.drop_versions(&notes).await.unwrap();
+        notes.drain(..taken);
+        calls += 1;
+    }
+    let counts = gateway.tap.counts();
+    assert_eq!((calls, counts.commits, counts.reads, counts.writes), (2, 2, 2, 30));
+    assert!(gateway.notes().await.is_empty());
+}
+
+async fn p4_d_garbage_ages_by_whole_periods_whoever_counts_them(world: World) {
+    let gateway = world.gateway();
+    let ages = async || gateway.notes().await.iter().map(|note| note.ticks).collect::<Vec<_>>();
+    let watch = async |keeper: &mut Ticks, period| gateway.tick(keeper, period).await.unwrap();
+    let [mut first, mut second, mut third] = [(); 3].map(|()| Ticks::default());
+    gateway.put("a", new_key(), "1").await.unwrap();
+    gateway.put("a", new_key(), "2").await.unwrap();
+
+    watch(&mut first, Duration::ZERO).await;
+    watch(&mut second, Duration::ZERO).await;
+    watch(&mut first, Duration::from_secs(3600)).await;
+    assert_eq!(ages().await, [0], "nobody has watched for a period");
+    watch(&mut first, Duration::ZERO).await;
+    watch(&mut second, Duration::ZERO).await;
+    assert_eq!(ages().await, [1], "two keepers saw the same period");
+
+    gateway.put("a", new_key(), "3").await.unwrap();
+    watch(&mut third, Duration::ZERO).await;
+    watch(&mut third, Duration::ZERO).await;
+    assert_eq!(ages().await, [2, 1]);
+}
+
+async fn p4_d_a_lost_answers_note_spares_its_version_without_reading_the_others(world: World) {
+    let gateway = world.gateway();
+    let first = gateway.upload("a", new_key(), "first").await;
+    gateway.tap.lose_next_answer();
+    first.clone().finish().await.unwrap();
+    for _ in 0..20 {
+        gateway.put("a", new_key(), "later").await.unwrap();
+    }
+    let note = gateway.notes().await.remove(0);
+    assert_eq!((note.version, &note.layout), (None, &first.layout));
+    gateway.tap.counts();
+    assert!(gateway.collect(&note, &[first.id]).await.unwrap().contains(&first.layout));
+    assert_eq!(gateway.tap.counts().rows, 1);
 }

@@ -23,6 +23,7 @@ macro_rules! on_both_engines {
 mod buckets;
 mod cluster_map;
 mod collection;
+mod expiry;
 mod failures;
 mod harness;
 mod lists;

@@ -20,17 +20,31 @@ on_both_engines!(
 
 type Id = [u8; 16];
 
-async fn create_as(gateway: &Gateway, name: &str, key: WriteKey, for_put: bool) -> Option<Id> {
+pub(crate) async fn try_create(
+    gateway: &Gateway,
+    name: &str,
+    key: WriteKey,
+    for_put: bool,
+) -> Result<Option<Id>, Error> {
     let (bucket, fresh) = (BUCKET.name.into(), request(name, key).upload);
     let create = CreateMultipart { bucket, name: name.into(), for_put, ..Default::default() };
-    gateway.create_multipart(BUCKET.tenant, &create, key, fresh).await.unwrap()
+    gateway.create_multipart(BUCKET.tenant, &create, key, fresh).await
+}
+
+pub(crate) async fn create_as(
+    gateway: &Gateway,
+    name: &str,
+    key: WriteKey,
+    for_put: bool,
+) -> Option<Id> {
+    try_create(gateway, name, key, for_put).await.unwrap()
 }
 
 async fn create(gateway: &Gateway) -> Id {
     create_as(gateway, "a", new_key(), false).await.unwrap()
 }
 
-fn named(id: &Id) -> MultipartName<'_> {
+pub(crate) fn named(id: &Id) -> MultipartName<'_> {
     MultipartName { bucket: BUCKET, name: "a", id }
 }
 
@@ -112,7 +126,7 @@ async fn p1_d_nothing_commits_into_an_upload_that_has_expired(world: World) {
     assert_eq!(late_completion.await, Err(Error::UploadNotFound));
     assert_eq!(keeper.version("a").await, None);
     assert_eq!(keeper.notes().await[0].layout, saved);
-    assert_eq!(keeper.references(&seen.owner).await, Ok(vec![]));
+    assert_eq!(keeper.references(&seen.owner, &[]).await, Ok(vec![]));
 }
 
 async fn p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference(world: World) {
@@ -150,7 +164,7 @@ async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out(world: 
     assert!(ended.has_ended && gateway.clear_multipart(&ended).await.unwrap());
     let notes = gateway.notes().await;
     assert_eq!(notes.into_iter().map(|note| note.layout).collect::<Vec<_>>(), [left_out]);
-    assert_eq!(gateway.references(&ended.owner).await.unwrap().len(), 1);
+    assert_eq!(gateway.references(&ended.owner, &[]).await.unwrap().len(), 1);
     assert!(standings(&gateway).await.is_empty());
 }
 

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use keelhaul_catalog::engine::{Query, Span};
-use keelhaul_catalog::{Body, Error, Refusal, Source, WriteKey, WriteRequest};
+use keelhaul_catalog::{Body, Cutoffs, Error, Purged, Refusal, Source, WriteKey, WriteRequest};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{IdempotencyKey, Metadata};
 
@@ -244,7 +244,9 @@ async fn p3_g_an_expired_key_is_refused_not_applied_again(world: World) {
     let kept = gateway.put("kept", live, "bytes").await.unwrap();
     gateway.put("a", put, "bytes").await.unwrap();
     gateway.remove("a", delete).await.unwrap();
-    assert_eq!(gateway.purge(now_ms() - 3_600_000).await.unwrap(), Default::default());
+    let an_hour_ago = now_ms() - 3_600_000;
+    let cutoffs = Cutoffs { brief_ms: an_hour_ago, lead_ms: 0, long_ms: an_hour_ago };
+    assert_eq!(gateway.purge(cutoffs).await, Ok(Purged { lasting: 1, ..Purged::default() }));
 
     // The bucket's receipt is the third.
     assert_eq!(world.gateway().purge_all().await.receipts, 3);
@@ -284,7 +286,7 @@ async fn p4_d_a_replaced_version_is_readable_until_collected(world: World) {
 
     let notes = gateway.notes().await;
     assert_eq!(notes.iter().map(|note| note.version).collect::<Vec<_>>(), [Some(1), Some(2)]);
-    assert_eq!(gateway.collect(&notes[0], &[]).await, Ok(vec![]));
+    assert_eq!(gateway.drop_versions(&notes[..1]).await, Ok((1, vec![])));
     assert_eq!(gateway.get_version(BUCKET, "a", 1).await, Err(Error::VersionGone));
     assert_eq!(gateway.get_version(BUCKET, "a", 2).await.unwrap().info.size, 6);
 }

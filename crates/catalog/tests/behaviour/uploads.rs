@@ -41,7 +41,7 @@ async fn p3_d_an_upload_goes_on_from_its_checkpoint(world: World) {
     assert_eq!(second.progress(), further.progress());
     let second = second.with("back");
     let written = second.clone().finish().await.unwrap();
-    assert_eq!(a.references(&second.write.owner()).await, Ok(vec![second.layout]));
+    assert_eq!(a.references(&second.write.owner(), &[second.id]).await, Ok(vec![second.layout]));
 
     let third = a.start(request("a", key("k"))).await.write;
     assert_eq!(third.resume().await, Ok(Resume::Committed(written)));
@@ -78,7 +78,7 @@ async fn p2_d_an_attempt_that_starts_afresh_leaves_the_checkpoint_alone(world: W
     let written = rival.clone().finish().await.unwrap();
 
     assert_eq!(gateway.notes().await[0].layout, holder.layout);
-    assert_eq!(gateway.references(&rival.write.owner()).await, Ok(vec![rival.layout]));
+    assert_eq!(gateway.references(&rival.write.owner(), &[rival.id]).await, Ok(vec![rival.layout]));
     assert_eq!(holder.with("back").finish().await, Ok(written));
 }
 

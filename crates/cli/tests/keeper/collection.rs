@@ -1,6 +1,7 @@
 //! What is no longer needed goes, and nothing else does.
 
 use std::process::Command;
+use std::time::Duration;
 
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
 use keelhaul_testkit::{Cluster, wait_until};
@@ -35,6 +36,20 @@ fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free()
     cluster.run(&["cluster", "up", dir, "--detach", "--set", "keeper.grace=1s"]);
     cluster.wait_exact();
     assert_eq!(pinned().err(), Some(ErrorKind::VersionGone));
+    cluster.verify();
+}
+
+#[test]
+fn garbage_is_collected_though_no_keeper_lasts_for_the_grace_time() {
+    let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=10s"));
+    (0..2).for_each(|_| cluster.fill("hot", 5));
+    wait_until("the old versions are gone", || {
+        let options = GetOptions { version: Some(1), ..GetOptions::default() };
+        let pinned = cluster.runtime.block_on(cluster.client.get(BUCKET, "hot/0", options));
+        std::thread::sleep(Duration::from_secs(2));
+        cluster.restart(cluster.keepers().0);
+        pinned.is_err_and(|error| error.kind() == ErrorKind::VersionGone)
+    });
     cluster.verify();
 }
 

@@ -62,3 +62,25 @@ fn it_is_not_healthy_when_the_nodes_agree_only_because_every_copy_is_gone() {
     cluster.wait_healthy();
     cluster.verify();
 }
+
+/// With this many nodes, the keeper asks every second one, and that asks the one before it.
+#[test]
+fn a_node_that_asks_for_another_neither_hides_its_death_nor_takes_it_along() {
+    let cluster = Harness::start(Cluster::builder().storage(18));
+    cluster.fill("objects", 20);
+    let down = |status: &serde_json::Value| -> Vec<String> {
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.filter(|it| it["up"] == false).map(|it| it["name"].as_str().unwrap().into()).collect()
+    };
+    let mut storage = cluster.names("storage");
+    storage.sort();
+    for node in &storage[..2] {
+        cluster.wait_healthy();
+        cluster.pause(node);
+        assert!(down(&cluster.admin_status()).contains(node));
+        cluster.wait_status("it alone is down", |status| down(status) == [node.clone()]);
+        wait_until("the map says so", || cluster.keeper_metric("storage_nodes_down") == 1.0);
+        cluster.resume(node);
+        wait_until("it is back", || cluster.keeper_metric("storage_nodes_down") == 0.0);
+    }
+}

@@ -110,7 +110,7 @@ async fn is_lost(keeper: &Keeper, owner: &Owner, chunk: Chunk) -> Result<bool, E
     if !walk.revisit(&[Copies { key, held: Vec::new() }], Detail::Brief).await?.is_empty() {
         return Ok(false);
     }
-    for layout in keeper.catalog.references(owner).await? {
+    for layout in keeper.catalog.references(owner, &[key.upload()]).await? {
         if keeper.fleet.known_chunks(&layout).await.contains(&chunk) {
             tracing::error!(owner.bucket_id, owner.name, "no copy is left of part of an object");
             return Ok(true);

@@ -1,11 +1,11 @@
 //! The jobs that work through the catalog: garbage notes, abandoned checkpoints, and old records.
 
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use keelhaul_catalog::{Garbage, Unfinished};
+use futures::channel::mpsc;
+use futures::{SinkExt, StreamExt};
+use keelhaul_catalog::{Cursor, Cutoffs, Garbage, Pace, Ticks, Unfinished};
 
 use super::lingering::Lingering;
 use super::{Job, Scan, rest_for};
@@ -13,88 +13,92 @@ use crate::reclaim::{Condemned, PARALLEL_PROOFS};
 use crate::walk::Key;
 use crate::{Error, Keeper, millis, now_ms};
 
-/// Due notes are gathered from several pages, up to this many. Their deletions go together, since
-/// each request costs a node a sync.
-const NOTES_PER_ROUND: usize = 2048;
+/// Each has one transaction under way, so clients' commits never wait behind more than that.
+const PARALLEL_RANGES: usize = 16;
 
-/// Catalog calls in flight once a note is late by a whole grace time. Until then there are fewer,
-/// so that they take less of the batches in which clients' commits wait.
-const HURRIED_PROOFS: usize = 512;
+/// Chunks are gathered up to this many before they are deleted. Each group of each node gets its
+/// own request, which costs a sync, so a large cluster needs large rounds.
+const CHUNKS_PER_GROUP: usize = 100;
+const MAX_ROUND: usize = 1 << 18;
 
-/// Deletes the chunks of replaced and deleted versions, and of attempts that lost.
-#[derive(Default)]
-pub(super) struct Collect {
-    /// Replaced versions, by a hash, since names can be long.
-    waiting: Lingering<u64>,
-    hasher: RandomState,
+/// Each tick makes every gateway try one commit again, which must have time to get through.
+const SHORTEST_TICK: Duration = Duration::from_secs(1);
+
+/// How many of the records that last a purge reads in a second, on average.
+const LASTING_ROWS_PER_SECOND: u64 = 20_000;
+
+fn tick_period(grace: Duration) -> Duration {
+    (grace / 8).max(SHORTEST_TICK)
 }
 
-impl Collect {
-    /// Only a version can have readers to wait for. The time in its note is by a gateway's clock,
-    /// and is trusted only when there are too many to count, or the disks would fill.
-    fn is_due(&mut self, note: &Garbage, grace: Duration) -> bool {
-        let Garbage { owner, since_ms, version: Some(version), .. } = note else { return true };
-        let key = self.hasher.hash_one((owner.bucket_id, &owner.name, version, since_ms));
-        match self.waiting.try_see(key) {
-            Some(waited) => waited >= grace,
-            None => lateness_ms(note, grace).is_some(),
-        }
+/// Counts the grace time. Standbys do too, so that no change of leader can hold it up.
+#[derive(Default)]
+pub(super) struct Tick(Ticks);
+
+impl Job for Tick {
+    const NAME: &str = "tick";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        let period = tick_period(keeper.config.grace.0);
+        keeper.catalog.tick(&mut self.0, period).await?;
+        Ok(period)
     }
 }
+
+/// Deletes the chunks of replaced and deleted versions, and of attempts that lost.
+pub(super) struct Collect;
 
 impl Job for Collect {
     const NAME: &str = "collect";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let (catalog, grace) = (&keeper.catalog, keeper.config.grace.0);
-        let (mut scan, mut due, mut condemned) = (Scan::start(), Vec::new(), Vec::new());
-        let mut failure = None;
-        // If the scan fails, what is condemned and not yet deleted waits for the sweep.
-        while let Some(notes) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
-            due.extend(notes.into_iter().filter(|note| self.is_due(note, grace)));
-            if scan.has_ended() || due.len() >= NOTES_PER_ROUND {
-                // The catalog works on this round while the disks work on the last.
-                let proofs = condemn(keeper, std::mem::take(&mut due), &mut failure);
-                (condemned, ()) = tokio::join!(proofs, delete(keeper, condemned));
-            }
-        }
-        self.waiting.end_pass();
-        delete(keeper, condemned).await;
-        failure.map_or(Ok(rest_for(grace)), Err)
+        let parts = futures::stream::iter(keeper.catalog.cursors().await?);
+        let round = (keeper.map().groups.len() * CHUNKS_PER_GROUP).clamp(1, MAX_ROUND);
+        // The catalog works on one round while the disks work on the last.
+        let (condemned, to_delete) = mpsc::channel(round);
+        let proofs = parts.map(move |part| condemn(keeper, part, condemned.clone()));
+        let proofs = proofs.buffer_unordered(PARALLEL_RANGES).collect::<Vec<_>>();
+        let deletions = to_delete.chunks(round).for_each(async |chunks| {
+            let count = chunks.len() as u64;
+            keeper.delete(chunks).await;
+            keeper.metrics.collected_chunks.inc_by(count);
+        });
+        let (results, ()) = tokio::join!(proofs, deletions);
+        results.into_iter().collect::<Result<(), _>>().map(|()| rest_for(keeper.config.grace.0))
     }
 }
 
-/// By the wall clocks. `None` if it is not yet due.
-fn lateness_ms(note: &Garbage, grace: Duration) -> Option<u64> {
-    let wait_ms = if note.version.is_some() { millis(grace) } else { 0 };
-    now_ms().checked_sub(note.since_ms.saturating_add(wait_ms))
-}
-
-/// A `failure` does not keep the other notes waiting.
+/// Goes through one range's notes. One that fails does not keep the others waiting.
 async fn condemn(
     keeper: &Keeper,
-    notes: Vec<Garbage>,
-    failure: &mut Option<Error>,
-) -> Vec<Condemned> {
-    let grace = keeper.config.grace.0;
-    let is_behind = notes.iter().any(|note| lateness_ms(note, grace) > Some(millis(grace)));
-    let mut proofs = futures::stream::iter(&notes)
-        .map(|note| keeper.condemn_note(note))
-        .buffer_unordered(if is_behind { HURRIED_PROOFS } else { PARALLEL_PROOFS });
-    let mut condemned = Vec::new();
-    while let Some(proof) = proofs.next().await {
-        match proof {
-            Ok(chunks) => condemned.extend(chunks),
-            Err(error) => *failure = Some(error),
+    part: Cursor,
+    mut condemned: mpsc::Sender<Condemned>,
+) -> Result<(), Error> {
+    let (catalog, grace) = (&keeper.catalog, keeper.config.grace.0);
+    // The first tick may have come just after the note was made.
+    let whole_ticks = millis(grace).div_ceil(millis(tick_period(grace)));
+    let (mut scan, mut versions, mut result) = (Scan(Some(part)), Vec::<Garbage>::new(), Ok(()));
+    let mut pace = Pace::default();
+    while let Some(notes) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
+        // Only a version can have readers to wait for.
+        let (replaced, attempts): (Vec<_>, Vec<_>) =
+            notes.into_iter().partition(|note| note.version.is_some());
+        versions.extend(replaced.into_iter().filter(|note| note.ticks > whole_ticks));
+        let attempts = futures::stream::iter(&attempts).map(|note| keeper.condemn_note(note));
+        let mut proofs: Vec<_> = attempts.buffer_unordered(PARALLEL_PROOFS).collect().await;
+        while versions.len() >= if scan.has_ended() { 1 } else { pace.rows() } {
+            proofs.push(keeper.condemn_versions(&mut versions, &mut pace).await);
+        }
+        for proof in proofs {
+            for chunk in proof.unwrap_or_else(|error| {
+                result = Err(error);
+                Vec::new()
+            }) {
+                let _ = condemned.feed(chunk).await; // The receiver outlasts us.
+            }
         }
     }
-    condemned
-}
-
-async fn delete(keeper: &Keeper, chunks: Vec<Condemned>) {
-    let count = chunks.len() as u64;
-    keeper.delete(chunks).await;
-    keeper.metrics.collected_chunks.inc_by(count);
+    result
 }
 
 /// Gives up on uploads whose checkpoints have stopped changing, which makes them garbage.
@@ -127,7 +131,7 @@ impl Job for Expire {
     }
 }
 
-/// Forgets receipts, tombstones and fences that are older than the retention.
+/// Forgets the receipts, tombstones and fences that are no longer needed.
 pub(super) struct Purge;
 
 impl Job for Purge {
@@ -135,8 +139,13 @@ impl Job for Purge {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let retention = keeper.config.retention.0;
-        let purged = keeper.catalog.purge(now_ms().saturating_sub(millis(retention))).await?;
+        let window = keeper.config.retry_window.0.min(retention);
+        let [brief_ms, long_ms] = [window, retention].map(|it| now_ms().saturating_sub(millis(it)));
+        let cutoffs = Cutoffs { brief_ms, lead_ms: millis(window), long_ms };
+        let purged = keeper.catalog.purge(cutoffs).await?;
         keeper.metrics.purged_records.inc_by(purged.receipts + purged.tombstones + purged.fences);
-        Ok(rest_for(retention))
+        // Each pass reads them all, and a record that is purged late costs only its room.
+        let slowest = Duration::from_secs(purged.lasting / LASTING_ROWS_PER_SECOND);
+        Ok(rest_for(2 * window).max(slowest.min(rest_for(retention))))
     }
 }

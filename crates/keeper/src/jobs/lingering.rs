@@ -27,17 +27,12 @@ impl<K> Default for Lingering<K> {
 impl<K: Eq + Hash> Lingering<K> {
     /// Notes that `key` is there, and says for how long every pass has found it.
     pub(super) fn see(&mut self, key: K) -> Duration {
-        self.try_see(key).unwrap_or_default()
-    }
-
-    /// Like [`see`](Self::see), but `None` if there is no room to count it.
-    pub(super) fn try_see(&mut self, key: K) -> Option<Duration> {
         if self.seen.len() >= CAPACITY && !self.seen.contains_key(&key) {
-            return None;
+            return Duration::ZERO;
         }
         let (since, in_this_pass) = self.seen.entry(key).or_insert((Instant::now(), true));
         *in_this_pass = true;
-        Some(since.elapsed())
+        since.elapsed()
     }
 
     /// Forgets whatever this pass has not seen.

@@ -40,13 +40,18 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, audit::Audit { observations: observations.clone() }),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
-        run(keeper, collect::Collect::default()),
+        run(keeper, collect::Collect),
         run(keeper, collect::Expire::default()),
         run(keeper, multipart::Multiparts::default()),
         run(keeper, collect::Purge),
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep::default()),
     );
+}
+
+/// Runs the one job that every keeper does, whether it leads or not.
+pub(crate) async fn count_grace(keeper: &Arc<Keeper>) {
+    run(keeper, collect::Tick::default()).await;
 }
 
 async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {

@@ -21,11 +21,13 @@ pub(super) struct Place {
     /// The nodes whose disks are failing, or did so for too long: which run of the process, and
     /// since when. An idle disk has nothing to fail at, so only a restart clears a node's name.
     failing: HashMap<u32, (u64, Instant)>,
+    /// The edition of the last observation, if it left nothing to wait for.
+    settled: Option<u64>,
 }
 
 impl Place {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, failing: HashMap::new() }
+        Self { observations, failing: HashMap::new(), settled: None }
     }
 
     fn update(&mut self, map: &mut ClusterMap, seen: &Observation, config: &Config) {
@@ -73,11 +75,15 @@ impl Job for Place {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let seen = self.observations.next().await;
+        if self.settled == Some(seen.edition) {
+            return Ok(Duration::ZERO);
+        }
         let update = keeper.edit_map(|map| {
             self.update(map, &seen, &keeper.config);
             Ok(())
         });
         update.await?;
+        self.settled = self.failing.is_empty().then_some(seen.edition);
         let map = keeper.map();
         let down = map.storage_nodes.iter().filter(|node| node.down).count();
         let moving = map.groups.iter().filter(|group| !group.leavers.is_empty()).count();

@@ -28,18 +28,24 @@ pub(super) struct Repair {
     running: HashMap<task::Id, u32>,
     /// Groups to leave alone, and until when.
     resting: HashMap<u32, Instant>,
+    /// The edition of the last observation, if no group needed work.
+    settled: Option<u64>,
 }
 
 impl Repair {
     pub(super) fn new(observations: Observations) -> Self {
         let (waiting, tasks, running, resting) = Default::default();
-        Self { observations, waiting, tasks, running, resting }
+        Self { observations, waiting, tasks, running, resting, settled: None }
     }
 
     /// Each observation replaces the queue, so a group that has just lost a second copy goes to
     /// the front at once.
     fn requeue(&mut self, keeper: &Keeper, seen: &Observation) {
+        if self.settled == Some(seen.edition) {
+            return;
+        }
         self.waiting = seen.survey.sightings().into_iter().filter(needs_work).collect();
+        self.settled = self.waiting.is_empty().then_some(seen.edition);
         keeper.metrics.groups_to_repair.set(self.waiting.len() as i64);
         self.resting.retain(|_, until| *until > Instant::now());
         let busy: HashSet<_> = self.resting.keys().chain(self.running.values()).collect();

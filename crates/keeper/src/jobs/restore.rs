@@ -17,8 +17,8 @@ use prost::Message;
 use super::crash_point;
 use crate::compare::Comparison;
 use crate::survey::{Sighting, ids};
-use crate::walk::Copies;
-use crate::{Error, Keeper};
+use crate::walk::{Copies, Key};
+use crate::{Error, Keeper, millis, now_ms};
 
 /// Time for the seals that are on their way to arrive.
 const SECOND_LOOK: Duration = Duration::from_millis(250);
@@ -90,7 +90,10 @@ impl Restore {
         // A lone copy may be one that the collector could not reach. To copy it would undo that
         // work, so ask. If it is not garbage, it is the most urgent.
         let (lone, rest) = short.into_iter().partition(|copies| copies.intact().count() <= 1);
-        let mut short = self.keeper.delete_orphans(self.sighting.number, lone, |_| false).await;
+        // A collected version leaves no fence, but its upload is older than the grace time.
+        let old_ms = now_ms().saturating_sub(millis(self.keeper.config.grace.0));
+        let is_old = |key: Key| key.started_ms <= old_ms;
+        let mut short = self.keeper.delete_orphans(self.sighting.number, lone, is_old).await;
         short.extend::<Vec<_>>(rest);
 
         // One member's trouble must not cut short another's copying.

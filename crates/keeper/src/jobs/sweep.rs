@@ -17,6 +17,11 @@ use crate::survey::{Sighting, Survey, ids};
 use crate::walk::{Copies, Detail, Key, Walk};
 use crate::{Error, Keeper, now_ms};
 
+/// To list a group takes three requests, which cost as much as this many chunks. In a small
+/// cluster that is too little to wait for.
+const CHUNKS_PER_GROUP: u64 = 200;
+const FREE_GROUPS: u64 = 256;
+
 #[derive(Default)]
 pub(super) struct Sweep {
     /// Uploads that have an unmarked chunk, and no checkpoint.
@@ -53,7 +58,9 @@ impl Job for Sweep {
             }
         }
         self.suspects.end_pass();
-        Ok(rest_for(keeper.config.abandon_after.0).max(rest_after_scan(chunks)))
+        let groups = sightings.iter().filter(|sighting| sighting.chunks() > 0).count() as u64;
+        let work = chunks + groups.saturating_sub(FREE_GROUPS) * CHUNKS_PER_GROUP;
+        Ok(rest_for(keeper.config.abandon_after.0).max(rest_after_scan(work)))
     }
 }
 

@@ -25,6 +25,8 @@ const UNSETTLED_MS: u64 = 2000;
 pub(super) struct Observation {
     pub(super) survey: Survey,
     pub(super) silences: HashMap<u32, Duration>,
+    /// Stays the same while surveys only repeat each other. What needed no work then needs none.
+    pub(super) edition: u64,
 }
 
 #[derive(Clone)]
@@ -66,9 +68,9 @@ impl Job for Watch {
         let (started, now_ms) = (Instant::now(), now_ms());
         let settled = Status {
             digests: true,
-            groups: Vec::new(),
             skip_from_ms: now_ms.saturating_sub(UNSETTLED_MS),
             skip_to_ms: now_ms + UNSETTLED_MS,
+            ..Status::default()
         };
         let survey = Survey::take(&keeper.fleet, keeper.map(), &settled).await;
         let step = self.last_round.elapsed().min(MAX_STEP);
@@ -78,7 +80,10 @@ impl Job for Watch {
         let silence = |node| self.silences.get(node).copied().unwrap_or_default() + step;
         self.silences = silent.map(|(node, _)| (*node, silence(node))).collect();
         let silences = self.silences.clone();
-        self.latest.send_replace(Some(Arc::new(Observation { survey, silences })));
+        let last = self.latest.borrow().clone();
+        let edition =
+            last.map_or(0, |last| last.edition + u64::from(!survey.repeats(&last.survey)));
+        self.latest.send_replace(Some(Arc::new(Observation { survey, silences, edition })));
         Ok(PERIOD.saturating_sub(started.elapsed()))
     }
 }

@@ -3,6 +3,7 @@
 mod fetch;
 mod keeper;
 mod metrics;
+mod neighbours;
 mod pace;
 mod threads;
 mod transfer;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{LinkHello, Request};
+use keelhaul_model::chunk::{LinkHello, Request, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
@@ -70,6 +71,7 @@ pub(crate) struct StorageService {
     dialer: Dialer,
     fetches: Semaphore,
     pace: Pace,
+    neighbours: neighbours::Links,
     metrics: Metrics,
 }
 
@@ -83,6 +85,7 @@ impl StorageService {
             store,
             incarnation: rand::random(),
             map: Mutex::default(),
+            neighbours: neighbours::Links::default(),
             dialer: node.dialer(link_config()),
             fetches: Semaphore::new(fetch::CONCURRENT_BLOCKS),
             pace: Pace::default(),
@@ -109,6 +112,11 @@ impl StorageService {
             }
             // Boxed, so that appends and reads do not carry these larger futures.
             operation if caller.role == Role::Keeper => {
+                Box::pin(self.upkeep(operation, stream)).await
+            }
+            Operation::Status(Status { ref neighbours, .. })
+                if caller.role == Role::Storage && neighbours.is_empty() =>
+            {
                 Box::pin(self.upkeep(operation, stream)).await
             }
             _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),

@@ -14,7 +14,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Abandon, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Health, Inventory, InventoryPage,
-    NodeStatus, Remove,
+    NodeStatus, Remove, Status,
 };
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
@@ -132,6 +132,8 @@ async fn callers_may_do_only_what_their_role_allows() {
         let caller = site.call(role, &node).await;
         let order = Operation::DropGroup(DropGroup { group: 3, epoch: 1 });
         assert_eq!(caller.ask::<()>(order).await, Err(ErrorKind::Forbidden));
+        let relay = Operation::Status(Status { neighbours: vec![1], ..Status::default() });
+        assert_eq!(caller.ask::<()>(relay).await, Err(ErrorKind::Forbidden));
         for (request, expected) in [
             (&b"\xff\xff"[..], ErrorKind::Invalid),
             (b"", ErrorKind::Unsupported),

@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 
 use keelhaul_catalog::engine::{Cluster, Embedded, Etcd};
 use keelhaul_catalog::{
-    Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Write, WriteKey,
-    WriteRequest,
+    Body, BucketName, Catalog, Checkpoint, Cursor, Cutoffs, Error, Garbage, Options, Pace, Write,
+    WriteKey, WriteRequest,
 };
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
@@ -160,9 +160,26 @@ impl Gateway {
         notes
     }
 
+    pub(crate) async fn drop_versions(
+        &self,
+        notes: &[Garbage],
+    ) -> Result<(usize, Vec<Layout>), Error> {
+        self.collect_versions(notes, &mut Pace::default()).await
+    }
+
     /// Purges all that there is, and lets the clock pass the new horizon.
     pub(crate) async fn purge_all(&self) -> keelhaul_catalog::Purged {
-        let purged = self.purge(now_ms() + 1).await.unwrap();
+        self.purge_up_to(now_ms() + 1).await
+    }
+
+    /// The same, for only what is brief.
+    pub(crate) async fn purge_brief(&self) -> keelhaul_catalog::Purged {
+        self.purge_up_to(0).await
+    }
+
+    async fn purge_up_to(&self, long_ms: u64) -> keelhaul_catalog::Purged {
+        let purged =
+            self.purge(Cutoffs { brief_ms: now_ms() + 1, lead_ms: 0, long_ms }).await.unwrap();
         tokio::time::sleep(Duration::from_millis(3)).await;
         purged
     }
