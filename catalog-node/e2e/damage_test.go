@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 )
 
 const database = "data/member/snap/db"
@@ -271,5 +272,16 @@ func TestP4f_AFlippedBitInARevisionBringsBackNoOlderValue(t *testing.T) {
 	defer cancel()
 	if found, err := victim.kv.Range(ctx, &pb.RangeRequest{Key: []byte("hot")}); err == nil && string(found.Kvs[0].Value) != "newer" {
 		t.Fatalf("it gave the %s value", found.Kvs[0].Value)
+	}
+
+	// It starts again by itself, and bbolt then panics over the two equal keys.
+	crashing := victim.process
+	defer time.AfterFunc(patience, func() { _ = crashing.Process.Kill() }).Stop()
+	_ = crashing.Wait()
+	victim.process = nil
+	s.start(victim)
+	victim.awaitRefill()
+	if found := must(victim.kv.Range(context.Background(), &pb.RangeRequest{Key: []byte("hot")}, grpc.WaitForReady(true))); string(found.Kvs[0].Value) != "newer" {
+		t.Fatalf("it was refilled with the %s value", found.Kvs[0].Value)
 	}
 }
