@@ -9,7 +9,7 @@ use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
 use keelhaul_model::cluster::{ClusterMap, RangeMove};
 use keelhaul_model::object::List;
 
-use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request};
+use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request, rows};
 use crate::uploads::{checkpointed, resumed};
 
 /// Enough that some are on each side of every boundary here.
@@ -49,8 +49,7 @@ async fn stored(world: &World, space: u8) -> [usize; 2] {
     let (cluster, mut counts) = (world.cluster(Default::default()), [0; 2]);
     for (shard, count) in world.map().shards.iter().zip(&mut counts) {
         let span = Span { start: vec![space].into(), end: vec![space + 1].into(), limit: 1 << 20 };
-        let query = Query { keys: Vec::new(), span: Some(span) };
-        *count = cluster.shard(shard).read(query).await.unwrap().rows.len();
+        *count = rows(&*cluster.shard(shard), span).await.len();
     }
     counts
 }

@@ -2,12 +2,12 @@
 
 use futures::future::join_all;
 use keelhaul_catalog::Error;
-use keelhaul_catalog::engine::{Checked, Engine, Query, Span, Transaction};
+use keelhaul_catalog::engine::{Checked, Engine, Span, Transaction};
 use keelhaul_model::object::Written;
 use keelhaul_model::object::condition::Test;
 use tokio::task::JoinHandle;
 
-use crate::harness::{Gateway, Pause, Upload, World, key, new_key};
+use crate::harness::{Gateway, Pause, Upload, World, key, new_key, rows};
 
 on_both_engines!(
     a_writer_that_is_stuck_is_committed_by_another,
@@ -127,8 +127,8 @@ async fn a_long_queue_does_not_hide_that_an_offer_was_taken(world: World) {
     let cluster = world.cluster(Default::default());
     for shard in &world.map().shards {
         let engine = Checked(cluster.shard(shard));
-        let span = Some(Span { start: "q".into(), end: "r".into(), limit: 1 });
-        let rows = engine.read(Query { keys: Vec::new(), span }).await.unwrap().rows;
+        let span = Span { start: "q".into(), end: "r".into(), limit: 1 };
+        let rows = rows(&engine, span).await;
         if let Some((own, _)) = rows.first() {
             // The format byte alone is an offer of nothing.
             let other = |n| ([&own[..], &[n]].concat().into(), Some(vec![1].into()));

@@ -1,12 +1,12 @@
 //! Versions, conditions and replays.
 
 use futures::future::join_all;
-use keelhaul_catalog::engine::{Query, Span};
+use keelhaul_catalog::engine::Span;
 use keelhaul_catalog::{Body, Cutoffs, Error, Purged, Refusal, Source, WriteKey, WriteRequest};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{IdempotencyKey, Metadata};
 
-use crate::harness::{BUCKET, Counts, World, key, new_key, now_ms, request};
+use crate::harness::{BUCKET, Counts, World, key, new_key, now_ms, request, rows};
 
 on_both_engines!(
     an_object_reads_back_as_it_was_committed,
@@ -72,8 +72,8 @@ async fn a_small_objects_record_is_small(world: World) {
     world.gateway().put(name, new_key(), &"x".repeat(4096)).await.unwrap();
     let (cluster, mut sizes) = (world.cluster(Default::default()), Vec::new());
     for engine in [cluster.root(), cluster.shard(&world.map().shards[1])] {
-        let span = Some(Span { start: "o".into(), end: "p".into(), limit: 1 });
-        let rows = engine.read(Query { keys: vec![], span }).await.unwrap().rows;
+        let span = Span { start: "o".into(), end: "p".into(), limit: 1 };
+        let rows = rows(&*engine, span).await;
         sizes.extend(rows.iter().map(|(key, value)| (key.len() - name.len(), value.len())));
     }
     assert!(sizes[0].0 + sizes[0].1 <= 120, "{sizes:?}");

@@ -6,9 +6,10 @@ mod tap;
 
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use keelhaul_catalog::engine::{Cluster, Embedded, Etcd};
+use bytes::Bytes;
+use keelhaul_catalog::engine::{Cluster, Embedded, Engine, Etcd, Query, Span};
 use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Cutoffs, Error, Garbage, Options, Pace, Write,
     WriteKey, WriteRequest,
@@ -211,6 +212,17 @@ impl Upload {
 
     pub(crate) async fn finish(self) -> Result<Written, Error> {
         self.write.commit(Body { sum: self.sum, layout: self.layout, ..Body::default() }).await
+    }
+}
+
+/// What a shard stores. An engine makes one attempt, which a busy machine can spoil.
+pub(crate) async fn rows(engine: &dyn Engine, span: Span) -> Vec<(Bytes, Bytes)> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        match engine.read(Query { keys: Vec::new(), span: Some(span.clone()) }).await {
+            Ok(answer) => return answer.rows,
+            Err(fault) => assert!(Instant::now() < deadline, "{fault}"),
+        }
     }
 }
 
