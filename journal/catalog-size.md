@@ -80,3 +80,17 @@ At the farm's rate with its times shortened (`grace` 8 s, `retry_window` 20 s), 
 
 The rest of the puts were to new names. The keeper took a quarter of a core. Upkeep is not free: the members took 6.7 cores against 5.8 without it, and the puts' p99
 was 130 ms against 31. With these times the guard changes fifteen times as often as by default, and the hottest name has 700 puts a second.
+
+With the default times, at 1,000 puts a second on 20,000 names and one shard, for 32 minutes:
+
+| Minute | 5 | 10 | 15 | 20 | 24 | 27 | 31 | 32 |
+|---|---|---|---|---|---|---|---|---|
+| Keys, in millions | 0.46 | 0.73 | 1.16 | 1.28 | 1.51 | 1.18 | 1.41 | 1.18 |
+
+It stopped growing, where the old design would have held about 3.8 million, but that is only three whole purges. The machine's load average was 70 to 230, and the load twice stalled for
+minutes and then caught up. **The farm's rate has not been run with the default times.**
+
+## Can the tests fail?
+
+We removed eight safeguards at once, and each broke the test that is meant for it but one: leaving a reservation behind at the commit. It needs a record that is replaced after the
+horizon has passed it, and now has a test of its own.

@@ -12,6 +12,7 @@ on_both_engines!(
     p3_g_a_dated_keys_result_goes_early_and_an_applications_stays,
     p3_g_a_slow_upload_outlives_the_horizon_and_takes_effect_once,
     p3_g_a_key_outlives_its_checkpoint,
+    p3_g_a_reservation_does_not_outlive_its_keys_commit,
     p3_g_a_put_in_parts_keeps_its_key_until_it_has_a_result,
     p3_c_a_slow_replay_gets_the_result_that_it_once_saw,
     overwrites_deletes_and_replays_leave_nothing_that_lasts,
@@ -123,4 +124,16 @@ async fn a_keeper_whose_clock_is_fast_expires_no_fresh_key(world: World) {
     let cutoffs = Cutoffs { brief_ms: u64::MAX, lead_ms: 900_000, long_ms: 0 };
     assert_eq!(gateway.purge(cutoffs).await.unwrap().receipts, 0);
     under_way.finish().await.unwrap();
+}
+
+/// A record that is replaced behind the horizon leaves no receipt to take a reservation's place.
+async fn p3_g_a_reservation_does_not_outlive_its_keys_commit(world: World) {
+    let (gateway, key) = (world.gateway(), new_key());
+    let slow = gateway.upload("a", key, "once").await;
+    slow.write.reserve().await.unwrap();
+    slow.finish().await.unwrap();
+    gateway.put_if("a", new_key(), Test::Absent(true)).await.unwrap_err();
+    gateway.purge_brief().await;
+    gateway.put("a", new_key(), "newer").await.unwrap();
+    assert_eq!(gateway.put("a", key, "once").await, Err(Error::KeyExpired));
 }
