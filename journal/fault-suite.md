@@ -101,6 +101,7 @@ These changes were made to tests after they had been written, and were reviewed 
 | `6aaaa6e`: a soak grows and shrinks the cluster by default | Harsher. A seed deals the same faults to the same nodes, and `--fixed` is the old run. But compare with earlier results only under that flag |
 | `b3f5312`: tests run side by side, with four light clusters at least | No limit changed, and the tests are under more load. This suite still runs alone |
 | `d67b9b4`: the test of a slow gateway, rewritten with the policy that it tests | The delay is the same, the upload's check is stricter, and a download that must move is new. It lost its two readers, so nothing there now checks that small reads succeed while the place moves |
+| `7401cd6`: the catalog's tests try a read of a shard's raw rows again, for up to a minute | As strict. It is how the tests look, not what they test: an engine promises one attempt, and its callers retry too. Only a failure is tried again, never an answer |
 
 The suite also never printed why calls had failed, because it read a map as a list. And its disks live on its heap, which grew to 25 GiB in
 twenty minutes with about 4 GiB on them. We blamed the C library's arenas, and moved to jemalloc. That gives memory back, but the peak was still 20 to 23 GiB, so it is
