@@ -88,7 +88,7 @@ With the default times, at 1,000 puts a second on 20,000 names and one shard, fo
 | Keys, in millions | 0.46 | 0.73 | 1.16 | 1.28 | 1.51 | 1.18 | 1.41 | 1.18 |
 
 It stopped growing, where the old design would have held about 3.8 million, but that is only three whole purges. The machine's load average was 70 to 230, and the load twice stalled for
-minutes and then caught up. **The farm's rate has not been run with the default times.**
+minutes and then caught up; over 6,000 of its 2 million puts timed out, we presume in those stalls. **The farm's rate has not been run with the default times.**
 
 ## Can the tests fail?
 
