@@ -75,7 +75,6 @@ impl<'a> Download<'a> {
         let (replicas, is_small) = (&call.gateway.replicas, end - start <= SMALL_BYTES);
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         call.activity.located(account);
-        call.activity.is_bulk.store(!is_small, std::sync::atomic::Ordering::Relaxed);
         let reader = Reader::new(replicas, layout, start..end, account, call.id).await?;
         let first = reader.position();
         let head = GetStart {

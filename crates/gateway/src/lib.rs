@@ -10,7 +10,6 @@
 mod access;
 mod admin;
 mod body;
-mod bulk;
 mod checkpoints;
 mod config;
 mod copy;
@@ -77,10 +76,8 @@ pub async fn run(
 
     let budget = node.budget().clone();
     let access = Access::new(verifier, &maps.borrow(), &budget);
-    let bulk_threads = bulk::BulkThreads::start().map_err(|_| Error::Config("no threads"))?;
-    let bulk = bulk_threads.handle().clone();
-    let links = keelhaul_replicas::Config { bulk_threads: Some(bulk.clone()), ..config.replicas() };
-    let replicas = Replicas::new(node.client_tls(), budget.clone(), maps.clone(), links);
+    let replicas =
+        Replicas::new(node.client_tls(), budget.clone(), maps.clone(), config.replicas());
     let metrics = Metrics::default();
     node.register(|registry| {
         metrics.register(registry);
@@ -92,7 +89,7 @@ pub async fn run(
     let dealt = u64::from(rand::random::<u32>()).into();
     let observer = Observer::new(config.stall_after.0);
     let gateway =
-        Arc::new(Gateway { node, observer, access, catalog, maps, replicas, metrics, dealt, bulk });
+        Arc::new(Gateway { node, observer, access, catalog, maps, replicas, metrics, dealt });
     let gauges = Gauges(Arc::downgrade(&gateway));
     gateway.node.register(|registry| registry.register_collector(Box::new(gauges)));
 

@@ -28,8 +28,6 @@ const END_MARK_LINGER: Duration = Duration::from_millis(10);
 pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
     if put.size.is_some_and(|size| size <= SMALL_BYTES) {
         call.stream.expect_small_body();
-    } else {
-        call.activity.is_bulk.store(true, std::sync::atomic::Ordering::Relaxed);
     }
     let id = new_upload_id();
     let write = Box::pin(begin(call, &put, id)).await?;

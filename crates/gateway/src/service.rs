@@ -42,7 +42,6 @@ pub(crate) struct Gateway {
     pub(crate) replicas: Replicas,
     pub(crate) metrics: Metrics,
     pub(crate) observer: Observer,
-    pub(crate) bulk: tokio::runtime::Handle,
     /// How far round the list of gateways this one has dealt.
     pub(crate) dealt: AtomicU64,
 }
@@ -84,19 +83,6 @@ impl Service for Gateway {
         let (id, operation) = decode(request);
         let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
         stream.set_label(activity.clone());
-        let work = self.clone().answer(session, stream, activity.clone(), (id, operation)).boxed();
-        crate::bulk::move_when(work, || activity.is_bulk.load(Ordering::Relaxed), &self.bulk).await;
-    }
-}
-
-impl Gateway {
-    async fn answer(
-        self: Arc<Self>,
-        session: Arc<Session>,
-        stream: Stream,
-        activity: Arc<Activity>,
-        (id, operation): (u64, Result<Operation, Error>),
-    ) {
         let kind = activity.kind();
         let call =
             Call { gateway: &self, session: &session, stream: &stream, activity: &activity, id };

@@ -77,8 +77,6 @@ pub struct Config {
     pub max_chunk_age: Duration,
     /// A link that has not been used for this long is closed.
     pub link_idle: Duration,
-    /// Where bulk links run, if not with the rest.
-    pub bulk_threads: Option<tokio::runtime::Handle>,
 }
 
 impl Default for Config {
@@ -87,7 +85,6 @@ impl Default for Config {
             replica_lag: Duration::from_millis(500),
             max_chunk_age: Duration::from_secs(60),
             link_idle: Duration::from_secs(60),
-            bulk_threads: None,
         }
     }
 }
@@ -119,9 +116,7 @@ impl Replicas {
     ) -> Self {
         let room = Room::new(&budget);
         let dialer = Dialer { tls, budget, config: link::mux_config() };
-        let here = tokio::runtime::Handle::current();
-        let threads = [here.clone(), config.bulk_threads.clone().unwrap_or(here)];
-        let linker = Arc::new(Linker { dialer, room, threads, close_after: config.link_idle });
+        let linker = Arc::new(Linker { dialer, room, close_after: config.link_idle });
         let topology = Topology::new(maps.borrow().clone(), None, &linker);
         Self(Arc::new(Shared {
             config,

@@ -67,8 +67,6 @@ pub(crate) fn mux_config() -> keelhaul_mux::Config {
 pub(crate) struct Linker {
     pub(crate) dialer: Dialer,
     pub(crate) room: Room,
-    /// For each lane.
-    pub(crate) threads: [tokio::runtime::Handle; 2],
     /// A link that has not been used for this long is closed.
     pub(crate) close_after: Duration,
 }
@@ -144,7 +142,7 @@ impl Link {
             self.state.send_if_modified(|state| {
                 if matches!(state, State::Idle) {
                     *state = State::Dialling;
-                    self.linker.threads[self.lane as usize].spawn(self.clone().maintain());
+                    tokio::spawn(self.clone().maintain());
                 }
                 false
             });

@@ -22,7 +22,6 @@ pub(crate) struct Activity {
     pub(super) object: String,
     pub(crate) started: Instant,
     pub(crate) waits: Waits,
-    pub(crate) is_bulk: std::sync::atomic::AtomicBool,
     /// A download's, from when the catalog has said where its bytes are.
     account: OnceLock<Account>,
     moved_bytes: AtomicU64,
@@ -46,7 +45,6 @@ impl Activity {
             },
             started: Instant::now(),
             waits: Waits::default(),
-            is_bulk: false.into(),
             account: OnceLock::new(),
             moved_bytes: AtomicU64::new(0),
             first_moved_us: AtomicU64::new(0),
