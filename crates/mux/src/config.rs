@@ -14,7 +14,7 @@ pub struct Config {
     /// arrive in one round trip. Credit costs budget, but no real memory until it is spent.
     pub first_window: u32,
     /// The most that a window grows to. Only a long round trip takes it this far: on a local
-    /// network it stops at about 2 MiB, beyond which a stream is no faster.
+    /// network it stops at 2 MiB, or 4 for a download, beyond which a stream is no faster.
     pub max_window: u32,
     /// The most that a server's opening allowance grows to, on a connection that keeps using it.
     pub opening_allowance: u32,

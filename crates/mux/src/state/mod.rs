@@ -289,11 +289,12 @@ impl State {
         }
     }
 
-    /// A window of 2 MiB hides the delays within two machines. The rest is for the distance
-    /// between them, at 400 MB/s.
+    /// A window of 2 MiB hides the delays within two machines. A download's must cover the read
+    /// from storage as well. The rest is for the distance between them, at 400 MB/s.
     fn bounds(&self) -> Bounds {
         let millis = self.liveness.round_trip.map_or(0, |time| time.as_millis().min(1000) as u32);
-        let largest = (128 + 24 * millis).min(self.config.max_window).max(1);
+        let local = if self.is_client() { 256 } else { 128 };
+        let largest = (local + 24 * millis).min(self.config.max_window).max(1);
         Bounds { first: self.config.first_window.clamp(1, largest), largest }
     }
 
