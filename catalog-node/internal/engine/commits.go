@@ -27,13 +27,18 @@ var batchKey = []byte("\x00keelhaul batch")
 const batchIDBytes = 8
 
 // Commit puts the batch in one entry of the log, and says which commits applied.
-// All checks are judged before any write, so no commit may use a key that an
-// earlier one writes. After an error, the outcome is unknown.
-func (e *Engine) Commit(commits []Commit) ([]bool, error) { return e.rounds.run(commits, e.propose) }
+// No commit may use a key that an earlier one writes, as etcd's own transactions
+// judge all checks before any write. After an error, the outcome is unknown.
+func (e *Engine) Commit(commits []Commit) ([]bool, error) {
+	return e.rounds.run(commits, e.peers.ReadBatches(), e.propose)
+}
 
-func (e *Engine) propose(commits []Commit) ([]bool, error) {
+func (e *Engine) propose(commits []Commit, hasRivals bool) ([]bool, error) {
 	defer e.proposals.since(time.Now())
 	if !e.peers.ReadBatches() {
+		if hasRivals {
+			return nil, errors.New("a member can no longer judge commits in order")
+		}
 		return e.proposeNested(commits)
 	}
 	id, judged := rand.Uint64(), make(chan []bool, 1)
@@ -62,8 +67,13 @@ func (w *checkedWrite) applyBatch(value []byte) {
 		return
 	}
 	verdicts := make([]bool, len(commits))
+	written := map[string][]byte{}
 	for i, commit := range commits {
-		verdicts[i] = w.holds(commit.Checks)
+		if verdicts[i] = w.holds(commit.Checks, written); verdicts[i] {
+			for _, write := range commit.Writes {
+				written[string(write.Key)] = write.Value
+			}
+		}
 	}
 	for i, commit := range commits {
 		if !verdicts[i] {
@@ -83,11 +93,15 @@ func (w *checkedWrite) applyBatch(value []byte) {
 	}
 }
 
-func (w *checkedWrite) holds(checks []Entry) bool {
+// holds judges by what earlier commits of the entry have written, or else by the rows.
+func (w *checkedWrite) holds(checks []Entry, written map[string][]byte) bool {
 	for _, check := range checks {
-		value, err := w.store.get(w, check.Key)
-		if err != nil {
-			w.store.damaged(err)
+		value, isWritten := written[string(check.Key)]
+		if !isWritten {
+			var err error
+			if value, err = w.store.get(w, check.Key); err != nil {
+				w.store.damaged(err)
+			}
 		}
 		if !sameValue(value, check.Value) {
 			return false

@@ -31,13 +31,15 @@ func newStore(t *testing.T) *checkedStore {
 	return store
 }
 
-func (s *checkedStore) commit(commit Commit) bool {
+func (s *checkedStore) commit(commit Commit) bool { return s.commitAll([]Commit{commit})[0] }
+
+func (s *checkedStore) commitAll(commits []Commit) []bool {
 	judged := make(chan []bool, 1)
 	s.proposed.Store(uint64(0), judged)
 	write := s.Write(traceutil.TODO())
-	write.Put(batchKey, batch.AppendCommits(make([]byte, batchIDBytes), []Commit{commit}), lease.NoLease)
+	write.Put(batchKey, batch.AppendCommits(make([]byte, batchIDBytes), commits), lease.NoLease)
 	write.End()
-	return (<-judged)[0]
+	return <-judged
 }
 
 func (s *checkedStore) look(queries ...batch.Query) []byte {

@@ -24,6 +24,8 @@ type round struct {
 	commits           []Commit
 	operations, bytes int
 	written           map[string]bool
+	// hasRivals is set once a commit uses a key that an earlier one writes.
+	hasRivals bool
 
 	done     chan struct{}
 	verdicts []bool
@@ -31,12 +33,15 @@ type round struct {
 }
 
 // run returns the batch's part of what propose returns for its round.
-func (rs *rounds) run(batch []Commit, propose func([]Commit) ([]bool, error)) ([]bool, error) {
-	r, at := rs.join(batch)
+//
+// Rivals share a round only if commits are judged in order. Otherwise gateways that
+// race for a name need a round each, and all other commits queue behind those.
+func (rs *rounds) run(batch []Commit, inOrder bool, propose func([]Commit, bool) ([]bool, error)) ([]bool, error) {
+	r, at := rs.join(batch, inOrder)
 	if at == 0 {
 		rs.turn.Lock()
 		rs.seal(r)
-		r.verdicts, r.err = propose(r.commits)
+		r.verdicts, r.err = propose(r.commits, r.hasRivals)
 		rs.turn.Unlock()
 		close(r.done)
 	}
@@ -48,16 +53,17 @@ func (rs *rounds) run(batch []Commit, propose func([]Commit) ([]bool, error)) ([
 }
 
 // join returns the batch's round, and its place there. The first must propose it.
-func (rs *rounds) join(batch []Commit) (r *round, at int) {
+func (rs *rounds) join(batch []Commit, inOrder bool) (r *round, at int) {
 	operations, bytes := sizeOf(batch)
 	rs.mutex.Lock()
 	defer rs.mutex.Unlock()
 	r = rs.open
 	if r == nil || r.operations+operations > fullRoundOperations || r.bytes+bytes > fullRoundBytes ||
-		slices.ContainsFunc(batch, r.writesKeyOf) {
+		!inOrder && slices.ContainsFunc(batch, r.writesKeyOf) {
 		r = &round{written: map[string]bool{}, done: make(chan struct{})}
 		rs.open = r
 	}
+	r.hasRivals = r.hasRivals || slices.ContainsFunc(batch, r.writesKeyOf)
 	at = len(r.commits)
 	r.commits = append(r.commits, batch...)
 	r.operations, r.bytes = r.operations+operations, r.bytes+bytes

@@ -1,6 +1,9 @@
 package engine
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestABatchJoinsNoRoundThatWritesItsKeysOrHasLeft(t *testing.T) {
 	batch := func(check, write string) []Commit {
@@ -9,7 +12,7 @@ func TestABatchJoinsNoRoundThatWritesItsKeysOrHasLeft(t *testing.T) {
 	var rs rounds
 	expect := func(place int, batch []Commit, why string) *round {
 		t.Helper()
-		r, at := rs.join(batch)
+		r, at := rs.join(batch, false)
 		if at != place {
 			t.Fatalf("a batch that %s got place %d, not %d", why, at, place)
 		}
@@ -21,4 +24,23 @@ func TestABatchJoinsNoRoundThatWritesItsKeysOrHasLeft(t *testing.T) {
 	rs.seal(expect(0, batch("guard", "c"), "writes a written key"))
 	expect(0, batch("guard", "d"), "comes too late")
 	expect(0, batch("guard", string(make([]byte, fullRoundBytes))), "is too large")
+}
+
+func TestP3c_RivalsShareAnEntryAndAreJudgedInOrder(t *testing.T) {
+	change := func(from, to []byte) []Commit {
+		return []Commit{{Checks: []Entry{{Key: []byte("k"), Value: from}}, Writes: []Entry{{Key: []byte("k"), Value: to}}}}
+	}
+	a, b, c := []byte("a"), []byte("b"), []byte{}
+	var rs rounds
+	for _, rival := range [][]Commit{change(b, c), change(nil, a), change(nil, b), change(b, c), change(a, nil), change(a, b), change(nil, c)} {
+		rs.join(rival, true)
+	}
+	store := newStore(t)
+	verdicts := store.commitAll(rs.open.commits)
+	if want := []bool{false, true, false, false, true, false, true}; !slices.Equal(verdicts, want) || !rs.open.hasRivals {
+		t.Fatalf("the verdicts are %v, and should be %v", verdicts, want)
+	}
+	if !store.commit(change(c, nil)[0]) {
+		t.Fatal("the last write is not what is kept")
+	}
 }
