@@ -30,10 +30,12 @@ const MAX_OFFER_BYTES: usize = 32 << 10;
 const MAX_OFFERS: usize = 48;
 const MAX_WRITES: usize = 256;
 
-const POLL: Duration = Duration::from_millis(2);
-
-/// How long each offer's maker has to act, before the next takes it to be slow or dead.
-const TURN: Duration = Duration::from_millis(40);
+/// How long each offer's maker has to act, before the next takes it to be slow or dead. That
+/// takes it several round trips, and if turns were fixed a slow shard would have everyone step in.
+const COMMITS_IN_A_TURN: u32 = 6;
+const LEAST_TURN: Duration = Duration::from_millis(40);
+const LONGEST_TURN: Duration = Duration::from_secs(1);
+const POLLS_IN_A_TURN: u32 = 16;
 
 /// An older offer was left by a process that died, and is dropped so as to surprise nobody.
 const LIFETIME_MS: u64 = 10_000;
@@ -65,13 +67,16 @@ impl Catalog {
             view.put(key.clone(), offer);
             Ok(())
         };
+        let began = Instant::now();
         self.transact_hoping(place, patience, Some(Snapshot::new()), post).await?;
+        let turn = (COMMITS_IN_A_TURN * began.elapsed()).clamp(LEAST_TURN, LONGEST_TURN);
         // Anyone may now commit them, at any time.
         patience.in_doubt = true;
 
         let mut had_company = false;
         loop {
-            let queue = self.wait_for_turn(position, &key, &mut had_company, patience).await?;
+            let queue =
+                self.wait_for_turn(position, &key, turn, &mut had_company, patience).await?;
             let others = proposals(position, &queue)?;
             let decide = |view: &mut View<'_>| {
                 let now_ms = now_ms();
@@ -91,6 +96,7 @@ impl Catalog {
         &self,
         position: &Position,
         own: &Bytes,
+        turn: Duration,
         had_company: &mut bool,
         patience: &mut Patience,
     ) -> Result<Queue> {
@@ -109,8 +115,8 @@ impl Catalog {
                 None => return Ok(Queue::new()),
             };
             // One at a time steps in: a crowd would slow the shard, and so draw a greater crowd.
-            let turn = Instant::now() + TURN * rank as u32;
-            if self.stays_until(turn, position, &queue[0].0, patience).await? {
+            let (due, poll) = (Instant::now() + turn * rank as u32, turn / POLLS_IN_A_TURN);
+            if self.stays_until(due, poll, position, &queue[0].0, patience).await? {
                 let mut writes = 0;
                 queue.retain(|(key, offer)| {
                     writes += offer.writes.len();
@@ -125,12 +131,13 @@ impl Catalog {
     async fn stays_until(
         &self,
         time: Instant,
+        poll: Duration,
         position: &Position,
         key: &Bytes,
         patience: &mut Patience,
     ) -> Result<bool> {
         while Instant::now() < time {
-            sleep(POLL).await;
+            sleep(poll).await;
             if !self.exists(position, key, patience).await? {
                 return Ok(false);
             }
