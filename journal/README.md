@@ -55,7 +55,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
-| [The first runs on separate machines](separate-machines.md) | Three fortieths of the farm kept its promises through power cuts, and was limited by CPU. |
+| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left. Hot names hold forty gateways back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
 | [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |

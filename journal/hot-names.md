@@ -55,6 +55,7 @@ they are logged and carried by a move. Three lesser things were fixed:
 
 ## Limits
 
+- Forty real gateways on a slow network [did not keep up](separate-machines.md#hot-names-again) with the farm.
 - A process that never loses never looks at the offers, so one fast writer in a tight loop can still starve a distant one.
 - Checkpoints, multipart completions and rounds of over 32 KiB still race.
 - An offer is dropped, and not applied, after ten seconds by the taker's clock. A process whose clock is further out than that is back to racing.

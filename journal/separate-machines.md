@@ -1,37 +1,70 @@
-# The first runs on separate machines
+# Runs on separate machines
 
-[docs/scale.md](../docs/scale.md#on-separate-machines) has the figures. The plan was about 150 machines. Seven could be had, and late,
-so the farm ran at three fortieths of its size, and the catalog with one full shard in place of four.
+[docs/scale.md](../docs/scale.md#on-separate-machines) has the figures. The plan was about 150 machines. Seven could be had the first time, and sixteen the second.
 
 ## Which slice to run
 
-A smaller farm can keep each gateway's load or the number of gateways, but not both. We ran each where it fitted. Three machines took a real
-gateway's 60 connections and 660 small operations a second, with real links and power cuts. One machine took 40 gateways and 60 storage nodes
-at a tenth of the clients. Neither shows what the two do together, and nothing here measures growth.
+A smaller farm can keep each gateway's load or the number of gateways, but not both. So twelve machines ran all 40 gateways with a fiftieth of the paced bytes, and then four
+gateways with all of theirs. Neither shows what the two do together, and nothing here measures growth.
 
 The network's ceiling was measured with plain TCP in the farm's own pattern, and not link by link, because the tunnels share the cores and so
-sending slows receiving. That mattered: with the clients on the servers' machines, and a third of the traffic never leaving them, the ceiling
-was 6.6 GB/s. With all of them on a fourth machine it was 0.9.
+sending slows receiving. Our first probe gave 830 MB/s, and the cluster then moved 1,320. It had used the system's BBR, and Keelhaul asks for CUBIC; with that, and with fewer senders, it gave 1,232 to 1,372.
 
-## What the runs found
+## Which slow part costs
 
-**Forty gateways cannot race for one name.** Arithmetic on the workload showed it before any run: [hot-names.md](hot-names.md).
+On three machines, one slow link had held small operations at seconds. With a machine for each node we slowed seven parts in turn. Storage nodes and followers hardly showed: hedged
+reads and quorums already pass over them. A gateway's link cost 10 s, the leader's disk 7 s, and its link 2.6 s.
 
-**Repair could fail an upload.** When one machine of three had no power, both of the others were needed for every seal, and 38 attempts failed
-with "the chunk is being sealed already". Our reading is that the keeper had seen the chunk on one node and was copying it to the second, as the
-writer's own seal arrived there. Its digests leave out chunks by when their *upload* began, which does not hide a slow upload's newest. The
-clients tried again, so no call failed. The writer now repeats such a seal after 50 ms (07d237e). The second run had none, but it was
-shorter, and no test stages the race.
+### A gateway
+
+| Rule | Connections that had left after 3 s; never | Why not, or why |
+|---|---|---|
+| Four late *answers* in a row, five times later than other gateways'. Streams stay. (41bc1fc) | 7 of 39; 8 | A slow gateway gives few answers to judge by, and requests that stayed on it took up to 9 s. |
+| Count requests that are *still* unanswered | not built | An election stalls requests on every connection, and the whole farm would move. |
+| Three late *pings*, of 80 ms. What can be repeated moves too. (d67b9b4) | 33 of 42; 1 | On a lossy link, one ping in three is often on time. |
+| Two pings of three, of 50 ms, while most other gateways' are under 20 | 63 of 82; 2, on busier machines | Kept. |
+
+Pings say nothing of the catalog, so they cannot mistake a slow shard for a slow gateway. They also miss a gateway that is slow only towards storage. Downloads and small requests
+move, since they cost little to repeat. Uploads stay, so a false alarm loses no work. A place then stays away for 10 s, doubling, and takes up its old connection again.
+
+We suspected this rule when an overloaded run had 105 connections a gateway. With it switched off there were 90, and the same collapse. Still, it now asks that the
+others be prompt, and not merely five times as quick. Only the Rust client, and so the Python one, has it.
+
+### The leader
+
+Raft replaces a leader that is silent, and not one that is slow. A leader whose commits take over 10 ms now asks both followers for their sync times and their round trip to each other, and
+hands over if one would be three times as fast, four times in a row. The first version took the median of five syncs, and ignored a throttled disk, which
+we think lets a few through and then stalls. A mean without the longest caught it.
+
+It is not always right. Once a reconnect storm made a healthy leader hand over, and once the first try failed on the slow link, so that it took 5 s. A member yields at most once a minute.
+
+## Hot names, again
+
+[Offers](hot-names.md) had been tried with forty gateways in one process. With forty real ones, puts collapsed, and with uniform names they did not.
+
+A member joins gateways' batches into one entry of the log, but began a new entry whenever a batch used a key that the open one wrote. With Zipf names most
+batches may hold such a key, so every commit queued behind the racers. Letting rivals share an entry took 2,400 puts a second, on two overloaded machines, from 80% delivered and a p50 of 717 ms
+to 97% and 223 ms. That version nested each rival in the failure branch of the one before. Members now judge an entry's commits in order, which is simpler.
+
+An offer's turn was also a fixed 40 ms, which is less than a round takes on a slow network. It is now six of the maker's own commits. At the farm's 7,200 puts a second:
+
+| Single runs | Puts delivered |
+|---|---|
+| Nested rivals, and turns that follow the shard | 48% |
+| Judged in order, with the cheaper member of [catalog-speed.md](catalog-speed.md), and fixed turns | 76% |
+| The same, and turns that follow the shard | 84% |
+| The same, on uniform names | 100% |
+
+The gain from the turns is within what runs differ by, and on the two machines they gained nothing. **The problem is not solved.** A hot put still takes a commit, a wait, a scan, reads and a second commit. Sending it to one
+gateway for each name, which we rejected before, looks better now.
+
+## Repair could fail an upload
+
+A writer's seal is refused if repair is copying the same chunk to that node. Trying three times, 50 ms apart, was not enough: with one disk throttled, 110 attempts failed, and their clients
+sent them again. The writer now waits up to 5 s. The next such run had none, but no test stages the race.
 
 ## Wrong guesses
 
-- We expected the network or the disks to be the limit. It was CPU, at a third of the network's ceiling, with the tunnel taking a seventh of each machine.
-- We expected a full shard to show in the p99, through Go's collector walking a heap of 3 GB. On the three machines it did not. On one overloaded machine, just
-  after a fill to 1.25 million and with its load average doubled, p99s were four to six times a small shard's; ten minutes later they were 1.2 to 1.4 times.
-
-## Left open
-
-- One slow, lossy link held small operations' p99 at seconds for as long as it lasted. That machine held a third of everything, and a client leaves a
-  gateway that is silent but not one that is slow. We did not find out which hop cost most.
-- Storage nodes wrote 1.8 times their payload at 313 MB/s, by the kernel's count, and more under lighter loads. Syncing small records is the suspect.
-- Receipts outgrow the objects at the farm's rate of overwrites, and collection may not keep up. Both need a run of an hour at full size.
+- We took storage nodes to write 1.8 times their payload. That was the kernel counting a whole cached folio each time it is dirtied. Disks wrote about 1.1 times at the tenth's speed.
+- We expected a low `--scale` to mean little traffic. Paced downloads fill their read-ahead at once, whatever their pace, and in a short run that is most of the bytes.
+- We expected a full shard to show in the p99, through Go's collector. With one shard it did not. With four it did, by 1.7 times, but so did the network's own round trip.
