@@ -22,7 +22,7 @@ reads and quorums already pass over them. A gateway's link cost 10 s, the leader
 | Four late *answers* in a row, five times later than other gateways'. Streams stay. (41bc1fc) | 7 of 39; 8 | A slow gateway gives few answers to judge by, and requests that stayed on it took up to 9 s. |
 | Count requests that are *still* unanswered | not built | An election stalls requests on every connection, and the whole farm would move. |
 | Three late *pings*, of 80 ms. What can be repeated moves too. (d67b9b4) | 33 of 42; 1 | On a lossy link, one ping in three is often on time. |
-| Two pings of three, of 50 ms, while most other gateways' are under 20 | 63 of 82; 2, on busier machines | Kept. |
+| Two pings of three, of 50 ms, while most other gateways' are under 20 | about four in five; 2, on busier machines | Kept. |
 
 Pings say nothing of the catalog, so they cannot mistake a slow shard for a slow gateway. They also miss a gateway that is slow only towards storage. Downloads and small requests
 move, since they cost little to repeat. Uploads stay, so a false alarm loses no work. A place then stays away for 10 s, doubling, and takes up its old connection again.
