@@ -42,6 +42,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [The gateway](gateway-speed.md) | Wake-ups cost more than TLS. Slow uploads are gathered, and work-stealing stays. |
 | [Framing TLS records](tls-records.md) | rustls shakes hands and derives keys; our own framing saves three copies of four, and a sixth of a download's CPU. |
 | [Sharing a disk](sharing-a-disk.md) | Direct writes need huge pages; repair paces itself and gives way; popular names set the put p99. |
+| [Which thread touches a byte](threads-and-caches.md) | A storage link stays on one thread. A second runtime for bulk made the gateway worse. |
 | [Storage nodes](storage-speed.md) | Direct writes beat buffered ones, and fan-out beat a chain. Bulk has its own threads. |
 | [Tuning the catalog member](catalog-node-tuning.md) | Few threads, and a tie-break that shortens elections. |
 | [Reads in one round trip](catalog-reads.md) | The leader answers, and one follower vouches for its term. |

@@ -13,7 +13,7 @@ same run can differ by a third from one minute to the next, so only large differ
 The same `bulk-get` cost 5.1 s/GB on the large machine and 2.0 on the small one, whose cores never
 went idle. In a profile of the gateway under `farm-mix`, encryption was 5%. We had planned to save two
 copies by running TLS's record layer ourselves. That would have been a security risk for a part of
-the 6% that copying took, so it was not built.
+the 6% that copying took, so it was not built. ([Later it was](tls-records.md): this was the wrong profile to judge by.)
 
 A slow upload sends a block three times a second, and each became a request to three nodes: 20,000
 appends a second. So the client library now **gathers** up to eight blocks, for up to 1.2 s, and the
