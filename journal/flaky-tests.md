@@ -15,7 +15,7 @@ before. It then passed 142 runs of 142, each well before the first scrub, so it 
 **Three fault tests missed their share of answered calls** (96.8% to 98.7%), with no violation and no failed call in the reports. The three
 separate clusters all missed in the same round, while the load average on 32 cores was about 200. A call that is still waiting 10 s after its
 round counts as unanswered, so these tests do need processor time: a run of the suite takes 1.4 cores. We changed no limit. A machine with
-fewer than eight cores now runs one such cluster at a time, and all pass on two. On a starved machine they will still fail.
+fewer than eight cores now runs one such cluster at a time, and all pass on two. We later found [a bug behind this](hot-names.md#starvation-when-commits-are-slow): with slow commits, one gateway could shut the other out of a popular name.
 
 **Go's fuzzer is given a count of runs.** We did not see it fail, but its source has a race in which its own time limit is reported as an error.
 

@@ -53,9 +53,31 @@ they are logged and carried by a move. Three lesser things were fixed:
 - A dead process's offer stayed until the name was next fought over, perhaps for ever. The purge now removes it.
 - A delete that was in doubt, and then found its bucket deleted on a later look, could say `BucketNotFound` where it owed "unknown". That was found by reading, and has no test.
 
+## Starvation, when commits are slow
+
+Fault tests kept missing their share of answered calls on starved machines, always with puts to popular names unfinished, and several times we blamed the machine. In
+`farm-full`, once the disk fell behind, a commit took 0.29 s and a small put's p99 was 3.9. A slow machine explains a slow commit, but not a multiple of thirteen.
+
+So we took the machine out of it. `tests/behaviour/popular.rs` runs the real logic on a map whose commits take a fixed time on a paused clock, and counts a put's
+wait in commits. With only two gateways the p99 was **34**. A process with writes queued reads straight after its own commit, and so wins every race; it
+never loses, so it never looks at the offers; and the maker of an offer loses to it until its queue happens to empty. The slower the commits, the more seldom that is.
+We had written this down as a limit that needed "a tight loop". It needs only a put for each commit, which at 0.3 s is three a second.
+
+| p99, in commits | 2 gateways, 300 ms | 8, 10 ms | 8, 250 ms | 40, 10 ms | 40, 50 ms |
+|---|---|---|---|---|---|
+| As it was | 34 | 5.7 | 36 | 7.2 | 9.3 |
+| Turns of three commits, in place of 40 ms | 34 | 5.7 | 43 | 7.5 | 7.9 |
+| Offer after one loss | 21 | 5.5 | 13 | 6.1 | 7.9 |
+| A queued round looks for offers | 6.2 | 5.7 | 8.1 | 6.8 | 8.7 |
+| **So does one that has lost, and turns of three commits** | 6.0 | 5.5 | 6.3 | 6.5 | 6.2 |
+| Always offer | 6.2 | 5.0 | 6.6 | 5.3 | 5.3 |
+
+(Turns have since become six commits long.) Always offering is a little better at the tail, and doubles the median of a quiet name. The look costs one read, and only where there is contention already. It also
+shows why tuning on a healthy disk [had found nothing](sharing-a-disk.md#popular-names): at 10 ms, no row differs much.
+
 ## Limits
 
-- Forty real gateways on a slow network [did not keep up](separate-machines.md#hot-names-again) with the farm.
-- A process that never loses never looks at the offers, so one fast writer in a tight loop can still starve a distant one.
+- Forty real gateways on a slow network [did not keep up](separate-machines.md#hot-names-again) with the farm, before the change above.
+- A writer whose writes never overlap and never lose does not look at the offers, so one that writes a name back to back can still hold up a distant one.
 - Checkpoints, multipart completions and rounds of over 32 KiB still race.
 - An offer is dropped, and not applied, after ten seconds by the taker's clock. A process whose clock is further out than that is back to racing.

@@ -67,7 +67,7 @@ Between gateways the race remains, and **it is most of `farm-full`'s slow puts.*
 of one round of the catalog 42, and of a whole commit 122. At 0.45 the last two were 140 and 566. A popular name can take ten rounds in all: the
 write ahead of it in its lane loses three times, makes an offer and is taken, and then it does the like. So whatever slows a round is multiplied.
 Going to offers sooner, staying with them longer, and scaling their turn to the round's time gained nothing with four gateways on a healthy
-disk (22.4 ms against 20.2), and the one comparison under overload was spoilt by the disk. **This is still open.**
+disk (22.4 ms against 20.2), and the one comparison under overload was spoilt by the disk. The cause was [found later](hot-names.md#starvation-when-commits-are-slow).
 
 ## Repair
 

@@ -50,6 +50,14 @@ pub(crate) struct Hope {
     pub(crate) as_of: Instant,
 }
 
+/// How a round came to be.
+enum Start {
+    /// The lane was free.
+    First(Option<Snapshot>),
+    /// Its writes waited for the round before.
+    Queued,
+}
+
 struct Job {
     intent: Arc<Intent>,
     change: Arc<Change>,
@@ -95,19 +103,18 @@ impl Catalog {
         let position = first.intent.position.clone();
         // Later rounds have waited already.
         let mut slack = first.slack;
-        // Later rounds read first, although they could guess as well. A process that committed
-        // without that gap would win every race for as long as it had writes waiting.
-        let mut hope = hope.map(|Hope { mut snapshot, as_of }| {
+        let mut start = Start::First(hope.map(|Hope { mut snapshot, as_of }| {
             self.0.lanes.latest.mend(&position, as_of, &mut snapshot);
             snapshot
-        });
+        }));
         let mut round = vec![first];
         while let Some(deadline) = round.iter().map(|job| job.deadline).max() {
             let mut patience = Patience::until(deadline);
             patience.slack = std::mem::take(&mut slack);
             let writes: Vec<_> =
                 round.iter().map(|job| (job.intent.clone(), job.change.clone())).collect();
-            let verdicts = self.commit_round(&position, &writes, hope.take(), &mut patience).await;
+            let start = std::mem::replace(&mut start, Start::Queued);
+            let verdicts = self.commit_round(&position, &writes, start, &mut patience).await;
             let verdicts =
                 verdicts.unwrap_or_else(|e| round.iter().map(|_| Err(e.clone())).collect());
             // Closed before anyone is answered, so that a caller's next write finds it free.
@@ -123,7 +130,7 @@ impl Catalog {
         &self,
         position: &Position,
         writes: &[Proposal],
-        hope: Option<Snapshot>,
+        start: Start,
         patience: &mut Patience,
     ) -> Result<Vec<Result<Verdict<Applied>>>> {
         let (lanes, place) = (&self.0.lanes, Place::At(position.as_bytes()));
@@ -135,12 +142,23 @@ impl Catalog {
         let with_record = |view: &mut View<'_>| -> Result<(_, Option<Bytes>)> {
             Ok((decide(view)?, view.bytes(&position.object())))
         };
-        if !lanes.is_hot(position)
-            && let Some((verdicts, record)) =
-                self.race(place, patience, hope, RACES, with_record).await?
-        {
-            lanes.latest.note(position, record.as_deref());
-            return Ok(verdicts);
+        let (mut hope, mut is_contended) = match start {
+            Start::First(hope) => (hope, false),
+            Start::Queued => (None, true),
+        };
+        for _ in 0..RACES {
+            // A process that reads straight after its own commit wins every race. If it did not
+            // look, the offers would wait for as long as it had writes.
+            if lanes.is_hot(position) || is_contended && self.has_offers(position, patience).await?
+            {
+                break;
+            }
+            let raced = self.race(place, patience, hope.take(), 1, with_record).await?;
+            if let Some((verdicts, record)) = raced {
+                lanes.latest.note(position, record.as_deref());
+                return Ok(verdicts);
+            }
+            is_contended = true;
         }
         let Some(offer) = offers::offer(writes) else {
             return self.transact(place, patience, decide).await;

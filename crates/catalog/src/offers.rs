@@ -151,6 +151,10 @@ impl Catalog {
         Ok(read[key].is_some())
     }
 
+    pub(crate) async fn has_offers(&self, at: &Position, patience: &mut Patience) -> Result<bool> {
+        Ok(!self.offers(at, patience).await?.is_empty())
+    }
+
     async fn offers(&self, position: &Position, patience: &mut Patience) -> Result<Queue> {
         let (from, until) = (position.as_bytes(), keys::successor(position.as_bytes()));
         let bounds =

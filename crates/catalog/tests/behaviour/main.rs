@@ -30,5 +30,6 @@ mod lists;
 mod moves;
 mod multipart;
 mod offers;
+mod popular;
 mod receipts;
 mod uploads;

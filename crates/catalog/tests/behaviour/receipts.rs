@@ -100,14 +100,14 @@ async fn overwrites_that_overlap_in_one_process_lose_no_commit(world: World) {
     join_all(uploads.iter().map(|upload| upload.write.prepare())).await;
     gateway.tap.counts();
     // The first leaves the second's read out of date, and the third queues behind the second.
-    // That one must read, which gives other processes their chance.
+    // That one must read the record and look for offers, for other processes' sake.
     let mut finishing = uploads.into_iter().map(|upload| upload.finish());
     join_all(finishing.next()).await;
     let written = join_all(finishing).await;
     assert_eq!(Vec::from_iter(written.into_iter().map(|w| w.unwrap().version)), [5, 6]);
     assert_eq!(
         gateway.tap.counts(),
-        Counts { commits: 3, writes: 9, reads: 1, ..Counts::default() }
+        Counts { commits: 3, writes: 9, reads: 2, ..Counts::default() }
     );
 }
 

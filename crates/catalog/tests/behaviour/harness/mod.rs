@@ -31,7 +31,7 @@ pub(crate) struct World {
 }
 
 enum Backend {
-    Embedded { engine: Arc<Embedded>, _folder: tempfile::TempDir },
+    Embedded { engine: Arc<dyn Cluster>, _folder: Option<tempfile::TempDir> },
     Etcd(Arc<Shards>),
 }
 
@@ -39,7 +39,11 @@ impl World {
     pub(crate) async fn embedded() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let engine = Arc::new(Embedded::open(&folder.path().join("catalog")).unwrap());
-        Self::on(Backend::Embedded { engine, _folder: folder }).await
+        Self::on(Backend::Embedded { engine, _folder: Some(folder) }).await
+    }
+
+    pub(crate) async fn on_engine(engine: Arc<dyn Cluster>) -> Self {
+        Self::on(Backend::Embedded { engine, _folder: None }).await
     }
 
     /// Tests that overlap in time use the same processes.
