@@ -266,6 +266,9 @@ async fn relay(address: String) -> (String, watch::Sender<Duration>) {
 async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
     let farm = Farm::replicated(|_| {}).await;
     let master = random_bytes(9, 24 * MIB);
+    farm.put("thumb", &"x".into()).await;
+    // Its version tells its download from the thumbnail's.
+    farm.put("master", &"draft".into()).await;
     farm.put("master", &master).await;
     let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
     let delay;
@@ -275,24 +278,38 @@ async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
     });
     client.ready().await.unwrap();
     let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
+    let readers = (0..2).map(|place| client.on_connection(place)).map(async |client| {
+        loop {
+            let thumb = client.get(BUCKET, "thumb", GetOptions::default()).await.unwrap();
+            assert_eq!(thumb.bytes().await.unwrap(), "x");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
 
     let (pinned, body) = (client.on_connection(place), random_bytes(8, 2 * MIB));
     let (source, mut gate) = Gated::new(&body, false, MIB);
     let story = async {
         gate.reached().await;
         let download = pinned.get(BUCKET, "master", GetOptions::default()).await.unwrap();
+        let version = download.info().version;
         // Too short for it to seem silent.
         delay.send_replace(Duration::from_millis(200));
         eventually("the place has left", || log.gateway_at(place) == "gateway-0").await;
         assert!(download.bytes().await.unwrap() == master);
-        let finished_at = log.take_attempts().pop().unwrap().gateway;
-        assert_eq!(&*finished_at, "gateway-0");
         delay.send_replace(Duration::ZERO);
         eventually("the place is back", || log.gateway_at(place) == "gateway-1").await;
         gate.open();
+        version
     };
-    tokio::join!(pinned.put(BUCKET, "clip", source, keyed("k")), story).0.unwrap();
-    let sent: Vec<_> =
-        log.take_attempts().iter().map(|it| (it.gateway.clone(), it.bytes_sent)).collect();
+    let put = async { tokio::join!(pinned.put(BUCKET, "clip", source, keyed("k")), story) };
+    let version = tokio::select! {
+        (written, version) = put => written.map(|_| version).unwrap(),
+        _ = join_all(readers) => unreachable!("they read for ever"),
+    };
+    let (uploads, reads): (Vec<_>, Vec<_>) =
+        log.take_attempts().into_iter().partition(|it| it.key.is_some());
+    let finished = reads.iter().rfind(|it| it.version == Some(version)).unwrap();
+    assert_eq!(&*finished.gateway, "gateway-0");
+    let sent: Vec<_> = uploads.into_iter().map(|it| (it.gateway, it.bytes_sent)).collect();
     assert_eq!(sent, [("gateway-1".into(), body.len() as u64)], "the upload was disturbed");
 }
