@@ -47,6 +47,12 @@ struct Args {
     /// Workloads by name, or recorders by their full path [default: contention,mixed]
     #[arg(long, value_name = "LOAD,...", value_delimiter = ',')]
     load: Vec<String>,
+    /// How long each round of load lasts
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    round: Duration,
+    /// How many gateways the cluster begins with
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    gateways: usize,
     /// Set a config field, such as `keeper.retention=2m`; may be repeated
     #[arg(long, value_name = "ROLE.FIELD=VALUE")]
     set: Vec<String>,
@@ -61,8 +67,8 @@ fn main() -> ExitCode {
     let out = path::absolute(args.out.join(format!("seed-{seed}"))).expect("a path");
     println!("seed {seed}; records are in {}", out.display());
 
-    let mut plan = Plan { seed, out: Some(out), round: Duration::from_secs(60), ..Plan::default() };
-    let cluster = plan.cluster.catalog_shards(SHARDS);
+    let mut plan = Plan { seed, out: Some(out), round: args.round, ..Plan::default() };
+    let cluster = plan.cluster.catalog_shards(SHARDS).gateways(args.gateways);
     plan.cluster = args.set.iter().fold(cluster, |cluster, setting| cluster.set(setting));
     if !args.load.is_empty() {
         plan.loads = args.load;
