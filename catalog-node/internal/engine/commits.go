@@ -75,16 +75,20 @@ func (w *checkedWrite) applyBatch(value []byte) {
 			}
 		}
 	}
-	for i, commit := range commits {
-		if !verdicts[i] {
-			continue
-		}
+	// Each key is written once, with its last value. If one revision removed a key and
+	// put it back, etcd's compaction at that revision would keep only the removal.
+	for _, commit := range commits {
 		for _, write := range commit.Writes {
+			last, isDue := written[string(write.Key)]
+			if !isDue {
+				continue
+			}
+			delete(written, string(write.Key))
 			// etcd's index keeps the key, and must not keep the whole entry with it.
-			if key := bytes.Clone(write.Key); write.Value == nil {
+			if key := bytes.Clone(write.Key); last == nil {
 				w.DeleteRange(key, nil)
 			} else {
-				w.putRow(key, write.Value, lease.NoLease)
+				w.putRow(key, last, lease.NoLease)
 			}
 		}
 	}

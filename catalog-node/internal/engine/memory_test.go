@@ -113,3 +113,24 @@ func TestP4b_AReadOfTheRowsIsNoOlderThanOneOfMemory(t *testing.T) {
 		}
 	}
 }
+
+// etcd's own transactions never remove a key and put it back, and its compaction counts on that.
+func TestP1a_ARowThatIsRemovedAndPutBackInOneEntrySurvivesCompaction(t *testing.T) {
+	store, key := newStore(t), []byte("k")
+	write := func(value []byte) Commit { return Commit{Writes: []Entry{{Key: key, Value: value}}} }
+	store.commit(write([]byte("old")))
+	store.commitAll([]Commit{write(nil), write([]byte("new"))})
+	compacted, err := store.Compact(traceutil.TODO(), store.Rev())
+	if err != nil {
+		t.Fatal(err)
+	}
+	<-compacted
+	store.backend.ForceCommit()
+
+	rows := mvcc.New(zap.NewNop(), store.backend, &lease.FakeLessor{}, mvcc.StoreConfig{})
+	defer rows.Close()
+	found, err := rows.Range(context.Background(), key, nil, mvcc.RangeOptions{})
+	if err != nil || len(found.KVs) != 1 || !bytes.HasPrefix(found.KVs[0].Value, []byte("new")) {
+		t.Fatalf("after a restart the rows are %v (%v)", found, err)
+	}
+}
