@@ -53,6 +53,15 @@ pub(crate) struct Taken {
 /// The offers of one name, oldest first, by their keys.
 type Queue = Vec<(Bytes, Offer)>;
 
+/// What a process saw while it waited for its turn.
+enum Seen {
+    /// Its offer has gone.
+    Taken,
+    /// The one ahead of it has.
+    MovedUp,
+    Nothing,
+}
+
 impl Catalog {
     /// Gets `writes`, of which `offer` was made, committed by whichever process has the turn.
     pub(crate) async fn commit_jointly(
@@ -101,7 +110,7 @@ impl Catalog {
         patience: &mut Patience,
     ) -> Result<Queue> {
         loop {
-            let mut queue = self.offers(position, patience).await?;
+            let mut queue = self.offers(position, MAX_OFFERS, patience).await?;
             let rank = queue.iter().position(|(key, _)| key == own);
             *had_company |= rank.is_none() || queue.len() > 1;
             let rank = match rank {
@@ -116,33 +125,50 @@ impl Catalog {
             };
             // One at a time steps in: a crowd would slow the shard, and so draw a greater crowd.
             let (due, poll) = (Instant::now() + turn * rank as u32, turn / POLLS_IN_A_TURN);
-            if self.stays_until(due, poll, position, &queue[0].0, patience).await? {
-                let mut writes = 0;
-                queue.retain(|(key, offer)| {
-                    writes += offer.writes.len();
-                    writes <= MAX_WRITES || key == own
-                });
-                return Ok(queue);
+            let ahead = queue.get(rank.wrapping_sub(1)).map(|(key, _)| key);
+            let seen = match ahead {
+                Some(ahead) => self.watch(position, [own, ahead], due, poll, patience).await?,
+                None => Seen::Nothing,
+            };
+            match seen {
+                Seen::Taken => return Ok(Queue::new()),
+                Seen::MovedUp => {}
+                // Those ahead are not slow, but many.
+                Seen::Nothing
+                    if rank > 1 && !self.exists(position, &queue[0].0, patience).await? => {}
+                Seen::Nothing => {
+                    let mut writes = 0;
+                    queue.retain(|(key, offer)| {
+                        writes += offer.writes.len();
+                        writes <= MAX_WRITES || key == own
+                    });
+                    return Ok(queue);
+                }
             }
         }
     }
 
-    /// Watches one key, which costs much less than reading the whole queue again and again.
-    async fn stays_until(
+    /// Watches this process's offer and the one ahead of it. If every waiter read the whole queue
+    /// whenever it moved, a long queue would take so long over that as never to get shorter.
+    async fn watch(
         &self,
-        time: Instant,
-        poll: Duration,
         position: &Position,
-        key: &Bytes,
+        keys @ [own, ahead]: [&Bytes; 2],
+        until: Instant,
+        poll: Duration,
         patience: &mut Patience,
-    ) -> Result<bool> {
-        while Instant::now() < time {
+    ) -> Result<Seen> {
+        while Instant::now() < until {
             sleep(poll).await;
-            if !self.exists(position, key, patience).await? {
-                return Ok(false);
+            let keys = keys.map(Bytes::clone).into();
+            let (_, read) = self.snapshot(Place::At(position.as_bytes()), patience, keys).await?;
+            match (&read[own], &read[ahead]) {
+                (None, _) => return Ok(Seen::Taken),
+                (_, None) => return Ok(Seen::MovedUp),
+                _ => {}
             }
         }
-        Ok(true)
+        Ok(Seen::Nothing)
     }
 
     async fn exists(&self, at: &Position, key: &Bytes, patience: &mut Patience) -> Result<bool> {
@@ -152,13 +178,17 @@ impl Catalog {
     }
 
     pub(crate) async fn has_offers(&self, at: &Position, patience: &mut Patience) -> Result<bool> {
-        Ok(!self.offers(at, patience).await?.is_empty())
+        Ok(!self.offers(at, 1, patience).await?.is_empty())
     }
 
-    async fn offers(&self, position: &Position, patience: &mut Patience) -> Result<Queue> {
+    async fn offers(
+        &self,
+        position: &Position,
+        limit: usize,
+        patience: &mut Patience,
+    ) -> Result<Queue> {
         let (from, until) = (position.as_bytes(), keys::successor(position.as_bytes()));
-        let bounds =
-            Bounds { space: Space::Offer, from, until: until.as_deref(), limit: MAX_OFFERS };
+        let bounds = Bounds { space: Space::Offer, from, until: until.as_deref(), limit };
         let rows = self.scan(bounds, None, patience).await?.rows;
         rows.iter().map(|(at, value)| Ok((Space::Offer.key(at), records::decode(value)?))).collect()
     }
