@@ -13,6 +13,11 @@ use keelhaul_faults::{Deck, Kind, Plan, Suite};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// Pages that one thread has freed must serve the next, and go back even when their arena is idle.
+#[allow(unsafe_code, reason = "jemalloc declares this symbol weak, as a pointer to a C string")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &u8 = &b"narenas:1,background_thread:true,dirty_decay_ms:1000\0"[0];
+
 const SHARDS: usize = 2;
 const HANDS_BETWEEN_CHANGES: usize = 10;
 const HANDS_BETWEEN_MOVES: usize = 3;
