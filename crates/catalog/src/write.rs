@@ -228,6 +228,13 @@ impl Write {
         self.step(|view| rules::start_over(view, &self.0.intent, now_ms())).await.map(drop)
     }
 
+    /// How long ago a library made the key. An application's key has no age.
+    pub fn key_age(&self) -> Duration {
+        let key = self.0.intent.key;
+        let age_ms = if key.is_dated() { now_ms().saturating_sub(key.issued_ms) } else { 0 };
+        Duration::from_millis(age_ms)
+    }
+
     /// Keeps the key from expiring, for a slow upload that has nothing to make a checkpoint of.
     pub async fn reserve(&self) -> Result<()> {
         self.step(|view| rules::reserve(view, &self.0.intent, now_ms())).await.map(drop)

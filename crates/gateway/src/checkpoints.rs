@@ -20,6 +20,8 @@ use crate::service::{Call, encode};
 /// upload writes its last one again this often.
 const REFRESH_EVERY: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// An upload that ends within this time is spared a reservation, however old its key.
+const QUICK_UPLOAD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Checkpoints<'a> {
     call: Call<'a>,
@@ -41,7 +43,9 @@ impl<'a> Checkpoints<'a> {
     pub(crate) fn new(call: Call<'a>, write: &'a Write) -> Self {
         // A client's body cannot go on after a short block.
         let alignment = BLOCK_SIZE as u64;
-        let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + REFRESH_EVERY));
+        // By the key's age, or attempts that each ended within the time would never reserve it.
+        let wait = REFRESH_EVERY.saturating_sub(write.key_age()).max(QUICK_UPLOAD);
+        let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + wait));
         Self { call, write, latest, recording, wanted: 0, looked_up: false, reserve_at, alignment }
     }
 

@@ -1,15 +1,17 @@
 //! Checkpoints, and uploads that go on from them.
 
-use keelhaul_catalog::{BucketName, Checkpoint, WriteKey, WriteRequest};
+use std::time::Duration;
+
+use keelhaul_catalog::{BucketName, Checkpoint, Cutoffs, WriteKey, WriteRequest};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, UploadId};
 use keelhaul_model::object::range::{Bounded, Kind};
-use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutStart};
+use keelhaul_model::object::{CheckpointWanted, IdempotencyKey, Progress, Put, PutStart};
 use keelhaul_model::units::Time;
-use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind, now_ms};
 use prost::Message;
 
-use crate::cluster::{Cluster, Plan, TENANT};
+use crate::cluster::{Cluster, Plan, TENANT, eventually};
 use crate::peer::{BUCKET, MIB, Peer, Upload, kind, put, random_bytes, sum};
 
 async fn next_checkpoint(upload: &Upload<'_>) -> Result<BodySum, ErrorKind> {
@@ -147,4 +149,29 @@ async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
         assert!(peer.range("master", Kind::Bounded(range)).await.unwrap() == tail[part]);
     }
     assert_eq!(peer.range("master", Kind::Suffix(1)).await.unwrap(), tail[3 * MIB..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_g_a_retry_does_not_wait_a_minute_of_its_own_to_reserve_the_key() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let aged = |name, age_ms| {
+        let key = IdempotencyKey { id: random_bytes(16), issued_ms: now_ms() - age_ms };
+        Put { key: Some(key), ..put(name) }
+    };
+    let purge = async |brief_ms| {
+        cluster.catalog.purge(Cutoffs { brief_ms, lead_ms: 0, long_ms: 0 }).await.unwrap()
+    };
+    let before = purge(0).await.lasting;
+    let mut slow = peer.begin(aged("slow", 60_000)).await;
+    let reserved = eventually("the key is reserved", async || purge(0).await.lasting > before);
+    tokio::time::timeout(Duration::from_secs(30), reserved).await.unwrap();
+
+    for _ in 0..2 {
+        peer.put_as(aged("other", 0), b"x").await.unwrap();
+    }
+    purge(now_ms() + 1).await;
+    assert_eq!(peer.put_as(aged("late", 60_000), b"x").await, Err(ErrorKind::KeyExpired));
+    slow.send(b"at last").await;
+    slow.end().await.unwrap();
+    peer.expect("slow", b"at last").await;
 }
