@@ -49,14 +49,14 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |
 | [A catalog that stops growing](catalog-size.md) | A library's keys are remembered for minutes, versions need no fence, and grace is counted in the catalog. |
 | [Watching 500 nodes](keeper-squads.md) | The keeper asks sixteen of them, and they ask the rest. |
-| [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. |
+| [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. A busy winner must look for them, or slow commits starve the rest. |
 
 ## Growing, running and using it
 
 | | |
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
-| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left. Hot names hold forty gateways back. |
+| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left. Hot names held forty gateways back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
 | [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |

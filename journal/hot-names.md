@@ -75,9 +75,17 @@ We had written this down as a limit that needed "a tight loop". It needs only a 
 (Turns have since become six commits long.) Always offering is a little better at the tail, and doubles the median of a quiet name. The look costs one read, and only where there is contention already. It also
 shows why tuning on a healthy disk [had found nothing](sharing-a-disk.md#popular-names): at 10 ms, no row differs much.
 
+## Forty waiters, each reading forty offers
+
+With forty real gateways and two shards on one machine, the farm's puts still fell behind: 85% were delivered, with a median of 1.2 s. Every waiter read the whole queue
+whenever its head went. Once the queue is long its offers are large, a round takes only four of them, and each round costs forty reads of 600 KB: a queue that has grown cannot shrink.
+A waiter now watches its own offer and the one ahead, and reads the queue only when it may be first. That gave 93%, 94% and a median of 0.2 to 0.3 s, and a trace showed each
+round of the hottest name well short of its limit. What is left there is the two shards' commits, at 70 ms; [with four](../docs/scale.md#forty-gateways-on-one-machine) all puts are delivered.
+We had guessed that rounds were too small, but allowing four times as many writes in one changed nothing (94.5%).
+
 ## Limits
 
-- Forty real gateways on a slow network [did not keep up](separate-machines.md#hot-names-again) with the farm, before the change above.
+- Forty real gateways on a slow network [did not keep up](separate-machines.md#hot-names-again) with the farm, before the two changes above.
 - A writer whose writes never overlap and never lose does not look at the offers, so one that writes a name back to back can still hold up a distant one.
 - Checkpoints, multipart completions and rounds of over 32 KiB still race.
 - An offer is dropped, and not applied, after ten seconds by the taker's clock. A process whose clock is further out than that is back to racing.
