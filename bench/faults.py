@@ -159,7 +159,7 @@ def repaired_bytes(nodes: list[dict]) -> int:
 def write_probes(folder: Path) -> Path:
     text = 'name = "probes"\nseed = 1\nwarmup = "0s"\nduration = "1s"\n'
     text += "clients = 1\nconnections_per_client = 1\n"
-    for name in (f"probe-{number}" for number in range(PROBES)):
+    for name in (f"probe-{index}" for index in range(PROBES)):
         text += f'[[keys]]\nname = "{name}"\ncount = 1\nprefill = false\n'
         text += 'popularity = "uniform"\nsize = { fixed = "1KiB" }\n'
         text += f'[[class]]\nname = "{name}"\nkeys = "{name}"\nop = "put"\n'
