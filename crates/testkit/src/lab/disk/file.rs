@@ -8,8 +8,9 @@ use rand::Rng;
 
 pub(super) const PAGE: u64 = 4096;
 
-/// Shared between both views of a file, and with images, until it is written.
-type Page = Arc<[u8; PAGE as usize]>;
+/// Shared between both views of a file, and with images, until it is written. The bytes are apart
+/// from the counts, or the allocator would round each page up by a quarter.
+type Page = Arc<Vec<u8>>;
 
 #[derive(Clone, Default)]
 struct Content {
@@ -63,7 +64,8 @@ impl File {
     pub(super) fn write(&mut self, offset: u64, mut bytes: &[u8]) {
         let end = offset + bytes.len() as u64;
         for (number, part) in pieces(offset..end) {
-            let page = self.visible.pages.entry(number).or_insert_with(|| Arc::new([0; _]));
+            let page =
+                self.visible.pages.entry(number).or_insert_with(|| vec![0; PAGE as usize].into());
             let (piece, rest) = bytes.split_at(part.len());
             Arc::make_mut(page)[part].copy_from_slice(piece);
             self.dirty.insert(number);
