@@ -42,7 +42,7 @@ pub fn record(input: &[u8]) {
 }
 
 /// Whatever can be read is written again, and must then read the same.
-fn reread<T: Message + Default + PartialEq>(bytes: &[u8]) -> Option<T> {
+fn reread<T: Message + Default + PartialEq + 'static>(bytes: &[u8]) -> Option<T> {
     let record = records::decode::<T>(bytes).ok()?;
     assert!(records::decode::<T>(&records::encode(&record)).is_ok_and(|again| again == record));
     Some(record)
