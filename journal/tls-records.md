@@ -33,6 +33,17 @@ blocks are gathered into records between them. That costs 22 more bytes a block.
 
 The client's CPU for each byte fell by a quarter too. An idle connection now holds no TLS buffers at all.
 
+The transport's own benchmark, on the Xeon at `88283d1`, as the median and range of three rounds:
+
+| | GB/s | CPU at both ends, s/GB |
+|---|---|---|
+| Bare TLS, by tokio-rustls | 2.62 (1.86 to 3.13) | 0.74 (0.63 to 1.01) |
+| Keelhaul, 128 streams, in blocks | 3.70 (2.68 to 3.72) | 0.53 (0.53 to 0.68) |
+| The same, through `AsyncRead` and `AsyncWrite` | 2.71 (2.51 to 2.91) | 0.69 (0.66 to 0.73) |
+
+The last row had been 1.3 times bare TLS. A 2 KB request on a full link still has a p99 of 2.8 ms. It follows that "the limit" in [the benchmarks](../docs/benchmarks.md), which
+is built from the first row, is no longer a floor: TLS alone can be had for less.
+
 **A wrong guess:** that encrypting out of place would remove the cost of the copy. In a storage node it only moved it: copying and encrypting were
 8.8% and 7.6% before, and 1% and 15% after. The time was never the copy's. It is the wait for a page that has left the cache, and whoever touches
 the page first pays it. The gain is on the receiving side.

@@ -89,3 +89,5 @@ busy on its other cores. CPU seconds a gigabyte, both ends, as the median and ra
 Blocks cost what bare TLS does. The copying interface costs 1.3 times that, which misses the aim of
 1.2; the gateway and the storage nodes do not use it. In one run each, the 2 KB p99 was 2.9 ms against
 37, the last stream kept 98% to 103%, and memory peaked at 197 MiB of 256 and 28 of 32.
+
+With [our own framing of TLS records](tls-records.md), both ways of using a stream now cost less than bare rustls.
