@@ -25,7 +25,7 @@ use super::files::Kind;
 use super::heap::{self, SLOT_BYTES, Slot};
 use super::open::{Draft, Piece};
 use super::read::Urgency;
-use super::run::Run;
+use super::run::{RUN_BYTES, Run};
 use super::{Core, Error};
 use crate::disk::{File, Mode};
 
@@ -238,7 +238,10 @@ impl Writer {
         while let Some((mut waiting, wanted)) = appender.await_work(self.synced) {
             let most = if appender.core.company.is_present() { 1 } else { MAX_JOINED_RUNS };
             while waiting > 0 {
-                waiting -= appender.retire_runs(waiting.min(most), |runs| self.write(runs));
+                // A long write must not carry the heap further past its sync than a single run would.
+                let until_sync = (SYNC_AFTER_BYTES - self.unsynced_bytes) as usize;
+                let most = most.min(waiting).min(until_sync.div_ceil(RUN_BYTES));
+                waiting -= appender.retire_runs(most, |runs| self.write(runs));
                 if self.unsynced_bytes >= SYNC_AFTER_BYTES {
                     self.sync();
                 }

@@ -10,7 +10,7 @@ use super::heap::Slot;
 
 /// The size of a write beside small requests. Smaller ones cost more CPU and gain them nothing, and
 /// larger ones keep them waiting for longer at the device.
-const RUN_BYTES: usize = 512 << 10;
+pub(super) const RUN_BYTES: usize = 512 << 10;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
