@@ -1,6 +1,7 @@
 //! What the gateway counts. Each series is looked up once, so a request only touches atomics.
 
 use keelhaul_model::Outcome;
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::request::Operation;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -9,9 +10,6 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 
 use crate::observe::{Activity, History};
-
-/// Transfers of up to this size are the ones whose latency matters most.
-const SMALL_BYTES: u64 = 256 << 10;
 
 /// The values of the `operation` label.
 #[derive(Clone, Copy)]

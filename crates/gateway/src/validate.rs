@@ -1,18 +1,14 @@
 //! The limits on what a request may say (O-5 to O-8).
 
-use keelhaul_model::limits::{MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES, MAX_TAG_BYTES};
+use keelhaul_model::limits::{
+    MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES, MAX_TAG_BYTES, is_bucket_name,
+};
 use keelhaul_model::object::{Metadata, Tag};
 use keelhaul_model::{Error, ErrorKind};
 use prost::Message;
 
-const MAX_BUCKET_BYTES: usize = 63;
-
 pub(crate) fn bucket_name(name: &str) -> Result<(), Error> {
-    let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
-    if name.len() <= MAX_BUCKET_BYTES
-        && name.starts_with(plain)
-        && name.chars().all(|c| plain(c) || "._-".contains(c))
-    {
+    if is_bucket_name(name) {
         return Ok(());
     }
     Err(invalid("a bucket's name is 1 to 63 of a-z 0-9 . _ - and starts with a letter or digit"))

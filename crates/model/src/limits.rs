@@ -1,4 +1,14 @@
-//! The sizes that every part of the system agrees on.
+//! The sizes and names that every part of the system agrees on.
+
+/// Whether a bucket may be called `name` (O-5).
+pub fn is_bucket_name(name: &str) -> bool {
+    let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+    let is_allowed = |c| is_plain(c) || "._-".contains(c);
+    name.len() <= MAX_BUCKET_BYTES && name.starts_with(is_plain) && name.chars().all(is_allowed)
+}
+
+/// The longest bucket name.
+const MAX_BUCKET_BYTES: usize = 63;
 
 /// The longest object name, in bytes of UTF-8.
 pub const MAX_NAME_BYTES: usize = 1024;

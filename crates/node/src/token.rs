@@ -127,8 +127,7 @@ impl FromStr for Grant {
         let (names, place) = text.split_once(':').ok_or("expected VERB,...:BUCKET[/PREFIX]")?;
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
         // A URL, or `media*`, would make a token that opens nothing.
-        let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || "._-".contains(c);
-        if bucket != "*" && (bucket.is_empty() || !bucket.chars().all(is_plain)) {
+        if bucket != "*" && !keelhaul_model::limits::is_bucket_name(bucket) {
             return Err(format!("{bucket:?} is neither a bucket's name nor *"));
         }
         let mut verbs = Vec::new();

@@ -147,8 +147,6 @@ struct BucketNames;
 
 impl NameValidation for BucketNames {
     fn validate_bucket_name(&self, name: &str) -> bool {
-        let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
-        let is_allowed = |c| is_plain(c) || "._-".contains(c);
-        name.len() < 64 && name.starts_with(is_plain) && name.chars().all(is_allowed)
+        keelhaul_model::limits::is_bucket_name(name)
     }
 }

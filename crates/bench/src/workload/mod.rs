@@ -6,6 +6,7 @@ mod fields;
 use std::path::Path;
 use std::time::Duration;
 
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::units::{Rate, Size, Time};
 use serde::Deserialize;
 
@@ -16,9 +17,6 @@ use crate::Error;
 
 /// The most streams that a connection's classes may have between them.
 pub(crate) const MAX_STREAMS: u32 = 128;
-
-/// An operation that moves more than this is bulk.
-const SMALL_BYTES: f64 = 256.0 * 1024.0;
 
 /// A workload that has been parsed and checked. `docs/bench.md` describes the file.
 #[derive(Clone, Debug, Deserialize)]
@@ -196,7 +194,7 @@ impl Class {
             (op, _) if op.has_body() => object,
             _ => 0.0,
         };
-        moved > SMALL_BYTES
+        moved > SMALL_BYTES as f64
     }
 
     /// Whether the application, and not the store, decides how long an operation takes.
