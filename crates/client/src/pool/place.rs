@@ -53,17 +53,18 @@ const DEAL_PATIENCE: Duration = Duration::from_millis(500);
 const SHORT_LIVED: Duration = Duration::from_millis(500);
 
 pub(super) async fn keep_connected(pool: Arc<Pool>, index: usize) {
-    let keeper = Keeper { pool: &pool, index };
-    tokio::join!(keeper.supply(), keeper.see_off_retired());
+    let connector = Connector { pool: &pool, index };
+    tokio::join!(connector.supply(), connector.see_off_retired());
 }
 
+/// Looks after the place at `index`.
 #[derive(Clone, Copy)]
-struct Keeper<'a> {
+struct Connector<'a> {
     pool: &'a Pool,
     index: usize,
 }
 
-impl Keeper<'_> {
+impl Connector<'_> {
     async fn supply(self) {
         self.pool.directory.look_up_names().await;
         let mut next = self.connect_first().await;

@@ -12,14 +12,13 @@ use futures::future::join_all;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding, LinkHello, Read, Request};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
-use keelhaul_mux::{Account, Block, Code, Connection, Credit, Open};
-use keelhaul_node::Role;
+use keelhaul_mux::{Account, Block, Connection, Credit, Open};
 use prost::Message;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::StorageService;
 use super::pace::Terms;
+use super::{StorageService, from_peer};
 use crate::store::{self, Draft, Label, Store, Urgency, block_count};
 
 /// The most that repair can have queued ahead of a client: 2 MiB. It counts blocks and not chunks,
@@ -147,7 +146,8 @@ impl StorageService {
         wanted: Range<u32>,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
-        let link = source.link.get_or_init(|| self.dial(source.node)).await.clone()?;
+        let dial = || self.dial(source.node, LinkHello { bulk: true });
+        let link = source.link.get_or_init(dial).await.clone()?;
         let lease = account.lease(wanted.len() as u32).await;
         let (first_block, count) = (wanted.start, lease.pages());
         let read =
@@ -155,34 +155,14 @@ impl StorageService {
         let request = Request { id: 0, operation: Some(Operation::Read(read)) }.encode_to_vec();
         let open =
             Open { end: Some(Bytes::new()), credit: Credit::Exactly(lease), ..Open::new(request) };
-        let stream = link.open(open).await.map_err(from_source)?;
+        let stream = link.open(open).await.map_err(from_peer)?;
 
         // The lease has paid for every block, so holding some does not keep the rest from coming.
         let mut blocks = Vec::new();
-        while stream.recv_many(&mut blocks, count as usize).await.map_err(from_source)? > 0 {}
+        while stream.recv_many(&mut blocks, count as usize).await.map_err(from_peer)? > 0 {}
         if blocks.is_empty() || store::verify(&blocks, label.position, first_block).is_err() {
             return Err(Error::new(ErrorKind::ChunkDamaged, "a source sent bad blocks"));
         }
         Ok(blocks)
-    }
-
-    async fn dial(&self, id: u32) -> Result<Connection, Error> {
-        let map = self.map.lock().clone();
-        let Some(node) = map.storage_nodes.iter().find(|node| node.id == id) else {
-            return Err(Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map")));
-        };
-        let name = Role::Storage.node_dns_name(&node.name);
-        let hello = LinkHello { bulk: true }.encode_to_vec();
-        let dialled = self.dialer.dial(&node.address, &name, hello.into()).await;
-        Ok(dialled.map_err(from_source)?.0)
-    }
-}
-
-fn from_source(error: keelhaul_mux::Error) -> Error {
-    match error {
-        keelhaul_mux::Error::Closed { code, payload } if code != Code::OK => {
-            Error::decode(code, &payload)
-        }
-        error => Error::new(ErrorKind::Unavailable, format!("a source failed: {error}")),
     }
 }

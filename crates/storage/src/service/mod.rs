@@ -17,7 +17,7 @@ use keelhaul_model::chunk::{LinkHello, Request, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
-use keelhaul_mux::{Admitted, Block, Code, Dialer, Hello, Page, Service, Stream};
+use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, Service, Stream};
 use keelhaul_node::{Node, Peer, Role, Shutdown};
 use parking_lot::Mutex;
 use prost::Message;
@@ -95,6 +95,24 @@ impl StorageService {
     pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
         self.store.learn(&map);
         *self.map.lock() = map;
+    }
+
+    /// Dials another storage node. The future borrows nothing, so it can be a task of its own.
+    fn dial(
+        &self,
+        id: u32,
+        hello: LinkHello,
+    ) -> impl Future<Output = Result<Connection, Error>> + use<> {
+        let node = self.map.lock().storage_nodes.iter().find(|node| node.id == id).cloned();
+        let dialer = self.dialer.clone();
+        async move {
+            let unknown =
+                || Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map"));
+            let node = node.ok_or_else(unknown)?;
+            let name = Role::Storage.node_dns_name(&node.name);
+            let dialled = dialer.dial(&node.address, &name, hello.encode_to_vec().into()).await;
+            Ok(dialled.map_err(from_peer)?.0)
+        }
     }
 
     async fn perform(
@@ -175,6 +193,16 @@ impl Service for StorageService {
                 stream.finish(code, payload);
             }
         }
+    }
+}
+
+/// What went wrong on a stream to another storage node.
+fn from_peer(error: keelhaul_mux::Error) -> Error {
+    match error {
+        keelhaul_mux::Error::Closed { code, payload } if code != Code::OK => {
+            Error::decode(code, &payload)
+        }
+        error => Error::new(ErrorKind::Unavailable, format!("another node failed: {error}")),
     }
 }
 

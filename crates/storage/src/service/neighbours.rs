@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, FutureExt, Shared, join_all};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, NodeStatus, Request, Status};
 use keelhaul_mux::{Connection, Credit, Open};
-use keelhaul_node::{Role, document};
+use keelhaul_node::document;
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::timeout;
@@ -46,29 +46,23 @@ impl StorageService {
 
     async fn ask_neighbour(&self, id: u32, request: Bytes) -> Option<NodeStatus> {
         let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
-        let stream = self.link_to(id)?.await?.open(open).await.ok()?;
+        let stream = self.link_to(id).await?.open(open).await.ok()?;
         let body = document::receive(&stream, MAX_STATUS_BYTES).await.ok()?;
         stream.answer().await.ok()?;
         NodeStatus::decode(&*body).ok()
     }
 
-    fn link_to(&self, id: u32) -> Option<Link> {
+    fn link_to(&self, id: u32) -> Link {
         let mut links = self.neighbours.0.lock();
         let is_alive = |link: &&Link| {
             link.peek().is_none_or(|dialled| dialled.as_ref().is_some_and(Connection::is_usable))
         };
         if let Some(link) = links.get(&id).filter(is_alive) {
-            return Some(link.clone());
+            return link.clone();
         }
-        let node = self.map.lock().storage_nodes.iter().find(|node| node.id == id)?.clone();
-        let dialer = self.dialer.clone();
-        let dial = tokio::spawn(async move {
-            let name = Role::Storage.node_dns_name(&node.name);
-            let hello = LinkHello { bulk: false }.encode_to_vec();
-            Some(dialer.dial(&node.address, &name, hello.into()).await.ok()?.0)
-        });
-        let link = dial.map(|dialled| dialled.ok().flatten()).boxed().shared();
+        let dial = tokio::spawn(self.dial(id, LinkHello { bulk: false }));
+        let link = dial.map(|dialled| dialled.ok()?.ok()).boxed().shared();
         links.insert(id, link.clone());
-        Some(link)
+        link
     }
 }

@@ -236,7 +236,7 @@ impl Writer {
     fn run(mut self) {
         let appender = Arc::clone(&self.appender);
         while let Some((mut waiting, wanted)) = appender.await_work(self.synced) {
-            let most = if appender.core.company.is_present() { 1 } else { MAX_JOINED_RUNS };
+            let most = if appender.core.small_traffic.is_present() { 1 } else { MAX_JOINED_RUNS };
             while waiting > 0 {
                 // A long write must not carry the heap further past its sync than a single run would.
                 let until_sync = (SYNC_AFTER_BYTES - self.unsynced_bytes) as usize;

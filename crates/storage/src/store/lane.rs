@@ -139,7 +139,7 @@ impl Committer {
         let (mut records, waiters): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|commit| (commit.record, (commit.escort, commit.done))).unzip();
         if self.kind == Kind::Small {
-            self.core.company.note();
+            self.core.small_traffic.note();
         }
         let started = Instant::now();
         let outcome = segment.commit(&mut records);

@@ -18,7 +18,6 @@
 
 mod appender;
 mod chunk;
-mod company;
 mod epochs;
 mod error;
 mod files;
@@ -35,6 +34,7 @@ mod run;
 mod scrub;
 mod segment;
 mod shelf;
+mod small_traffic;
 mod space;
 mod superblock;
 #[cfg(test)]
@@ -56,7 +56,6 @@ use tokio::sync::Semaphore;
 
 use self::appender::Appender;
 pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
-use self::company::Company;
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;
@@ -69,6 +68,7 @@ pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
 use self::read::Readers;
 pub(crate) use self::read::{Buffer, Urgency};
+use self::small_traffic::SmallTraffic;
 use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
@@ -140,7 +140,7 @@ struct Core {
     /// whether they are still allowed.
     upkeep: Mutex<bool>,
     failed_at: Mutex<Option<Instant>>,
-    company: Company,
+    small_traffic: SmallTraffic,
     metrics: Metrics,
 }
 
@@ -162,7 +162,7 @@ impl Store {
             open: OpenChunks::default(),
             upkeep: Mutex::new(true),
             failed_at: Mutex::default(),
-            company: Company::default(),
+            small_traffic: SmallTraffic::default(),
             metrics: Metrics::default(),
         });
         recover::recover(&core, &files)?;
@@ -171,7 +171,7 @@ impl Store {
         let (large_lane, large_thread) = Lane::start(&core, Kind::Large)?;
         let (appender, heap_thread) = Appender::start(&core)?;
         Ok(Self {
-            readers: Readers::new(core.metrics.cache_misses.clone(), core.company.clone()),
+            readers: Readers::new(core.metrics.cache_misses.clone(), core.small_traffic.clone()),
             core,
             small_lane,
             large_lane,

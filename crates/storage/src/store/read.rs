@@ -11,10 +11,10 @@ use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
 use super::chunk::{self, Key, block_count, block_length};
-use super::company::Company;
 use super::heap;
 use super::index::Sealed;
 use super::record::{self, Head, Row};
+use super::small_traffic::SmallTraffic;
 use super::{Core, Error, Store};
 use crate::disk::Reach;
 
@@ -182,7 +182,7 @@ pub(super) struct Readers {
     /// For each [`Urgency`], the blocks that may be waiting on threads.
     queues: [Arc<Semaphore>; 3],
     cache_misses: Counter,
-    company: Company,
+    small_traffic: SmallTraffic,
 }
 
 impl Readers {
@@ -190,9 +190,9 @@ impl Readers {
     const LEAST_BLOCKS: u32 = 8;
     const MOST_BLOCKS: u32 = 64;
 
-    pub(super) fn new(cache_misses: Counter, company: Company) -> Self {
+    pub(super) fn new(cache_misses: Counter, small_traffic: SmallTraffic) -> Self {
         let queues = [256, 256, 64].map(|blocks| Arc::new(Semaphore::new(blocks)));
-        Self { queues, cache_misses, company }
+        Self { queues, cache_misses, small_traffic }
     }
 
     pub(super) async fn run<M: Send + 'static, T: Send + 'static>(
@@ -210,7 +210,7 @@ impl Readers {
             };
         }
         if urgency == Urgency::Small {
-            self.company.note();
+            self.small_traffic.note();
         }
         let queue = Arc::clone(&self.queues[urgency as usize]);
         let turn = queue.acquire_many_owned(blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS));

@@ -10,9 +10,9 @@ const MEMORY: Duration = Duration::from_secs(5);
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
-pub(super) struct Company(Arc<Mutex<Option<Instant>>>);
+pub(super) struct SmallTraffic(Arc<Mutex<Option<Instant>>>);
 
-impl Company {
+impl SmallTraffic {
     /// A small request has had to wait for the device.
     pub(super) fn note(&self) {
         *self.0.lock() = Some(Instant::now());
