@@ -81,9 +81,6 @@ impl Client {
             })
         };
         let mut operation = Operation::write(self, options.key);
-        if options.source_condition.is_some() {
-            operation.retry.distrust_failed_conditions();
-        }
         operation.call(request, Reply::SlowAnswer, |new: &Written| Some(new.version)).await
     }
 

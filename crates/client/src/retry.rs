@@ -76,24 +76,11 @@ pub(crate) struct Retry {
     garbled: u8,
     /// An attempt sent its end mark, and its outcome never came back.
     in_doubt: bool,
-    /// Whether a failed condition is always backed by a receipt. A copy's source is not.
-    conditions_have_receipts: bool,
 }
 
 impl Retry {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self {
-            limits,
-            progress_at: Instant::now(),
-            failures: 0,
-            garbled: 0,
-            in_doubt: false,
-            conditions_have_receipts: true,
-        }
-    }
-
-    pub(crate) fn distrust_failed_conditions(&mut self) {
-        self.conditions_have_receipts = false;
+        Self { limits, progress_at: Instant::now(), failures: 0, garbled: 0, in_doubt: false }
     }
 
     /// When the operation gives up, unless it makes progress first.
@@ -158,12 +145,10 @@ impl Retry {
     /// While an earlier attempt is in doubt, only an answer that comes from a receipt is
     /// definite: that attempt would meet the same receipt, however late it arrived.
     fn verdict(&self, fault: Fault) -> Error {
+        // Of all writes, only a copy can end with `NotFound`, and that is its result (O-17).
+        use ErrorKind::{ConditionFailed, KeyReused, NotFound};
         let has_receipt = matches!(fault, Fault::Answered(_))
-            && match fault.kind() {
-                ErrorKind::KeyReused => true,
-                ErrorKind::ConditionFailed => self.conditions_have_receipts,
-                _ => false,
-            };
+            && matches!(fault.kind(), KeyReused | ConditionFailed | NotFound);
         match fault {
             fault if self.in_doubt && !has_receipt => fault.into_error().in_doubt(),
             Fault::Answered(error) if error.kind == ErrorKind::OutcomeUnknown => {
@@ -197,21 +182,18 @@ mod tests {
 
     #[test]
     fn p2_e_only_a_receipt_settles_an_attempt_in_doubt() {
-        let verdict = |kind, has_source_condition| {
+        let verdict = |kind| {
             let mut retry = retry();
             retry.doubt();
-            if has_source_condition {
-                retry.distrust_failed_conditions();
-            }
             retry.after(answer(kind), &RetryBudget::new()).unwrap_err().kind()
         };
         for kind in [ErrorKind::StorageFull, ErrorKind::KeyExpired, ErrorKind::Unauthenticated] {
-            assert_eq!(verdict(kind, false), ErrorKind::OutcomeUnknown);
+            assert_eq!(verdict(kind), ErrorKind::OutcomeUnknown);
         }
-        for kind in [ErrorKind::ConditionFailed, ErrorKind::KeyReused] {
-            assert_eq!(verdict(kind, false), kind);
+        for kind in [ErrorKind::ConditionFailed, ErrorKind::KeyReused, ErrorKind::NotFound] {
+            assert_eq!(verdict(kind), kind);
         }
-        assert_eq!(verdict(ErrorKind::ConditionFailed, true), ErrorKind::OutcomeUnknown);
+        assert_eq!(verdict(ErrorKind::BucketNotFound), ErrorKind::OutcomeUnknown);
     }
 
     #[test]
