@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -138,6 +140,25 @@ func TestO14AWriteWithNoAnswerIsUnknownAndItsKeySettlesIt(t *testing.T) {
 	if again := must(s.PutBytes(t.Context(), s.bucket, "a", []byte("one"), &keelhaul.PutOptions{Key: failure.Key})); again.Version != first.Version {
 		t.Errorf("the write was applied again, as version %d", again.Version)
 	}
+}
+
+func TestP2bAFileThatGrewAfterALostAnswerIsNotReportedAsUnsaved(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	must(0, os.WriteFile(path, []byte("one"), 0o600))
+	var lost atomic.Bool
+	s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {
+		if fromClient || f.Type != frame.Close || lost.Swap(true) {
+			return true
+		}
+		must(0, os.WriteFile(path, []byte("one, two"), 0o600))
+		return false
+	}))
+	file := must(os.Open(path))
+	defer file.Close()
+	if _, err := s.Put(t.Context(), s.bucket, "a", file, nil); !errors.Is(err, keelhaul.ErrOutcomeUnknown) {
+		t.Errorf("got %v, although the first attempt was saved", err)
+	}
+	s.expect("a", []byte("one"))
 }
 
 func TestAWriteThatWasNeverSentHasFailed(t *testing.T) {

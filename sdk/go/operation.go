@@ -39,6 +39,9 @@ type operation struct {
 	failures     int         // since the last progress
 	failingSince time.Time
 	inDoubt      bool // O-14
+	// bodyMayChange is set if each attempt reads the body anew. The key's result may then be an
+	// earlier attempt's, although this one is told that the key was used for other bytes.
+	bodyMayChange bool
 }
 
 func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
@@ -120,7 +123,7 @@ func (o *operation) recover(err error) error {
 	if o.hangUp() && !code.refused() && !code.failed() {
 		o.inDoubt = true
 	}
-	if code == ErrConditionFailed || code == ErrKeyReused || (code == ErrNotFound && o.request.GetCopy() != nil) {
+	if code == ErrConditionFailed || (code == ErrKeyReused && !o.bodyMayChange) || (code == ErrNotFound && o.request.GetCopy() != nil) {
 		o.inDoubt = false // this is the key's recorded result (O-17)
 	}
 	err = interpret(err)

@@ -101,6 +101,7 @@ func (u *upload) from(body io.Reader) (ObjectInfo, error) {
 func (u *upload) run(body source) (ObjectInfo, error) {
 	// Under the caller's own key, an earlier process may have left a checkpoint.
 	u.tried = len(u.key.Id) > 0 && body.rereadable()
+	u.bodyMayChange = body.rereadable()
 	err := u.operation.run(func() error {
 		err := u.attempt(body, u.tried, false)
 		if err == errOtherBytes { // O-30
