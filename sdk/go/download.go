@@ -199,7 +199,7 @@ func (r *Reader) open() error {
 	}
 	info := infoFrom(head.Object)
 	sound := head.Start <= head.End && head.End <= uint64(info.Size) && info.Size >= 0 && head.FirstBlockOffset <= head.Start
-	if !sound || (r.started && (info.Version != r.info.Version || head.Start != r.position || head.End != r.end)) {
+	if !sound || (r.started && (!sameObject(info, r.info) || head.Start != r.position || head.End != r.end)) {
 		return fmt.Errorf("%w: it is not what was asked for", ErrCorrupt)
 	}
 	if !r.started {
@@ -207,6 +207,12 @@ func (r *Reader) open() error {
 	}
 	r.salt, r.offset = head.Salt, head.FirstBlockOffset
 	return nil
+}
+
+// sameObject looks past the version, which could come round again in a catalog that was put back
+// from a copy. A range of other bytes would have nothing else to give it away.
+func sameObject(a, b ObjectInfo) bool {
+	return a.Version == b.Version && a.Size == b.Size && a.Checksum == b.Checksum && a.Modified.Equal(b.Modified)
 }
 
 // drop gives up the stream and its memory. The next Read asks for the rest.

@@ -35,13 +35,12 @@ import (
 // Scheme is the URL scheme that the package registers.
 const Scheme = "kh"
 
-// Content headers are kept among an object's attributes. The CDK puts metadata keys in lower case,
-// so these cannot collide with them.
+// Content headers are kept among an object's attributes, under the names that the S3 front uses.
 const (
-	cacheControl       = "Cache-Control"
-	contentDisposition = "Content-Disposition"
-	contentEncoding    = "Content-Encoding"
-	contentLanguage    = "Content-Language"
+	cacheControl       = "http:cache-control"
+	contentDisposition = "http:content-disposition"
+	contentEncoding    = "http:content-encoding"
+	contentLanguage    = "http:content-language"
 )
 
 func init() { blob.DefaultURLMux().RegisterBucket(Scheme, URLOpener{}) }
