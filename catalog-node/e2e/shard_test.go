@@ -18,6 +18,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -223,9 +224,16 @@ func (n *node) launch() {
 	n.check(n.process.Start())
 }
 
+// signal returns from SIGSTOP only when all the member's threads have stopped. They serve on until
+// one of them has had a core, and taken the signal.
 func (n *node) signal(signal syscall.Signal) {
-	if n.process != nil {
-		_ = n.process.Process.Signal(signal)
+	if n.process == nil {
+		return
+	}
+	_ = n.process.Process.Signal(signal)
+	for waiting := signal == syscall.SIGSTOP; waiting; {
+		err := unix.Waitid(unix.P_PID, n.process.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		waiting = err == unix.EINTR
 	}
 }
 

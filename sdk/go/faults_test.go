@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -43,10 +42,7 @@ func TestP4dAGatewayFailsInMidDownload(t *testing.T) {
 	data := random(24*mib + 5)
 	for kind, fail := range map[string]func(*testing.T, testcluster.Node){
 		"killed": func(t *testing.T, node testcluster.Node) { cluster.Kill(t, node) },
-		"silent": func(t *testing.T, node testcluster.Node) {
-			must(0, syscall.Kill(node.PID, syscall.SIGSTOP))
-			t.Cleanup(func() { must(0, syscall.Kill(node.PID, syscall.SIGCONT)) })
-		},
+		"silent": func(t *testing.T, node testcluster.Node) { cluster.Pause(t, node) },
 	} {
 		t.Run(kind, func(t *testing.T) {
 			// The client knows of the other gateway only from this one.

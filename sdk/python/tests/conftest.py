@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -53,6 +54,9 @@ class Cluster:
         try:
             for pid in pids:
                 os.kill(pid, signal.SIGSTOP)
+            # A gateway serves on until one of its threads has had a core, and taken the signal.
+            while not all(") T " in Path(f"/proc/{pid}/stat").read_text() for pid in pids):
+                time.sleep(0.001)
             yield
         finally:
             for pid in pids:
