@@ -78,6 +78,18 @@ class Transport(Case):
                 (200, b"secret"),
             )
 
+    def test_a_copy_whose_source_is_in_the_query_is_not_taken_for_an_empty_put(self):
+        self.put("a", b"old")
+        s3 = self.front.client(signature_version="s3v4")
+
+        def add_source(request, **_):
+            request.url += f"?x-amz-copy-source={self.bucket}%2Fb"
+
+        s3.meta.events.register("before-sign.s3.PutObject", add_source)
+        url = s3.generate_presigned_url("put_object", self.at("a"))
+        self.assert_error(fetch("PUT", url, b""), 501, "NotImplemented")
+        self.assert_holds("a", b"old")
+
     def test_p2_c_a_body_is_saved_only_if_it_ends_as_it_should(self):
         self.put("a", b"old")
         body = noise(300_000)

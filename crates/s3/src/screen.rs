@@ -75,6 +75,10 @@ impl S3Access for Screen {
                     "A URL lasts a week at most."
                 ));
             }
+            // Some SDKs move a presigned copy's header here. Unheeded, it would put an empty object.
+            if name == "x-amz-copy-source" && !headers.contains_key("x-amz-copy-source") {
+                return Err(s3_error!(NotImplemented, "A copy's source must be in a header."));
+            }
             if operation == "PutObject" && ["partnumber", "uploadid"].contains(&&*name) {
                 return Err(s3_error!(InvalidArgument, "A part needs partNumber and uploadId."));
             }
