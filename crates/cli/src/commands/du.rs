@@ -66,9 +66,8 @@ async fn show(client: &Client, url: &Url, args: &Args) -> anyhow::Result<()> {
         }
     }
     // The name may be an object's as well as a folder's.
-    if !url.is_folder()
-        && args.patterns.admit(url.base_name())
-        && let Ok(object) = client.head(&url.bucket, &url.name, None).await
+    if args.patterns.admit(url.base_name())
+        && let Some(object) = url.own_object(client).await?
     {
         total.add(object.size);
     }

@@ -59,10 +59,8 @@ async fn remove_folder(
         future::ready(entry.name.strip_prefix(&folder.name).is_some_and(|it| patterns.admit(it)))
     });
     let inside = inside.map(|entry| Ok(entry.with_context(|| url.clone())?.name));
-    // The name may be an object's as well as a folder's. A token for the folder cannot see that.
-    let is_object = !url.is_folder()
-        && patterns.admit(url.base_name())
-        && client.head(&url.bucket, &url.name, None).await.is_ok();
+    // The name may be an object's as well as a folder's.
+    let is_object = patterns.admit(url.base_name()) && url.own_object(client).await?.is_some();
     let itself = stream::iter(is_object.then(|| Ok(url.name.clone())));
     let names = inside.chain(itself);
     if args.dry_run {

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use keelhaul_client::ListOptions;
+use keelhaul_client::{Client, ErrorKind, ListOptions, ObjectInfo};
 
 const SCHEME: &str = "kh://";
 
@@ -50,6 +50,20 @@ impl Url {
     /// What follows the last slash.
     pub(crate) fn base_name(&self) -> &str {
         self.name.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// The object of this very name, for a command that takes it as a folder too. A token for the
+    /// folder may not look, and then there is none; but a cluster that cannot say is an error.
+    pub(crate) async fn own_object(&self, client: &Client) -> anyhow::Result<Option<ObjectInfo>> {
+        if self.is_folder() {
+            return Ok(None);
+        }
+        match client.head(&self.bucket, &self.name, None).await {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Forbidden) => {
+                Ok(None)
+            }
+            found => found.map(Some).with_context(|| self.clone()),
+        }
     }
 
     /// Lists every name that starts with this one.

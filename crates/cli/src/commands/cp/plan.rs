@@ -72,7 +72,7 @@ pub(super) async fn tree(
 
 /// Whether `url` names an object, with nothing under it.
 async fn is_lone_object(client: &Client, url: &Url) -> anyhow::Result<bool> {
-    if url.is_folder() || client.head(&url.bucket, &url.name, None).await.is_err() {
+    if url.own_object(client).await?.is_none() {
         return Ok(false);
     }
     let mut inside = client.list(&url.bucket, url.folder().as_prefix()).boxed();
