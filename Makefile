@@ -106,12 +106,14 @@ $(RUFF):
 	$(TARGET)/ruff/bin/pip install --quiet ruff==0.17.8
 
 lint: setup $(RUFF)
-	scripts/setup rustfmt clippy
+	scripts/setup rustfmt clippy c++
 	scripts/check-layout
 	$(RUFF) format --check
 	$(RUFF) check
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
+	$(CARGO) fmt --manifest-path fuzz/Cargo.toml --check
+	RUSTFLAGS="--cfg fuzzing" $(CARGO) check --locked --manifest-path fuzz/Cargo.toml --target-dir $(TARGET)/fuzz-lint
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --locked --workspace --no-deps
 	@set -e; for module in $(GO_MODULES); do echo "gofmt and go vet in $$module"; \
 		if gofmt -l $$module | grep .; then exit 1; fi; go -C $$module vet ./...; done
