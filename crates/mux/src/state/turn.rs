@@ -208,9 +208,10 @@ impl State {
             Role::Server { .. } => {}
         }
         if let Some(batch) = &mut batch {
-            let retired = self.streams.len();
+            let streams_before = self.streams.len();
             self.fill(batch);
-            if self.streams.len() < retired {
+            if self.streams.len() < streams_before {
+                // Their slots came free too late for this turn.
                 self.wakes.push(cx.waker().clone());
             }
         }

@@ -133,8 +133,7 @@ impl Window {
             self.size = self.size.max(self.wanted.min(bounds.first));
         }
         let room = self.size.saturating_sub(self.account().held());
-        let is_stuck = self.wanted > 0 && self.credit.pages() == 0 && self.unread.is_empty();
-        if room == 0 || (room < step(self.size) && !is_stuck) {
+        if room == 0 || (room < step(self.size) && !self.is_stuck()) {
             return 0;
         }
         self.account().try_lease(room).map_or(0, |lease| self.add(lease))
@@ -166,9 +165,13 @@ impl Window {
     /// When the account holds fewer pages than this, it is worth renewing.
     pub(super) fn alarm(&self) -> Option<u32> {
         let held = self.account().held();
-        let is_stuck = self.wanted > 0 && self.credit.pages() == 0 && self.unread.is_empty();
-        let step = if is_stuck { 1 } else { step(held) };
+        let step = if self.is_stuck() { 1 } else { step(held) };
         (self.renews && (self.size > 0 || self.limit == 0) && held > 0).then(|| held + 1 - step)
+    }
+
+    /// Whether both ends are waiting for credit, so that even one page is worth granting.
+    fn is_stuck(&self) -> bool {
+        self.wanted > 0 && self.credit.pages() == 0 && self.unread.is_empty()
     }
 
     /// Whether the stream cannot move without a page from the reserve.
