@@ -31,7 +31,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
-| [Flaky tests](flaky-tests.md) | One was a bug in form uploads, one damaged nothing, and three need a machine that is not starved. |
+| [Flaky tests](flaky-tests.md) | Three were bugs: in form uploads, in popular names, and in when the heap is synced. The rest were the tests' own. |
 | [How long the tests take](test-time.md) | Most of them wait, so they run side by side. The fault suite computes, and runs alone. |
 
 ## Speed
@@ -56,7 +56,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
-| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left. Hot names held forty gateways back. |
+| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left, though the Go client stays with a slow gateway. Hot names held forty gateways back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
 | [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |

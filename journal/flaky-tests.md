@@ -22,7 +22,7 @@ fewer than eight cores now runs one such cluster at a time, and all pass on two.
 **A node that had been paused went on answering.** At a load of 80, a read of a "paused" server got "not found". SIGSTOP is handed to one thread, and the rest
 run until that one gets a core. The test kit's `pause` now waits until the process shows as stopped. No test's limits or assertions changed.
 The catalog's own tests sent the signal in the same way, and once a list did not fail as it should have with two members "paused". We take that for the
-same race, though the test did not print what it got. They now wait too.
+same race, though the test did not print what it got. They now wait too, and so do the Go and Python tests.
 
 **"Unsynced bytes are not bounded",** once in three whole runs. It was the system. A joined write of 2 MiB could begin just short of the 4 MiB at which the heap is synced, and so
 leave 5.5 unsynced. Run sixty at a time, the test failed 81 times in 300. Runs are now joined only up to the next sync, and the unchanged test passed 1,000 times in 1,000.

@@ -57,6 +57,8 @@ connection. Here each upload has a goroutine that already keeps unsent blocks, s
   grew by 7.3 to 8.2 MB before the fix, and 4.2 to 5.4 after, with a budget of 4.2.
 - Two traps of `io`: a lost connection is often `io.EOF`, which must not reach `errors.Is` in a download; and `io.ReadFull` reports a
   short last block with the same error that a truncated source returns, which would commit half a body.
+- A `Put` whose answer was lost tried again from its file. If the file had changed meanwhile, the gateway refused the reused key, and the
+  client reported a definite failure although the first attempt was saved. The outcome is now unknown (O-14).
 
 ## Can the tests fail?
 
