@@ -16,7 +16,10 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import boto3
+from botocore.auth import HmacV1Auth, S3SigV4Auth, S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
+from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
 
 MIB = 1 << 20
@@ -144,3 +147,46 @@ class Case(unittest.TestCase):
         found = (answer["ResponseMetadata"]["HTTPStatusCode"], answer["Error"]["Code"])
         self.assertEqual(found, (status, code))
         self.assertTrue(answer["Error"]["Message"])
+
+
+class RawCase(Case):
+    """For requests that no SDK would send as they are."""
+
+    def url(self, name: str, method: str = "GET") -> str:
+        return self.tool(
+            "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--method", method
+        ).strip()
+
+    def sign(self, method, target, headers=None, payload="UNSIGNED-PAYLOAD") -> AWSRequest:
+        """Signs whatever `payload` says about the body, true or not."""
+        request = AWSRequest(method, f"{self.front.endpoint}/{self.bucket}{target}", headers)
+        auth = S3SigV4Auth(Credentials(*self.front.keys), "s3", "us-east-1")
+        auth.payload = lambda _: payload
+        auth.add_auth(request)
+        return request
+
+    def sign_as_version_2(self, request: AWSRequest):
+        HmacV1Auth(Credentials(*self.front.keys)).add_auth(request)
+
+    def signed(self, method, target, body=b"", headers=None, payload="UNSIGNED-PAYLOAD"):
+        request = self.sign(method, target, headers, payload)
+        return fetch(method, request.url, body, dict(request.headers))
+
+    def presigned(self, target: str) -> str:
+        """A URL to put to, whose query is signed as it stands."""
+        target = urllib.parse.quote(target, safe="/?=&")
+        request = AWSRequest("PUT", f"{self.front.endpoint}/{self.bucket}{target}")
+        S3SigV4QueryAuth(Credentials(*self.front.keys), "s3", "us-east-1").add_auth(request)
+        return request.url
+
+    def post(self, form: dict, file: bytes) -> tuple[int, bytes]:
+        part = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
+        fields = "".join(f"{part.format(name)}{it}\r\n" for name, it in form["fields"].items())
+        sent = (fields + part.format("file")).encode() + file + b"\r\n--edge--\r\n"
+        return fetch(
+            "POST", form["url"], sent, {"Content-Type": "multipart/form-data; boundary=edge"}
+        )
+
+    def assert_error(self, answer, status, code):
+        self.assertEqual(answer[0], status, answer[1])
+        self.assertIn(f"<Code>{code}</Code>".encode(), answer[1])

@@ -7,36 +7,10 @@ import warnings
 import zlib
 from pathlib import Path
 
-from botocore.auth import S3SigV4Auth
-from botocore.awsrequest import AWSRequest
-from botocore.credentials import Credentials
-
-from .harness import MIB, PATIENCE_S, Case, Front, cluster, fetch, noise
+from .harness import MIB, PATIENCE_S, Front, RawCase, cluster, fetch, noise
 
 
-class FixedPayloadAuth(S3SigV4Auth):
-    """Signs whatever the test says about the body, true or not."""
-
-    def __init__(self, keys, payload):
-        super().__init__(Credentials(*keys), "s3", "us-east-1")
-        self.payload = lambda request: payload
-
-
-class Transport(Case):
-    def url(self, name: str, method: str = "GET") -> str:
-        return self.tool(
-            "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--method", method
-        ).strip()
-
-    def signed(self, method, target, body=b"", headers=None, payload="UNSIGNED-PAYLOAD"):
-        request = AWSRequest(method, f"{self.front.endpoint}/{self.bucket}{target}", headers)
-        FixedPayloadAuth(self.front.keys, payload).add_auth(request)
-        return fetch(method, request.url, body, dict(request.headers))
-
-    def assert_error(self, answer, status, code):
-        self.assertEqual(answer[0], status, answer[1])
-        self.assertIn(f"<Code>{code}</Code>".encode(), answer[1])
-
+class Transport(RawCase):
     def start(self, url: str, method: str, headers: str = "") -> socket.socket:
         """A connection on which a request's head has been sent."""
         parts = urllib.parse.urlsplit(url)
@@ -51,11 +25,7 @@ class Transport(Case):
     def test_a_form_may_be_cut_anywhere(self):
         # Wherever a read ends in this, it ends in what may be the start of a boundary.
         body, form = b"\r" * (4 * MIB), self.s3.generate_presigned_post(self.bucket, "form")
-        part = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
-        fields = "".join(f"{part.format(name)}{it}\r\n" for name, it in form["fields"].items())
-        sent = (fields + part.format("file")).encode() + body + b"\r\n--edge--\r\n"
-        headers = {"Content-Type": "multipart/form-data; boundary=edge"}
-        self.assertEqual(fetch("POST", form["url"], sent, headers), (204, b""))
+        self.assertEqual(self.post(form, body), (204, b""))
         self.assert_holds("form", body)
 
     def test_a_presigned_url_does_what_was_signed_and_no_more(self):

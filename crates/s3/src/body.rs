@@ -10,7 +10,7 @@ use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, StatusCode, Uri};
 use keelhaul_client::{Download, Pages, Source, Tag};
 use md5::{Digest, Md5};
 use s3s::dto::StreamingBlob;
@@ -20,6 +20,7 @@ use crate::checksum::{self, Algorithm, Checksum, Hasher};
 use crate::error::{custom, to_s3};
 use crate::keys::hex;
 use crate::meter::Meter;
+use crate::screen::parameters;
 use crate::tag::Detail;
 
 /// What a client has said about a body before sending it.
@@ -36,6 +37,7 @@ pub(crate) struct Claims {
 impl Claims {
     pub(crate) fn new<T>(request: &S3Request<T>, checksum: Option<Checksum>) -> S3Result<Self> {
         let text = |name| request.headers.get(name).and_then(|value| value.to_str().ok());
+        let checksum = checksum.map_or_else(|| in_query(&request.uri), |it| Ok(Some(it)))?;
         let mut claims = Self::from_headers(&request.headers, checksum)?;
         if let Some(name) = text("x-amz-trailer") {
             let algorithm = Algorithm::parse(name.trim_start_matches("x-amz-checksum-"))?;
@@ -48,11 +50,11 @@ impl Claims {
             claims.require(Algorithm::parse(name)?)?;
         }
         // `s3s` decodes only what is signed as chunked. Framing must never be stored as content.
-        let is_chunked = text("content-encoding").is_some_and(|it| it.contains("aws-chunked"));
-        if is_chunked
-            && text("x-amz-decoded-content-length").is_some()
-            && request.trailing_headers.is_none()
-        {
+        let is_chunked = text("x-amz-content-sha256")
+            .is_some_and(|it| it.starts_with("STREAMING-"))
+            || text("content-encoding").is_some_and(|it| it.contains("aws-chunked"))
+                && text("x-amz-decoded-content-length").is_some();
+        if is_chunked && request.trailing_headers.is_none() {
             return Err(s3_error!(NotImplemented, "aws-chunked needs a streaming signature."));
         }
         Ok(claims)
@@ -95,6 +97,14 @@ impl Claims {
         }
         checksum.verify(self.checksum.as_ref())
     }
+}
+
+/// The checksum in a presigned URL. Some SDKs put that of an empty body there, for want of the real one.
+fn in_query(uri: &Uri) -> S3Result<Option<Checksum>> {
+    let value = |it: Algorithm| parameters(uri).find(|(name, _)| *name == it.header());
+    let values = Algorithm::ALL.map(value);
+    let checksum = checksum::only(values.each_ref().map(|it| Some(&*it.as_ref()?.1)))?;
+    Ok(checksum.filter(|it| *it != Hasher::new(it.algorithm()).checksum()))
 }
 
 fn no_trailer() -> S3Error {

@@ -16,13 +16,15 @@ use tokio::sync::Semaphore;
 use crate::api::Api;
 use crate::meter::{MAX_HELD_BYTES, Meter};
 use crate::screen::{Screen, parameters};
-use crate::{Config, body};
+use crate::{Config, MAX_PRESIGN_TIME, body};
 
 /// Enough for a completion of 10,000 parts, with checksums.
 const MAX_XML_BYTES: usize = 4 << 20;
 
 /// `s3s` refuses a form if a piece of 64 KiB follows one that ends as a boundary might begin.
 const MAX_FORM_PIECE_BYTES: usize = 32 << 10;
+
+const CDATA: &[u8] = b"<![CDATA[";
 
 pub(crate) struct Edge {
     service: S3Service,
@@ -38,6 +40,8 @@ impl Edge {
         }
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES;
+        // `s3s` would hold a form to this too, whatever its policy says. `signed` has the true limit.
+        limits.presigned_url_max_skew_time_secs = MAX_PRESIGN_TIME.as_secs() as u32;
         let mut service = S3ServiceBuilder::new(api);
         service.set_auth(Keys(auth));
         service.set_access(Screen);
@@ -60,7 +64,7 @@ impl Edge {
         let mut request = request.map(|body| meter.clone().wrap(body, max_piece));
         request.extensions_mut().insert(meter.clone());
 
-        let outcome = match check_digests(&mut request).await {
+        let outcome = match check_deletes(&mut request).await {
             Ok(()) => Ok(self.service.call(request).await?),
             Err(error) => Err(error),
         };
@@ -99,6 +103,9 @@ fn amend(answer: &mut HttpResponse, uri: &Uri, id: u64) {
     } else if has_parameter(uri, "attributes") {
         *answer.body_mut() =
             xml.replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>").into();
+    } else if xml.contains('\r') {
+        // A parser would read it as a line feed, and the name as another object's.
+        *answer.body_mut() = xml.replace('\r', "&#13;").into();
     }
 }
 
@@ -106,13 +113,16 @@ fn has_parameter(uri: &Uri, wanted: &str) -> bool {
     parameters(uri).any(|(name, _)| name == wanted)
 }
 
-/// The digests of a multi-delete's list, which `s3s` would not check.
-async fn check_digests(request: &mut Request<Body>) -> S3Result<()> {
+/// `s3s` would not check the digests of a multi-delete's list, and would drop CDATA from its names.
+async fn check_deletes(request: &mut Request<Body>) -> S3Result<()> {
     if request.method() == Method::POST && has_parameter(request.uri(), "delete") {
         let xml = request.body_mut().store_all_limited(MAX_XML_BYTES).await;
         let xml =
             xml.map_err(|_| s3_error!(MalformedXML, "The list is too long, or cut short."))?;
         body::check_whole(request.headers(), &xml)?;
+        if xml.windows(CDATA.len()).any(|it| it == CDATA) {
+            return Err(s3_error!(NotImplemented, "CDATA is not supported."));
+        }
     }
     Ok(())
 }

@@ -4,7 +4,8 @@
 //! request. Bodies stream through it in both directions. `docs/s3.md` says what it supports.
 //!
 //! A request passes through `server` (connections), `edge` and `meter` (HTTP and memory), the
-//! `s3s` crate (signatures and parsing), `screen` (what is refused outright), and then `api`.
+//! `s3s` crate (signatures and parsing), `signed` and `screen` (what is refused outright), and then
+//! `api`.
 
 mod api;
 mod body;
@@ -18,6 +19,7 @@ mod meter;
 mod presign;
 mod screen;
 mod server;
+mod signed;
 mod tag;
 
 use std::path::PathBuf;

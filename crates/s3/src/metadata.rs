@@ -41,9 +41,8 @@ pub(crate) fn gather(
     uri: &Uri,
 ) -> S3Result<Metadata> {
     // Some SDKs move these into the query of a presigned URL.
-    let in_query = parameters(uri).filter_map(|(name, value)| {
-        Some((name.strip_prefix("x-amz-meta-")?.to_owned(), value.into_owned()))
-    });
+    let in_query = parameters(uri)
+        .filter_map(|(name, value)| Some((name.strip_prefix("x-amz-meta-")?.to_owned(), value)));
     let mut attributes: BTreeMap<_, _> = in_query.chain(user.clone().unwrap_or_default()).collect();
     if attributes.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
         > MAX_USER_BYTES

@@ -1,17 +1,11 @@
-//! Refuses a request that asks for something unsupported, so that nothing is silently ignored; and
-//! one that says more than was signed.
+//! Refuses a request that asks for something unsupported, so that nothing is silently ignored.
 
-use std::borrow::Cow;
-
-use http::header::{AUTHORIZATION, DATE};
 use http::{HeaderMap, Uri};
 use percent_encoding::percent_decode_str;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
-use time::format_description::well_known::Rfc2822;
-use time::{Duration, OffsetDateTime};
 
-use crate::MAX_PRESIGN_TIME;
+use crate::signed;
 
 /// Headers that begin with one of these ask for a feature that the front lacks.
 const UNSUPPORTED: &[&str] = &[
@@ -33,16 +27,38 @@ const UNSUPPORTED: &[&str] = &[
 
 /// Headers that are supported only with a value that describes how things are anyway.
 const LIMITED: &[(&str, &[&str])] = &[
+    ("transfer-encoding", &["chunked", "identity"]),
     ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read"]),
-    ("x-amz-bucket-object-lock-enabled", &["false", "False"]),
+    ("x-amz-bucket-object-lock-enabled", &["false"]),
     ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
     ("x-amz-storage-class", &["STANDARD"]),
     ("x-amz-tagging", &[]),
 ];
 
-/// What `s3s` takes a request for if it does not know its sub-resource.
-const DEFAULT_OPERATIONS: &[&str] =
-    &["CreateBucket", "DeleteBucket", "DeleteObject", "GetObject", "ListObjects", "PutObject"];
+/// Headers that narrow what an operation is to do, and that it would not heed.
+const UNHEEDED: &[(&str, &[&str])] = &[
+    ("CompleteMultipartUpload", &["if-unmodified-since"]),
+    ("CopyObject", &["if-unmodified-since", "x-amz-copy-source-range"]),
+    ("DeleteObject", &["if-none-match", "if-unmodified-since"]),
+    ("PutObject", &["content-range", "if-unmodified-since"]),
+];
+
+/// The beginnings of others that do so. Some SDKs move them into the query of a presigned URL, where
+/// `s3s` does not look: a copy would then put an empty object.
+const HEADERS_ONLY: &[&str] =
+    &["x-amz-copy-source", "x-amz-if-match-", "x-amz-metadata-directive", "x-amz-mp-object-size"];
+
+/// What `s3s` takes a write for if it does not know its sub-resource.
+const DEFAULT_WRITES: &[&str] =
+    &["CopyObject", "CreateBucket", "DeleteBucket", "DeleteObject", "PutObject"];
+
+/// The beginnings of the only parameters that those may have: signatures, copies of headers, and
+/// what is meant for a log.
+const OF_WRITES: &[&str] =
+    &["awsaccesskeyid", "cache-control", "content-", "expires", "response-", "signature", "x-"];
+
+/// What `s3s` takes a read for if it does not know its sub-resource.
+const DEFAULT_READS: &[&str] = &["GetObject", "ListObjects"];
 
 /// Parameters of those that may be empty. Any other with no value is a sub-resource.
 const MAY_BE_EMPTY: &[&str] =
@@ -57,78 +73,60 @@ impl S3Access for Screen {
             return Err(s3_error!(AccessDenied, "The request is not signed."));
         }
         let (headers, operation) = (request.headers(), request.s3_op().name());
-        check_signed(headers, request.uri())?;
+        signed::check(headers, request.uri(), operation == "PostObject")?;
         for (name, value) in headers {
-            supported(name.as_str(), value.to_str().unwrap_or("?"))?;
-        }
-        for (name, value) in parameters(request.uri()) {
-            supported(&name, &value)?;
-            let is_known = MAY_BE_EMPTY.contains(&&*name) || name.starts_with("x-amz-");
-            if DEFAULT_OPERATIONS.contains(&operation) && value.is_empty() && !is_known {
-                return Err(s3_error!(NotImplemented, "?{name} is not supported."));
-            }
-            if name == "x-amz-expires"
-                && value.parse().unwrap_or(u64::MAX) > MAX_PRESIGN_TIME.as_secs()
-            {
-                return Err(s3_error!(
-                    AuthorizationQueryParametersError,
-                    "A URL lasts a week at most."
-                ));
-            }
-            // Some SDKs move a presigned copy's header here. Unheeded, it would put an empty object.
-            if name == "x-amz-copy-source" && !headers.contains_key("x-amz-copy-source") {
-                return Err(s3_error!(NotImplemented, "A copy's source must be in a header."));
-            }
-            if operation == "PutObject" && ["partnumber", "uploadid"].contains(&&*name) {
-                return Err(s3_error!(InvalidArgument, "A part needs partNumber and uploadId."));
+            let name = name.as_str();
+            supported(name, value.to_str().unwrap_or("?"))?;
+            if UNHEEDED.iter().any(|(it, names)| *it == operation && names.contains(&name)) {
+                return Err(s3_error!(NotImplemented, "{operation} does not take {name}."));
             }
         }
-        Ok(())
+        parameters(request.uri()).try_for_each(|it| check_parameter(operation, headers, it))
     }
+}
+
+fn check_parameter(
+    operation: &str,
+    headers: &HeaderMap,
+    (name, value): (String, String),
+) -> S3Result<()> {
+    supported(&name, &value)?;
+    let begins_as = |beginnings: &[&str]| beginnings.iter().any(|it| name.starts_with(it));
+    if begins_as(HEADERS_ONLY) && !headers.contains_key(&name) {
+        return Err(s3_error!(NotImplemented, "{name} must be in a header."));
+    }
+    let is_known = match name.as_str() {
+        _ if DEFAULT_READS.contains(&operation) => {
+            !value.is_empty() || MAY_BE_EMPTY.contains(&&*name) || name.starts_with("x-amz-")
+        }
+        _ if !DEFAULT_WRITES.contains(&operation) => true,
+        "partnumber" | "uploadid" => {
+            return Err(s3_error!(InvalidArgument, "A part needs partNumber and uploadId."));
+        }
+        "versionid" => operation == "DeleteObject" || value.is_empty(),
+        _ => begins_as(OF_WRITES),
+    };
+    is_known.then_some(()).ok_or_else(|| s3_error!(NotImplemented, "?{name} is not supported."))
 }
 
 /// Checks one header, or what stands for one in a presigned URL or a form.
 pub(crate) fn supported(name: &str, value: &str) -> S3Result<()> {
     let is_refused = UNSUPPORTED.iter().any(|prefix| name.starts_with(prefix))
-        || LIMITED.iter().any(|(limited, allowed)| name == *limited && !allowed.contains(&value));
+        || LIMITED.iter().any(|(limited, allowed)| {
+            name == *limited && !allowed.iter().any(|it| it.eq_ignore_ascii_case(value))
+        });
     if is_refused && !value.is_empty() {
         return Err(s3_error!(NotImplemented, "{name} is not supported, or not with this value."));
     }
     Ok(())
 }
 
-/// The query's parameters, with their names in lower case.
-pub(crate) fn parameters(uri: &Uri) -> impl Iterator<Item = (String, Cow<'_, str>)> {
-    uri.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty()).map(|pair| {
+/// The query's parameters as `s3s` decodes them, with their names in lower case.
+pub(crate) fn parameters(uri: &Uri) -> impl Iterator<Item = (String, String)> {
+    let decode =
+        |text: &str| percent_decode_str(&text.replace('+', " ")).decode_utf8_lossy().into_owned();
+    uri.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty()).map(move |pair| {
         let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-        let name = percent_decode_str(name).decode_utf8_lossy().to_ascii_lowercase();
-        (name, percent_decode_str(value).decode_utf8_lossy())
+        (decode(name).to_ascii_lowercase(), decode(value))
     })
-}
-
-/// Two checks that `s3s` leaves out. Without the first, whoever had a presigned URL to write one
-/// object could add `x-amz-copy-source`, and copy any other into it.
-fn check_signed(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
-    let authorization = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let in_header = authorization.and_then(|text| text.split_once("SignedHeaders="));
-    let in_header = in_header.and_then(|(_, rest)| rest.split(',').next()).map(Cow::from);
-    let in_query = parameters(uri).filter(|(name, _)| name == "x-amz-signedheaders");
-    // A forged list must not stand in for the one that was verified, so all have to agree.
-    for signed in in_header.into_iter().chain(in_query.map(|(_, names)| names)) {
-        let must_be_signed =
-            |name: &&str| name.starts_with("x-amz-") && *name != "x-amz-content-sha256";
-        let mut names = headers.keys().map(http::HeaderName::as_str).filter(must_be_signed);
-        if let Some(name) = names.find(|name| !signed.split(';').any(|it| it == *name)) {
-            return Err(s3_error!(AccessDenied, "The header {name} is not signed."));
-        }
-    }
-    if authorization.is_some_and(|text| text.starts_with("AWS ")) {
-        let date = headers.get("x-amz-date").or(headers.get(DATE)).and_then(|it| it.to_str().ok());
-        let date = date.and_then(|date| OffsetDateTime::parse(date, &Rfc2822).ok());
-        let date = date.ok_or_else(|| s3_error!(AccessDenied, "The request has no valid date."))?;
-        if (OffsetDateTime::now_utc() - date).abs() > Duration::minutes(15) {
-            return Err(s3_error!(RequestTimeTooSkewed));
-        }
-    }
-    Ok(())
 }

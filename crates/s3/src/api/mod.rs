@@ -2,6 +2,7 @@
 
 mod buckets;
 mod copy;
+mod form;
 mod list;
 mod multipart;
 mod read;

@@ -2,7 +2,7 @@
 
 use std::ops;
 
-use http::header::CONTENT_RANGE;
+use http::header::{CONTENT_RANGE, IF_RANGE};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use keelhaul_client::{ErrorKind, GetOptions, ObjectInfo, Range};
 use s3s::dto::{
@@ -52,10 +52,15 @@ impl Caller {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<GetObjectOutput> {
         let input = request.input;
-        let (reading, bucket, name) = (reading!(input), &input.bucket, &input.key);
+        let (mut reading, bucket, name) = (reading!(input), &input.bucket, &input.key);
+        let if_range = request.headers.get(IF_RANGE).filter(|_| reading.range.is_some());
         let mut options = GetOptions { range: reading.range.map(native), ..GetOptions::default() };
-        if reading.part.is_some() {
+        if reading.part.is_some() || if_range.is_some() {
             let object = self.head(bucket, name).await?;
+            // A date never matches: in whole seconds, two versions can have the same (P4.e).
+            if if_range.is_some_and(|etag| *etag != format!("\"{}\"", object.etag())) {
+                reading.range = None;
+            }
             options.range = reading.select(&object)?.map(Range::Bounded);
             options.version = Some(object.version);
         }

@@ -1,6 +1,7 @@
 //! Putting and deleting objects.
 
 use futures::{StreamExt, stream};
+use http::Method;
 use keelhaul_client::{Condition, DeleteOptions, ErrorKind, Metadata, PutOptions, Written};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
@@ -8,13 +9,12 @@ use s3s::dto::{
 };
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
-use super::{Caller, unversioned};
+use super::{Caller, form, unversioned};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::conditions;
 use crate::error::to_s3;
 use crate::metadata::{metadata_in, timestamp};
-use crate::screen::supported;
 
 const MAX_DELETES: usize = 1000;
 const PARALLEL_DELETES: usize = 32;
@@ -24,7 +24,9 @@ impl Caller {
         &self,
         mut request: S3Request<PutObjectInput>,
     ) -> S3Result<PutObjectOutput> {
-        screen_form(&request.input)?;
+        if request.method == Method::POST {
+            form::admit(&mut request)?;
+        }
         let metadata = metadata_in!(request)?;
         let claims = Claims::new(&request, checksum_in!(request.input)?)?;
         let content = (request.input.body.take(), request.input.content_length);
@@ -153,20 +155,4 @@ impl Caller {
         let error = self.explain((bucket, name), condition, error).await;
         if *error.code() == S3ErrorCode::NoSuchKey { Ok(()) } else { Err(error) }
     }
-}
-
-/// A form's fields are not headers, so the screen has not seen them.
-fn screen_form(input: &PutObjectInput) -> S3Result<()> {
-    let fields = [
-        ("x-amz-acl", input.acl.as_ref().map(dto::ObjectCannedACL::as_str)),
-        ("x-amz-storage-class", input.storage_class.as_ref().map(dto::StorageClass::as_str)),
-        (
-            "x-amz-server-side-encryption",
-            input.server_side_encryption.as_ref().map(|it| it.as_str()),
-        ),
-        ("x-amz-server-side-encryption-customer-key", input.sse_customer_key.as_deref()),
-        ("x-amz-tagging", input.tagging.as_deref()),
-        ("x-amz-website-redirect-location", input.website_redirect_location.as_deref()),
-    ];
-    fields.into_iter().try_for_each(|(name, value)| supported(name, value.unwrap_or_default()))
 }

@@ -1,0 +1,95 @@
+//! Refuses a request that says more than was signed, or was not signed lately.
+//!
+//! `s3s` verifies what a signature covers, and ignores the rest. Without these checks, whoever had
+//! leave to write one object could add `x-amz-copy-source`, and copy any other into it.
+
+use std::collections::HashSet;
+
+use http::header::{AUTHORIZATION, DATE};
+use http::{HeaderMap, HeaderName, Uri};
+use s3s::{S3Result, s3_error};
+use time::format_description::well_known::{Iso8601, Rfc2822};
+use time::{Duration, OffsetDateTime};
+
+use crate::MAX_PRESIGN_TIME;
+use crate::screen::parameters;
+
+/// How far a client's clock may be from the front's.
+const MAX_SKEW: Duration = Duration::minutes(15);
+
+pub(crate) fn check(headers: &HeaderMap, uri: &Uri, is_form: bool) -> S3Result<()> {
+    let authorization = authorization(headers)?;
+    // `s3s` lets anything stand in the header beside the list that it verifies, so all must agree.
+    for rest in authorization.unwrap_or_default().split("SignedHeaders=").skip(1) {
+        check_listed(headers, rest.split(',').next().unwrap_or_default())?;
+    }
+    let is_version_2 = authorization.is_some_and(|text| text.starts_with("AWS "));
+    if authorization.is_some() {
+        check_date(headers, is_version_2)?;
+    }
+    let query: Vec<_> = parameters(uri).collect();
+    let is_covered = !(is_form || is_version_2 || query.iter().any(|it| it.0 == "signature"));
+    check_query(headers, &query, is_covered)
+}
+
+/// `s3s` takes text that is not ASCII, and passes over a header that is not UTF-8 for the next.
+fn authorization(headers: &HeaderMap) -> S3Result<Option<&str>> {
+    let mut values = headers.get_all(AUTHORIZATION).iter();
+    match (values.next().map(|value| value.to_str()).transpose(), values.next()) {
+        (Ok(text), None) => Ok(text),
+        _ => Err(s3_error!(AuthorizationHeaderMalformed)),
+    }
+}
+
+fn check_listed(headers: &HeaderMap, signed: &str) -> S3Result<()> {
+    let must_be_signed =
+        |name: &&str| name.starts_with("x-amz-") && *name != "x-amz-content-sha256";
+    let mut names = headers.keys().map(HeaderName::as_str).filter(must_be_signed);
+    match names.find(|name| !signed.split(';').any(|it| it == *name)) {
+        Some(name) => Err(s3_error!(AccessDenied, "The header {name} is not signed.")),
+        None => Ok(()),
+    }
+}
+
+fn check_date(headers: &HeaderMap, is_version_2: bool) -> S3Result<()> {
+    let text = headers.get("x-amz-date").or(headers.get(DATE)).and_then(|it| it.to_str().ok());
+    let date = text.and_then(|text| match is_version_2 {
+        true => OffsetDateTime::parse(text, &Rfc2822).ok(),
+        false => version_4_date(text),
+    });
+    let date = date.ok_or_else(|| s3_error!(AccessDenied, "The request has no valid date."))?;
+    if (OffsetDateTime::now_utc() - date).abs() > MAX_SKEW {
+        return Err(s3_error!(RequestTimeTooSkewed));
+    }
+    Ok(())
+}
+
+fn version_4_date(text: &str) -> Option<OffsetDateTime> {
+    OffsetDateTime::parse(text, &Iso8601::PARSING).ok()
+}
+
+/// Only version 4 covers the whole query. Version 2 leaves out even a sub-resource that is repeated.
+fn check_query(headers: &HeaderMap, query: &[(String, String)], is_covered: bool) -> S3Result<()> {
+    let mut seen = HashSet::new();
+    for (name, value) in query {
+        if !seen.insert(name) {
+            return Err(s3_error!(InvalidArgument, "?{name} is given twice."));
+        }
+        let latest = OffsetDateTime::now_utc() + MAX_SKEW;
+        match name.as_str() {
+            "x-amz-signedheaders" => check_listed(headers, value)?,
+            "x-amz-date" if version_4_date(value).is_none_or(|date| date > latest) => {
+                return Err(s3_error!(RequestTimeTooSkewed));
+            }
+            "x-amz-expires" if value.parse().unwrap_or(u64::MAX) > MAX_PRESIGN_TIME.as_secs() => {
+                let message = "A URL lasts a week at most.";
+                return Err(s3_error!(AuthorizationQueryParametersError, "{message}"));
+            }
+            _ if name.starts_with("x-amz-meta-") && !is_covered && !headers.contains_key(name) => {
+                return Err(s3_error!(AccessDenied, "?{name} is not signed."));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
