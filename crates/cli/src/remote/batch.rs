@@ -2,10 +2,13 @@
 
 use std::pin::pin;
 
+use anyhow::bail;
 use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use keelhaul_client::ErrorKind;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::exit;
 
 /// Half of a default pool's slots: enough to hide a commit's latency, with room left to list.
 pub(crate) const DEFAULT_JOBS: u16 = 256;
@@ -25,6 +28,7 @@ where
     let spawn = |job| async { anyhow::Ok(AbortOnDropHandle::new(tokio::spawn(job)).await?) };
     let mut results = pin!(jobs.map_ok(spawn).try_buffer_unordered(at_once.into()));
     let (mut total, mut failed, mut first_error) = (0, 0, None);
+    let mut are_alike = true;
     while let Some(result) = results.next().await {
         total += 1;
         bar.set_message(format!("{total} objects"));
@@ -34,9 +38,12 @@ where
         }
         bar.suspend(|| eprintln!("keelhaul: {error:#}"));
         failed += 1;
-        first_error.get_or_insert(error);
+        let code = exit::code(&error);
+        are_alike &= exit::code(first_error.get_or_insert(error)) == code;
     }
     match first_error {
+        // A script may take "not found" or "exists already" for harmless, so they must be all there is.
+        Some(error) if !are_alike => bail!("{failed} of {total} failed; the first: {error:#}"),
         Some(error) => Err(error.context(format!("{failed} of {total} failed; the first"))),
         None => Ok(total),
     }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use keelhaul_testkit::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
@@ -88,6 +89,47 @@ fn a_tree_is_copied_in_every_direction() {
     assert_eq!(shell.names("ls -r kh://farm").len(), 1101);
     shell.ok("cp -r kh://farm/take-10/ out");
     assert!(shell.tree("out") == shell.tree("in"));
+}
+
+#[test]
+fn a_copy_never_replaces_one_of_its_own_sources() {
+    let shell = Shell::new();
+    shell.write("in/x", "outer");
+    shell.write("in/logs/x", "inner");
+    shell.ok("cp -r in kh://farm/logs");
+    shell.fails("cp -r kh://farm/logs kh://farm", 1, "itself");
+    assert_eq!(shell.ok("cat kh://farm/logs/x"), "outer");
+    assert_eq!(shell.ok("cat kh://farm/x"), "outer");
+}
+
+#[test]
+fn a_failed_condition_does_not_hide_a_worse_failure() {
+    let shell = Shell::new();
+    shell.write("out/a", "there already");
+    shell.ok("cp out/a kh://farm/in/a");
+    shell.fails("cp -r --if-absent -j1 kh://farm/in out", 4, "1 of 1 failed");
+    shell.ok("cp out/a kh://farm/in/b//unsafe");
+    shell.fails("cp -r --if-absent -j1 kh://farm/in out", 1, "2 of 2 failed");
+}
+
+#[test]
+fn p4_a_a_lookup_that_fails_does_not_pass_for_there_being_no_object() {
+    let shell = Shell::new();
+    shell.write("clip", "x");
+    shell.ok("cp clip kh://farm/clip");
+    // The cluster is away for all of the lookup's time, and is back for a list that follows it.
+    shell.cluster.pause("serve");
+    let mut removal = shell.spawn("rm -r --timeout 2s kh://farm/clip");
+    std::thread::sleep(Duration::from_secs(3));
+    shell.cluster.resume("serve");
+    if removal.wait().unwrap().success() {
+        shell.fails("stat kh://farm/clip", 3, "not found");
+    }
+
+    // Here the list would fail too, so the error has to be the lookup's.
+    let too_long = format!("kh://farm/{}", "x".repeat(1025));
+    shell.fails(&format!("rm -r {too_long}"), 1, "the object's name");
+    shell.fails(&format!("cp -r {too_long} out"), 1, "the object's name");
 }
 
 #[test]

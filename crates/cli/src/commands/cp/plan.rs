@@ -135,7 +135,13 @@ fn copy_of(source: Url, folder: &Url, dest: &Location) -> anyhow::Result<Pair> {
         Local(path) => Location::under(path, name)
             .and_then(|dest| Location::expect_no_detour(path, name).map(|()| dest))
             .with_context(|| source.clone())?,
-        Remote(url) => Remote(url.folder().join(name)),
+        Remote(url) => {
+            // From `logs/` up to its bucket, `logs/logs/a` would replace `logs/a`, perhaps unread.
+            let copy = url.folder().join(name);
+            let is_inside = copy.bucket == folder.bucket && copy.name.starts_with(&folder.name);
+            ensure!(!is_inside, "cannot copy {source} into {folder} itself");
+            Remote(copy)
+        }
         Standard => Standard,
     };
     Ok(Pair { source: Remote(source), dest })
