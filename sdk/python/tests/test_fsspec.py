@@ -108,3 +108,27 @@ def test_folders_markers_and_buckets(client, fs, bucket):
     assert not fs.exists(bucket)
     fs.makedirs(bucket, exist_ok=True)
     assert bucket in fs.ls("", detail=False)
+
+
+def test_a_move_removes_only_what_it_has_copied(client, fs, bucket):
+    names = ["in/a", "in/b", "in/deep/b", "in/in/a"]
+    fs.pipe({f"{bucket}/{name}": name.encode() for name in names})
+    before = fs.cat(bucket, recursive=True, on_error="omit")
+    fs.mv(f"kh://{bucket}/in/a", f"{bucket}/in/a")
+    fs.mv(f"{bucket}/in/a", f"{bucket}/in/")
+    with pytest.raises(ValueError):
+        fs.mv(f"{bucket}/in/", f"{bucket}/", recursive=True)
+    assert fs.cat(bucket, recursive=True, on_error="omit") == before
+
+    fs.mv(f"{bucket}/in", f"{bucket}/in/old", recursive=True)
+    assert fs.find(bucket) == [f"{bucket}/in/old/{name[3:]}" for name in names]
+    fs.mv(f"{bucket}/in/old/", f"{bucket}/top/", recursive=True, maxdepth=1)
+    client.put(bucket, "in/old/deep/", b"")
+    fs.mv(f"{bucket}/in/old/deep", f"{bucket}/deep", recursive=True)
+    assert [it.name for it in client.list(bucket)] == ["deep/b", "in/old/in/a", "top/a", "top/b"]
+
+
+def test_a_copy_to_a_missing_bucket_fails(fs, bucket):
+    fs.pipe(f"{bucket}/in/a", b"")
+    with pytest.raises(OSError, match="bucket not found"):
+        fs.copy(f"{bucket}/in", "nowhere/out", recursive=True)

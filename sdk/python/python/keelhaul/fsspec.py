@@ -48,11 +48,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
 
     async def _info(self, path, **_):
         bucket, name = self._split(path)
-        if name:
-            try:
-                return _describe(bucket, Entry(name, await self.client.head(bucket, name)))
-            except NotFound:
-                pass
+        if name and (info := await self._object(bucket, name)):
+            return _describe(bucket, Entry(name, info))
         if bucket and not await self._has_entries(bucket, name) and name:
             raise _missing(path)
         return _describe(bucket, Entry(name, None))
@@ -147,16 +144,57 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         callback.set_size(info.size)
         callback.absolute_update(info.size)
 
-    async def _cp_file(self, path1, path2, **options):
+    async def _cp_file(self, path1, path2, only_plan=None, **options):
+        if only_plan is not None:
+            return only_plan.append((self._split(path1), self._split(path2)))
         bucket, name = self._split(path1)
         try:
             if name:
                 await self.client.copy(
                     bucket, name, *self._split(path2), **_writing(False, options)
                 )
-        except NotFound:
+        except NotFound as error:
+            # A recursive copy passes over every FileNotFoundError, as a source that has gone.
+            if error.kind == "BucketNotFound":
+                raise OSError(errno.ENXIO, error.strerror, error.filename) from error
             if not await self._has_entries(bucket, name):
                 raise
+
+    async def _mv(self, path1, path2, recursive=False, maxdepth=None, **_):
+        """The base class copies, and then removes all that `path1` matches: even the copies."""
+        plan = []
+        await self._copy(path1, path2, recursive=recursive, maxdepth=maxdepth, only_plan=plan)
+        plan = [(source, dest) for source, dest in plan if source[1] and source != dest]
+        found = await self._each(self._object(*source) for source, _ in plan)
+        moves = [(*pair, info.version) for pair, info in zip(plan, found, strict=True) if info]
+        if {source for source, _, _ in moves} & {dest for _, dest, _ in moves}:
+            raise ValueError(f"moving {path1} to {path2} would replace some of what is moved")
+        folders = [source for (source, _), info in zip(plan, found, strict=True) if not info]
+        for bucket, name in folders:
+            if not await self._has_entries(bucket, name):
+                raise _missing(f"{bucket}/{name}")
+        await self._each(self.client.copy(*source, *dest) for source, dest, _ in moves)
+        # What was written meanwhile may not have been copied.
+        await self._each(self.client.delete(*source, if_version=it) for source, _, it in moves)
+        await self._each(self._rm_marker(*folder) for folder in folders)
+
+    mv = asyn.sync_wrapper(_mv)
+
+    async def _mv_file(self, path1, path2):
+        await self._mv([path1], [path2])
+
+    async def _object(self, bucket, name):
+        try:
+            return await self.client.head(bucket, name)
+        except NotFound:
+            return None
+
+    async def _rm_marker(self, bucket, folder):
+        if (marker := await self._object(bucket, _inside(folder))) and marker.size == 0:
+            await self.client.delete(bucket, _inside(folder), if_version=marker.version)
+
+    async def _each(self, calls):
+        return await asyn._run_coros_in_chunks(list(calls), self.batch_size, nofiles=True)
 
     async def _rm_file(self, path, **_):
         bucket, name = self._split(path)
