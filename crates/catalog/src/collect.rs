@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use keelhaul_model::chunk::{Extent, Layout, Owner, UploadId};
+use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner, UploadId};
 use prost::Message;
 
 use crate::keys::{self, Note, Position, Space};
@@ -45,12 +45,14 @@ pub struct Page<T> {
 pub struct Garbage {
     /// The name that they were written for.
     pub owner: Owner,
-    /// How many [ticks](Catalog::tick) a version's note has seen.
+    /// How many [ticks](Catalog::tick) the note of a version or a suspect has seen.
     pub ticks: u64,
     /// The candidates.
     pub layout: Layout,
     /// The replaced or deleted version that they belong to, which downloads may still be reading.
     pub version: Option<u64>,
+    /// It was made by [`Catalog::suspect`], so its upload may be alive.
+    pub is_suspect: bool,
     result: Option<u64>,
     brief: bool,
     key: Bytes,
@@ -63,6 +65,8 @@ pub struct Unfinished {
     pub owner: Owner,
     /// When it last made progress, or was resumed.
     pub updated_ms: u64,
+    /// How many [ticks](Catalog::tick) it has seen since.
+    pub ticks: u64,
     /// What it has saved.
     pub layout: Layout,
     key: Bytes,
@@ -79,39 +83,56 @@ impl Catalog {
 
     /// Scans the garbage notes.
     pub async fn garbage(&self, cursor: &Cursor) -> Result<Page<Garbage>> {
-        let (rows, guard) = self.rows(Space::Garbage, cursor, PAGE_ROWS).await?;
-        let parse = |(key, value): (Bytes, Bytes)| {
-            let Discard { layout, info, tick, result, brief, .. } = records::decode(&value)?;
-            let (owner, ticks) = (keys::owner_at(&key[1..])?, guard.tick.saturating_sub(tick));
-            Ok(Garbage {
-                owner,
-                ticks,
-                layout,
-                version: info.map(|it| it.version),
-                result,
-                brief,
-                key,
-            })
+        let parse = |owner, key, value: &[u8], guard: &Guard| {
+            let Discard { layout, info, tick, result, brief, suspect, .. } =
+                records::decode(value)?;
+            let (ticks, version) = (guard.ticks_since(tick), info.map(|it| it.version));
+            Ok(Garbage { owner, ticks, layout, version, is_suspect: suspect, result, brief, key })
         };
-        Ok(Page {
-            items: rows.items.into_iter().map(parse).collect::<Result<_>>()?,
-            next: rows.next,
-        })
+        self.page(Space::Garbage, cursor, parse).await
     }
 
     /// Scans the checkpoints.
     pub async fn checkpoints(&self, cursor: &Cursor) -> Result<Page<Unfinished>> {
-        let parse = |owner, key, value: &[u8]| {
-            let Progress { updated_ms, layout, holder, .. } = records::decode(value)?;
-            Ok(Unfinished { owner, updated_ms, layout, key, holder })
+        let parse = |owner, key, value: &[u8], guard: &Guard| {
+            let Progress { updated_ms, tick, layout, holder, .. } = records::decode(value)?;
+            let ticks = guard.ticks_since(tick);
+            Ok(Unfinished { owner, updated_ms, ticks, layout, key, holder })
         };
         self.page(Space::Checkpoint, cursor, parse).await
     }
 
     /// Scans the live objects of all buckets.
     pub async fn objects(&self, cursor: &Cursor) -> Result<Page<(Owner, Object)>> {
-        self.page(Space::Object, cursor, |owner, _, value| Ok((owner, Object::decode(value)?)))
-            .await
+        let parse = |owner, _, value: &[u8], _: &Guard| Ok((owner, Object::decode(value)?));
+        self.page(Space::Object, cursor, parse).await
+    }
+
+    /// Gives a chunk that seems to be an orphan a note, whose ticks will show how long it has.
+    pub async fn suspect(&self, owner: &Owner, chunk: Chunk) -> Result<()> {
+        let position = self.position_of(owner).await?;
+        let key = position.garbage(Note::Suspect(chunk.id.unwrap_or_default()));
+        let note = |view: &mut View<'_>| {
+            if !view.has(&key) {
+                let extents = vec![Extent { chunk: Some(chunk), ..Extent::default() }];
+                let (layout, tick) = (Layout { extents, ..Layout::default() }, view.guard()?.tick);
+                let note = Discard { since_ms: now_ms(), layout, tick, ..Discard::default() };
+                view.put(key.clone(), &Discard { suspect: true, ..note });
+            }
+            Ok(())
+        };
+        let (place, hope) = (Place::At(position.as_bytes()), Some(Snapshot::new()));
+        self.transact_hoping(place, &mut self.patience(), hope, note).await
+    }
+
+    /// Removes a suspect's note, and proves nothing.
+    pub async fn dismiss(&self, note: &Garbage) -> Result<()> {
+        let remove = |view: &mut View<'_>| {
+            view.remove(note.key.clone());
+            Ok(())
+        };
+        let (place, hope) = (Place::At(&note.key[1..]), Some(Snapshot::new()));
+        self.transact_hoping(place, &mut self.patience(), hope, remove).await
     }
 
     /// Turns a checkpoint into a garbage note, unless it has changed. Says whether it did.
@@ -296,10 +317,11 @@ impl Catalog {
         &self,
         space: Space,
         cursor: &Cursor,
-        parse: impl Fn(Owner, Bytes, &[u8]) -> Result<T>,
+        parse: impl Fn(Owner, Bytes, &[u8], &Guard) -> Result<T>,
     ) -> Result<Page<T>> {
-        let (Page { items, next }, _) = self.rows(space, cursor, PAGE_ROWS).await?;
-        let item = |(key, value): (Bytes, Bytes)| parse(keys::owner_at(&key[1..])?, key, &value);
+        let (Page { items, next }, guard) = self.rows(space, cursor, PAGE_ROWS).await?;
+        let item =
+            |(key, value): (Bytes, Bytes)| parse(keys::owner_at(&key[1..])?, key, &value, &guard);
         Ok(Page { items: items.into_iter().map(item).collect::<Result<_>>()?, next })
     }
 

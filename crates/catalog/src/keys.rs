@@ -12,7 +12,7 @@
 
 use bytes::{BufMut, Bytes};
 use keelhaul_model::checksum::crc32c;
-use keelhaul_model::chunk::{Owner, UploadId};
+use keelhaul_model::chunk::{ChunkId, Owner, UploadId};
 
 use crate::routes::Place;
 use crate::{Error, Result};
@@ -104,6 +104,8 @@ pub(crate) enum Note {
     Attempt(UploadId),
     /// The checkpoint that this attempt held was removed.
     Checkpoint(UploadId),
+    /// A sweep found nothing that names this chunk.
+    Suspect(ChunkId),
 }
 
 /// The position of one object name.
@@ -154,6 +156,10 @@ impl Position {
             Note::Version(version) => [&b"v"[..], &version.to_be_bytes()].concat(),
             Note::Attempt(upload) => [&b"a"[..], &upload_bytes(upload)].concat(),
             Note::Checkpoint(upload) => [&b"c"[..], &upload_bytes(upload)].concat(),
+            Note::Suspect(ChunkId { upload, sequence }) => {
+                let upload = upload_bytes(upload.unwrap_or_default());
+                [&b"s"[..], &upload, &sequence.to_be_bytes()].concat()
+            }
         };
         Space::Garbage.suffixed(&self.0, &suffix)
     }

@@ -54,7 +54,7 @@ pub(crate) struct Guard {
     /// See [`Self::long_horizon`].
     #[prost(uint64, optional, tag = "5")]
     pub(crate) long_horizon_ms: Option<u64>,
-    /// Counts the time that the range's garbage has waited. See [`crate::ticks`].
+    /// Counts the time that the range's records have waited. See [`crate::ticks`].
     #[prost(uint64, tag = "6")]
     pub(crate) tick: u64,
 }
@@ -64,6 +64,11 @@ impl Guard {
     /// are refused. It is never after `horizon_ms`.
     pub(crate) fn long_horizon(&self) -> u64 {
         self.long_horizon_ms.unwrap_or(self.horizon_ms)
+    }
+
+    /// How far the count has gone since a record copied it.
+    pub(crate) fn ticks_since(&self, tick: u64) -> u64 {
+        self.tick.saturating_sub(tick)
     }
 
     /// Whether a purge could have taken this receipt already.
@@ -254,6 +259,9 @@ pub(crate) struct Progress {
     pub(crate) salt: u64,
     #[prost(message, required, tag = "6")]
     pub(crate) layout: Layout,
+    /// The guard's, at `updated_ms`.
+    #[prost(uint64, tag = "7")]
+    pub(crate) tick: u64,
 }
 
 /// Writes to a hot name that any process may commit.
@@ -321,6 +329,9 @@ pub(crate) struct Multipart {
     /// Set when it ends: the parts that became an object, as a bitmap.
     #[prost(bytes = "vec", optional, tag = "7")]
     pub(crate) used: Option<Vec<u8>>,
+    /// The guard's, at `active_ms`.
+    #[prost(uint64, tag = "8")]
+    pub(crate) tick: u64,
 }
 
 /// One part of a multipart upload.
@@ -345,7 +356,7 @@ pub(crate) struct Discard {
     /// Set for a replaced or deleted version, which can be read for as long as this note lasts.
     #[prost(message, optional, tag = "3")]
     pub(crate) info: Option<ObjectInfo>,
-    /// For a version: the guard's, when the note was made.
+    /// For a version or a suspect: the guard's, when the note was made.
     #[prost(uint64, tag = "4")]
     pub(crate) tick: u64,
     /// For an attempt at a put whose key has a result: the version that it made, or 0. No other
@@ -355,6 +366,9 @@ pub(crate) struct Discard {
     /// That key is dated, so the attempt can never commit, and its fence need not last.
     #[prost(bool, tag = "6")]
     pub(crate) brief: bool,
+    /// One chunk that nothing named when a sweep looked. Its upload may be alive.
+    #[prost(bool, tag = "7")]
+    pub(crate) suspect: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

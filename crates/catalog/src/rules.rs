@@ -273,6 +273,7 @@ pub(crate) fn resume(
         if progress.holder != upload {
             fence(view, &intent.position, progress.holder);
             (progress.holder, progress.updated_ms) = (upload, now_ms);
+            progress.tick = state.guard.tick;
             view.put(intent.position.checkpoint(&intent.key.digest), &progress);
         }
         let sum = BodySum { size: progress.size, checksum: progress.checksum };
@@ -300,10 +301,11 @@ pub(crate) fn checkpoint(
         if let Some((id, _)) = intent.part {
             multipart::keep_alive(view, &intent.position, id, next.updated_ms)?;
         }
+        let next = Progress { tick: state.guard.tick, ..next.clone() };
         match state.progress {
             Some(old) if old.holder != next.holder => return Ok(Verdict::Proceed(false)),
-            Some(old) if old.size > next.size || old == *next => {}
-            _ => view.put(intent.position.checkpoint(&intent.key.digest), next),
+            Some(old) if old.size > next.size || old == next => {}
+            _ => view.put(intent.position.checkpoint(&intent.key.digest), &next),
         }
         Ok(Verdict::Proceed(true))
     })

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::buckets::Known;
 use crate::intent::{Intent, request_digest};
-use crate::keys::{Note, Position};
+use crate::keys::Position;
 use crate::lanes::Hope;
 use crate::records::{Outcome, Progress, Receipt};
 use crate::routes::Place;
@@ -249,7 +249,7 @@ impl Write {
         rules::check_layout(&layout, sum)?;
         let BodySum { size, checksum } = sum;
         let holder = self.0.upload;
-        let next = Progress { holder, updated_ms: now_ms(), size, checksum, salt, layout };
+        let next = Progress { holder, updated_ms: now_ms(), size, checksum, salt, layout, tick: 0 };
         let verdict = self.step(|view| rules::checkpoint(view, &self.0.intent, &next)).await?;
         Ok(matches!(verdict, Verdict::Proceed(true)))
     }
@@ -277,28 +277,6 @@ impl Write {
             Refusal::ConditionFailed => Outcome::ConditionFailed,
         };
         self.written(self.finish(Change::Refuse(outcome)).await?)
-    }
-
-    /// Notes an aborted attempt's chunks as garbage, which frees them sooner than the sweep for
-    /// orphans would. It is safe in any state: the collector keeps whatever is named.
-    pub async fn abandon(&self, layout: Layout) -> Result<()> {
-        let Attempt { catalog, intent, upload, .. } = &*self.0;
-        let note = |view: &mut View<'_>| {
-            rules::discard(
-                view,
-                &intent.position,
-                Note::Attempt(*upload),
-                layout.clone(),
-                now_ms(),
-            );
-            Ok(())
-        };
-        if layout.extents.is_empty() {
-            return Ok(());
-        }
-        catalog
-            .transact_hoping(self.place(), &mut catalog.patience(), Some(Snapshot::new()), note)
-            .await
     }
 
     async fn finish(&self, change: Change) -> Result<Receipt> {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::{Garbage, Pace};
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use parking_lot::Mutex;
@@ -24,6 +24,12 @@ pub(crate) struct Condemned {
     key: Key,
     /// Nodes on which it was seen. They may have no part in the group.
     seen_on: Vec<u32>,
+}
+
+impl From<&Chunk> for Condemned {
+    fn from(chunk: &Chunk) -> Self {
+        Self { group: chunk.group, key: Key::of(chunk), seen_on: Vec::new() }
+    }
 }
 
 /// The chunks that are being deleted just now. Their copies go one by one, and repair would take
@@ -83,23 +89,73 @@ impl Keeper {
         Ok(unnamed(&chunks, &self.named_by(&restored).await?))
     }
 
-    /// Deletes the orphans among `candidates`, and gives back the others.
-    ///
-    /// Fencing ends an upload. So a chunk is looked into only if its upload is fenced already, or
-    /// is said to be `abandoned` and has no checkpoint to say otherwise.
+    /// Notes that these chunks seem to be orphans.
+    pub(crate) async fn note_suspects(&self, chunks: &[Copies]) -> Result<(), Error> {
+        if self.spares_orphans() {
+            return Ok(());
+        }
+        let known = chunks.iter().filter_map(|it| Some((it.owner()?, it.model()?.chunk?)));
+        let notes = futures::stream::iter(known).map(|(at, chunk)| self.catalog.suspect(at, chunk));
+        Ok(notes.buffer_unordered(PARALLEL_PROOFS).try_collect().await?)
+    }
+
+    /// Removes the notes of suspects that have had their time, and gives the orphans among them.
+    pub(crate) async fn condemn_suspects(
+        &self,
+        notes: &[Garbage],
+    ) -> Result<Vec<Condemned>, Error> {
+        let suspects: Vec<_> = (notes.iter())
+            .filter_map(|note| Some((&note.owner, note.layout.extents.first()?.chunk?)))
+            .collect();
+        let keys = suspects.iter().map(|(owner, chunk)| (*owner, Key::of(chunk))).collect();
+        let proven = self.prove_orphans(keys, |_| true).await;
+        // Whatever could not be proved, the sweep finds again.
+        let dismissals = futures::stream::iter(notes).map(|note| self.catalog.dismiss(note));
+        dismissals.buffer_unordered(PARALLEL_PROOFS).try_collect::<()>().await?;
+        let chunks = suspects.iter().map(|(_, chunk)| chunk);
+        Ok(chunks.filter(|chunk| proven.contains(&Key::of(chunk))).map(Condemned::from).collect())
+    }
+
+    /// Deletes the [orphans](Self::prove_orphans) among `candidates`, and gives back the others.
     pub(crate) async fn delete_orphans(
         &self,
         group: u32,
         candidates: Vec<Copies>,
         abandoned: impl Fn(Key) -> bool,
     ) -> Vec<Copies> {
-        // After a restore, these are all that is left of whatever was saved since the backup.
-        if self.map().restored.is_some() {
-            return candidates;
+        let keys = candidates.iter().filter_map(|it| Some((it.owner()?, it.key))).collect();
+        let proven = self.prove_orphans(keys, abandoned).await;
+        let (orphans, others): (Vec<_>, _) =
+            candidates.into_iter().partition(|copies| proven.contains(&copies.key));
+        self.metrics.orphan_chunks.inc_by(orphans.len() as u64);
+        let condemn = |Copies { key, held }| Condemned {
+            group,
+            key,
+            seen_on: held.iter().map(|(node, _)| *node).collect(),
+        };
+        self.delete(orphans.into_iter().map(condemn).collect()).await;
+        others
+    }
+
+    /// After a restore, they are all that is left of whatever was saved since the backup.
+    fn spares_orphans(&self) -> bool {
+        self.map().restored.is_some()
+    }
+
+    /// Those of `candidates` that nothing names, or ever will.
+    ///
+    /// Fencing ends an upload. So a chunk is looked into only if its upload is fenced already, or
+    /// is said to be `abandoned` and has no checkpoint to say otherwise.
+    async fn prove_orphans(
+        &self,
+        candidates: Vec<(&Owner, Key)>,
+        abandoned: impl Fn(Key) -> bool,
+    ) -> HashSet<Key> {
+        if self.spares_orphans() {
+            return HashSet::new();
         }
         let spare = |error: &Error| tracing::debug!(%error, "sparing a chunk");
-        let examine = async |copies: &Copies| {
-            let (owner, key) = (copies.owner()?, copies.key);
+        let examine = async |&(owner, key): &(&Owner, Key)| {
             let is_over = self.is_over(owner, &key.upload(), abandoned(key)).await;
             is_over.inspect_err(spare).ok()?.then(|| ((owner.bucket_id, owner.name.clone()), key))
         };
@@ -114,18 +170,7 @@ impl Keeper {
             orphans.inspect_err(spare).unwrap_or_default()
         };
         let proofs = futures::stream::iter(by_name).map(prove).buffer_unordered(PARALLEL_PROOFS);
-        let proven: HashSet<_> = proofs.concat().await.into_iter().collect();
-
-        let (orphans, others): (Vec<_>, _) =
-            candidates.into_iter().partition(|copies| proven.contains(&copies.key));
-        self.metrics.orphan_chunks.inc_by(orphans.len() as u64);
-        let condemn = |Copies { key, held }| Condemned {
-            group,
-            key,
-            seen_on: held.iter().map(|(node, _)| *node).collect(),
-        };
-        self.delete(orphans.into_iter().map(condemn).collect()).await;
-        others
+        proofs.concat().await.into_iter().collect()
     }
 
     async fn is_over(&self, owner: &Owner, id: &UploadId, abandoned: bool) -> Result<bool, Error> {
@@ -188,6 +233,5 @@ fn uploads_of(keys: impl Iterator<Item = Key>) -> Vec<UploadId> {
 }
 
 fn unnamed(chunks: &[Chunk], named: &HashSet<Key>) -> Vec<Condemned> {
-    let unnamed = chunks.iter().filter(|chunk| !named.contains(&Key::of(chunk)));
-    unnamed.map(|it| Condemned { group: it.group, key: Key::of(it), seen_on: Vec::new() }).collect()
+    chunks.iter().filter(|chunk| !named.contains(&Key::of(chunk))).map(Condemned::from).collect()
 }

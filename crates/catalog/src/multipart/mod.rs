@@ -182,8 +182,8 @@ fn create(
     if rules::is_fenced(view, at, fresh)? {
         return Err(Error::Superseded);
     }
-    let active_ms = now_ms();
-    let record = Multipart { id: fresh, active_ms, for_put, metadata, tag, ..Multipart::default() };
+    let (id, active_ms, tick) = (fresh, now_ms(), view.guard()?.tick);
+    let record = Multipart { id, active_ms, tick, for_put, metadata, tag, ..Multipart::default() };
     view.put(at.multipart(fresh), &record);
     let receipt = Receipt {
         stamp_ms: active_ms.max(key.issued_ms),
@@ -215,7 +215,8 @@ pub(crate) fn keep_alive(
 ) -> Result<()> {
     let record = open(view, at, id)?;
     if record.active_ms.abs_diff(now_ms) >= RENEWAL_SPACING_MS {
-        view.put(at.multipart(id), &Multipart { active_ms: now_ms, ..record });
+        let tick = view.guard()?.tick;
+        view.put(at.multipart(id), &Multipart { active_ms: now_ms, tick, ..record });
     }
     Ok(())
 }

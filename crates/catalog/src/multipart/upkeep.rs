@@ -5,7 +5,7 @@ use keelhaul_model::chunk::{Layout, Owner, UploadId};
 
 use super::{Part, end};
 use crate::keys::{Note, Space};
-use crate::records::{self, Multipart};
+use crate::records::{self, Guard, Multipart};
 use crate::routes::Place;
 use crate::view::View;
 use crate::{Catalog, Cursor, Page, Result, now_ms, rules};
@@ -22,6 +22,8 @@ pub struct Standing {
     pub id: UploadId,
     /// When a part last made progress.
     pub active_ms: u64,
+    /// How many [ticks](Catalog::tick) it has seen since.
+    pub ticks: u64,
     /// It stands in for a put, and so should last no longer than a checkpoint.
     pub for_put: bool,
     /// It has been completed or aborted, and has only to be cleared.
@@ -31,16 +33,17 @@ pub struct Standing {
 impl Catalog {
     /// Scans the multipart uploads.
     pub async fn multiparts(&self, cursor: &Cursor) -> Result<Page<Standing>> {
-        let parse = |owner, _, value: &[u8]| {
-            let Multipart { id, active_ms, for_put, used, .. } = records::decode(value)?;
-            Ok(Standing { owner, id, active_ms, for_put, has_ended: used.is_some() })
+        let parse = |owner, _, value: &[u8], guard: &Guard| {
+            let Multipart { id, active_ms, tick, for_put, used, .. } = records::decode(value)?;
+            let ticks = guard.ticks_since(tick);
+            Ok(Standing { owner, id, active_ms, ticks, for_put, has_ended: used.is_some() })
         };
         self.page(Space::Multipart, cursor, parse).await
     }
 
     /// Scans the parts of all multipart uploads.
     pub async fn parts(&self, cursor: &Cursor) -> Result<Page<Part>> {
-        self.page(Space::Part, cursor, |_, _, value| Part::decode(value)).await
+        self.page(Space::Part, cursor, |_, _, value, _| Part::decode(value)).await
     }
 
     /// Aborts an upload, unless it has made progress since it was `seen`. Then, if it has ended,

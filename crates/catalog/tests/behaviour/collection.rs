@@ -16,6 +16,8 @@ on_both_engines!(
     p1_d_a_collected_version_needs_no_fence_to_stay_gone,
     many_versions_are_collected_by_one_commit_and_one_read,
     p4_d_garbage_ages_by_whole_periods_whoever_counts_them,
+    p2_f_a_checkpoint_ages_from_its_last_sign_of_life,
+    p2_f_a_suspect_ages_from_its_first_sighting_and_ends_no_upload,
     p4_d_a_lost_answers_note_spares_its_version_without_reading_the_others,
 );
 
@@ -97,7 +99,7 @@ async fn p2_f_cleaning_up_a_dead_attempt_spares_what_its_retry_inherited(world: 
     let (gateway, keeper) = (world.gateway(), world.gateway());
     let saved = checkpointed(&gateway, "a", key("k")).await;
     let dead = saved.clone().with("never saved");
-    dead.write.abandon(dead.layout.clone()).await.unwrap();
+    keeper.suspect(&dead.write.owner(), dead.layout.extents[1].chunk.unwrap()).await.unwrap();
     let note = keeper.notes().await.remove(0);
     assert_eq!(keeper.collect(&note, &[dead.id]).await, Ok(vec![saved.layout]));
     assert!(keeper.notes().await.is_empty());
@@ -183,6 +185,46 @@ async fn p4_d_garbage_ages_by_whole_periods_whoever_counts_them(world: World) {
     watch(&mut third, Duration::ZERO).await;
     watch(&mut third, Duration::ZERO).await;
     assert_eq!(ages().await, [2, 1]);
+}
+
+/// A new keeper counts one tick, and is gone.
+pub(crate) async fn tick_once(keeper: &Gateway) {
+    let mut ticks = Ticks::default();
+    for _ in 0..2 {
+        keeper.tick(&mut ticks, Duration::ZERO).await.unwrap();
+    }
+}
+
+async fn p2_f_a_checkpoint_ages_from_its_last_sign_of_life(world: World) {
+    let gateway = world.gateway();
+    let age = async || only_checkpoint(&gateway).await.ticks;
+    let first = checkpointed(&gateway, "a", key("k")).await;
+    tick_once(&gateway).await;
+    tick_once(&gateway).await;
+    assert_eq!(age().await, 2);
+    assert_eq!(first.write.checkpoint(first.progress()).await, Ok(true));
+    assert_eq!(age().await, 0);
+    tick_once(&gateway).await;
+    assert_eq!(age().await, 1);
+    resumed(&gateway, "a", key("k")).await;
+    assert_eq!(age().await, 0);
+}
+
+async fn p2_f_a_suspect_ages_from_its_first_sighting_and_ends_no_upload(world: World) {
+    let gateway = world.gateway();
+    let upload = gateway.upload("a", new_key(), "front").await.with("back");
+    for sighted in [&upload.layout.extents[..1], &upload.layout.extents] {
+        for extent in sighted {
+            gateway.suspect(&upload.write.owner(), extent.chunk.unwrap()).await.unwrap();
+        }
+        tick_once(&gateway).await;
+    }
+    let notes = gateway.notes().await;
+    let ages = Vec::from_iter(notes.iter().map(|note| (note.is_suspect, note.ticks)));
+    assert_eq!(ages, [(true, 2), (true, 1)]);
+    gateway.dismiss(&notes[0]).await.unwrap();
+    assert_eq!(gateway.notes().await.len(), 1);
+    upload.finish().await.unwrap();
 }
 
 async fn p4_d_a_lost_answers_note_spares_its_version_without_reading_the_others(world: World) {

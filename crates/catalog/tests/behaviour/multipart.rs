@@ -6,6 +6,7 @@ use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Layout;
 use keelhaul_model::object::{CreateMultipart, ListMultiparts, PartId, Written};
 
+use crate::collection::tick_once;
 use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
 
 on_both_engines!(
@@ -14,6 +15,7 @@ on_both_engines!(
     p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference,
     p3_a_a_late_copy_of_a_part_does_not_replace_its_successor,
     p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out,
+    p2_f_an_upload_ages_from_its_last_part,
     p3_c_one_key_begins_one_upload,
     uploads_are_listed_in_order_over_several_pages,
 );
@@ -166,6 +168,20 @@ async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out(world: 
     assert_eq!(notes.into_iter().map(|note| note.layout).collect::<Vec<_>>(), [left_out]);
     assert_eq!(gateway.references(&ended.owner, &[]).await.unwrap().len(), 1);
     assert!(standings(&gateway).await.is_empty());
+}
+
+async fn p2_f_an_upload_ages_from_its_last_part(world: World) {
+    let gateway = world.gateway();
+    let ages = async || Vec::from_iter(standings(&gateway).await.iter().map(|it| it.ticks));
+    let older = create(&gateway).await;
+    tick_once(&gateway).await;
+    // Renewals are a second apart.
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    create(&gateway).await;
+    tick_once(&gateway).await;
+    assert_eq!(ages().await, [2, 1]);
+    put_part(&gateway, &older, 1, "alive").await;
+    assert_eq!(ages().await, [0, 1]);
 }
 
 async fn p3_c_one_key_begins_one_upload(world: World) {

@@ -1,15 +1,17 @@
 //! What is no longer needed goes, and nothing else does.
 
+use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
-use keelhaul_testkit::{Cluster, wait_until};
+use keelhaul_testkit::{Builder, Cluster, wait_until};
 
 use crate::harness::{BUCKET, Harness, MIB, body, held_bytes};
 
 /// More than one chunk, so that an upload of it has sealed one before it ends.
 const LONG: usize = 40 * MIB;
+const ABANDON_AFTER: Duration = Duration::from_secs(12);
 
 #[test]
 fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free() {
@@ -51,6 +53,83 @@ fn garbage_is_collected_though_no_keeper_lasts_for_the_grace_time() {
         pinned.is_err_and(|error| error.kind() == ErrorKind::VersionGone)
     });
     cluster.verify();
+}
+
+/// Goes on restarting the keepers, so that none lasts for half of [`ABANDON_AFTER`], until the nodes hold
+/// nothing but what was saved. That must take all of that time, counted from `since`.
+fn reclaim_with_restarts(cluster: &Harness, since: Instant) {
+    wait_until("only what was saved is left", || {
+        ["keeper-0", "keeper-1"].iter().for_each(|keeper| cluster.terminate(keeper));
+        ["keeper-0", "keeper-1"].iter().for_each(|keeper| cluster.start_node(keeper));
+        std::thread::sleep(ABANDON_AFTER / 3);
+        cluster.is_exact(&cluster.admin_status())
+    });
+    assert!(since.elapsed() >= ABANDON_AFTER, "it went after {:?}", since.elapsed());
+    cluster.verify();
+}
+
+/// A cluster whose keepers wait only [`ABANDON_AFTER`] for anything that is abandoned.
+fn impatient() -> Harness {
+    let set = |builder: Builder, field| builder.set(&format!("keeper.{field}={ABANDON_AFTER:?}"));
+    let builder = Cluster::builder().storage(3).set("keeper.grace=1s");
+    let cluster =
+        Harness::start(["abandon_after", "multipart_expiry"].into_iter().fold(builder, set));
+    cluster.fill("kept", 5);
+    cluster
+}
+
+#[test]
+fn p2_f_a_checkpoint_is_reclaimed_though_no_keeper_lasts() {
+    let (cluster, since) = (impatient(), Instant::now());
+    cluster.runtime.block_on(async {
+        let mut attempt = cluster.client.upload(BUCKET, "abandoned", None, PutOptions::default());
+        attempt.write(body(1, LONG)).await.unwrap();
+        let checkpoints = || cluster.metric("gateway-0", "keelhaul_checkpoints_total");
+        wait_until("it has a checkpoint", || checkpoints() > 0.0);
+        cluster.kill("gateway-0");
+    });
+    cluster.start_node("gateway-0");
+    reclaim_with_restarts(&cluster, since);
+}
+
+#[test]
+fn p2_f_a_multipart_upload_is_reclaimed_though_no_keeper_lasts() {
+    let (cluster, since) = (impatient(), Instant::now());
+    cluster.runtime.block_on(async {
+        let upload = cluster.client.create_multipart(BUCKET, "abandoned", Default::default()).await;
+        upload.unwrap().put_part(1, body(1, 100), None).await.unwrap();
+    });
+    reclaim_with_restarts(&cluster, since);
+}
+
+#[test]
+fn p2_f_orphans_are_reclaimed_though_no_keeper_lasts() {
+    let cluster = impatient();
+    let nodes = cluster.names("storage");
+    let backup = |node: &String| cluster.dir().join(format!("{node}.backup"));
+    cluster.fill("deleted", 20);
+    cluster.wait_exact();
+    for node in &nodes {
+        cluster.terminate(node);
+        copy_folder(&cluster.node(node).data_dir, &backup(node));
+        cluster.start_node(node);
+    }
+    cluster.delete("deleted");
+    cluster.wait_exact();
+
+    // With all three copies back, repair sees nothing wrong, and only the sweep can find them.
+    nodes.iter().for_each(|node| cluster.wipe(node));
+    let since = Instant::now();
+    for node in &nodes {
+        std::fs::rename(backup(node), cluster.node(node).data_dir).unwrap();
+    }
+    ["keeper-0", "keeper-1"].iter().for_each(|keeper| cluster.terminate(keeper));
+    nodes.iter().for_each(|node| cluster.start_node(node));
+    reclaim_with_restarts(&cluster, since);
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
 }
 
 #[test]
@@ -137,7 +216,7 @@ fn p2_f_what_an_old_disk_brings_back_is_deleted_and_not_copied() {
     cluster.wait_healthy();
     cluster.terminate("storage-0");
     let (disk, backup) = (cluster.node("storage-0").data_dir, cluster.dir().join("backup"));
-    assert!(Command::new("cp").arg("-a").arg(&disk).arg(&backup).status().unwrap().success());
+    copy_folder(&disk, &backup);
     cluster.start_node("storage-0");
     cluster.wait_healthy();
 

@@ -118,12 +118,16 @@ impl Harness {
 
     /// Waits until the nodes hold three copies of the saved bytes, and not a byte more.
     pub(crate) fn wait_exact(&self) {
-        let saved: usize =
-            self.saved.lock().expect("no panic").values().map(|(_, size)| size).sum();
-        let what = format!("the nodes hold three copies of {saved} bytes");
-        self.wait_status(&what, |status| {
-            held_bytes(status) == 3 * saved as u64 && is_whole(status)
-        });
+        let what = format!("the nodes hold three copies of {} bytes", self.saved_bytes());
+        self.wait_status(&what, |status| self.is_exact(status));
+    }
+
+    pub(crate) fn is_exact(&self, status: &Value) -> bool {
+        held_bytes(status) == 3 * self.saved_bytes() && is_whole(status)
+    }
+
+    fn saved_bytes(&self) -> u64 {
+        self.saved.lock().expect("no panic").values().map(|(_, size)| *size as u64).sum()
     }
 
     /// A keeper metric, added up over the keepers that run.

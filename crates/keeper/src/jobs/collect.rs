@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt};
-use keelhaul_catalog::{Cursor, Cutoffs, Garbage, Pace, Ticks, Unfinished};
+use keelhaul_catalog::{Cursor, Cutoffs, Garbage, Pace};
 
-use super::lingering::Lingering;
+use super::tick::{has_idled, has_waited};
 use super::{Job, Scan, rest_for};
 use crate::reclaim::{Condemned, PARALLEL_PROOFS};
-use crate::walk::Key;
 use crate::{Error, Keeper, millis, now_ms};
 
 /// Each has one transaction under way, so clients' commits never wait behind more than that.
@@ -21,31 +20,10 @@ const PARALLEL_RANGES: usize = 16;
 const CHUNKS_PER_GROUP: usize = 100;
 const MAX_ROUND: usize = 1 << 18;
 
-/// Each tick makes every gateway try one commit again, which must have time to get through.
-const SHORTEST_TICK: Duration = Duration::from_secs(1);
-
 /// How many of the records that last a purge reads in a second, on average.
 const LASTING_ROWS_PER_SECOND: u64 = 20_000;
 
-fn tick_period(grace: Duration) -> Duration {
-    (grace / 8).max(SHORTEST_TICK)
-}
-
-/// Counts the grace time. Standbys do too, so that no change of leader can hold it up.
-#[derive(Default)]
-pub(super) struct Tick(Ticks);
-
-impl Job for Tick {
-    const NAME: &str = "tick";
-
-    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let period = tick_period(keeper.config.grace.0);
-        keeper.catalog.tick(&mut self.0, period).await?;
-        Ok(period)
-    }
-}
-
-/// Deletes the chunks of replaced and deleted versions, and of attempts that lost.
+/// Deletes the chunks of replaced and deleted versions, of attempts that lost, and of orphans.
 pub(super) struct Collect;
 
 impl Job for Collect {
@@ -64,7 +42,8 @@ impl Job for Collect {
             keeper.metrics.collected_chunks.inc_by(count);
         });
         let (results, ()) = tokio::join!(proofs, deletions);
-        results.into_iter().collect::<Result<(), _>>().map(|()| rest_for(keeper.config.grace.0))
+        let wait = keeper.config.grace.0.min(keeper.config.abandon_after.0);
+        results.into_iter().collect::<Result<(), _>>().map(|()| rest_for(wait))
     }
 }
 
@@ -74,18 +53,24 @@ async fn condemn(
     part: Cursor,
     mut condemned: mpsc::Sender<Condemned>,
 ) -> Result<(), Error> {
-    let (catalog, grace) = (&keeper.catalog, keeper.config.grace.0);
-    // The first tick may have come just after the note was made.
-    let whole_ticks = millis(grace).div_ceil(millis(tick_period(grace)));
+    let (catalog, config) = (&keeper.catalog, &keeper.config);
     let (mut scan, mut versions, mut result) = (Scan(Some(part)), Vec::<Garbage>::new(), Ok(()));
     let mut pace = Pace::default();
     while let Some(notes) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
-        // Only a version can have readers to wait for.
-        let (replaced, attempts): (Vec<_>, Vec<_>) =
-            notes.into_iter().partition(|note| note.version.is_some());
-        versions.extend(replaced.into_iter().filter(|note| note.ticks > whole_ticks));
+        let (mut attempts, mut suspects) = (Vec::new(), Vec::new());
+        for note in notes {
+            // A version may have readers, and a suspect a writer.
+            let has_waited = |time| has_waited(config, note.ticks, time);
+            match (note.version, note.is_suspect) {
+                (Some(_), _) if has_waited(config.grace.0) => versions.push(note),
+                (None, true) if has_waited(config.abandon_after.0) => suspects.push(note),
+                (None, false) => attempts.push(note),
+                _ => {}
+            }
+        }
         let attempts = futures::stream::iter(&attempts).map(|note| keeper.condemn_note(note));
         let mut proofs: Vec<_> = attempts.buffer_unordered(PARALLEL_PROOFS).collect().await;
+        proofs.push(keeper.condemn_suspects(&suspects).await);
         while versions.len() >= if scan.has_ended() { 1 } else { pace.rows() } {
             proofs.push(keeper.condemn_versions(&mut versions, &mut pace).await);
         }
@@ -102,11 +87,7 @@ async fn condemn(
 }
 
 /// Gives up on uploads whose checkpoints have stopped changing, which makes them garbage.
-#[derive(Default)]
-pub(super) struct Expire {
-    /// By last chunk and time of update.
-    unchanged: Lingering<(Option<Key>, u64)>,
-}
+pub(super) struct Expire;
 
 impl Job for Expire {
     const NAME: &str = "expire";
@@ -116,17 +97,14 @@ impl Job for Expire {
         let mut scan = Scan::start();
         while let Some(page) = scan.next(|at| async move { catalog.checkpoints(&at).await }).await?
         {
-            for upload @ Unfinished { layout, updated_ms, .. } in &page {
-                let last = layout.extents.last().and_then(|extent| extent.chunk);
-                let state = (last.as_ref().map(Key::of), *updated_ms);
-                if self.unchanged.see(state) >= patience
+            for upload in &page {
+                if has_idled(&keeper.config, upload.ticks, upload.updated_ms, patience)
                     && catalog.expire_checkpoint(upload).await?
                 {
                     keeper.metrics.expired_uploads.inc();
                 }
             }
         }
-        self.unchanged.end_pass();
         Ok(rest_for(patience))
     }
 }

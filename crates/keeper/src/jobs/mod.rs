@@ -3,7 +3,6 @@
 mod audit;
 mod collect;
 mod expiry;
-mod lingering;
 mod marks;
 mod multipart;
 mod place;
@@ -11,6 +10,7 @@ mod repair;
 mod reshard;
 mod restore;
 mod sweep;
+mod tick;
 mod watch;
 
 use std::sync::Arc;
@@ -41,17 +41,17 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),
-        run(keeper, collect::Expire::default()),
-        run(keeper, multipart::Multiparts::default()),
+        run(keeper, collect::Expire),
+        run(keeper, multipart::Multiparts),
         run(keeper, collect::Purge),
         run(keeper, expiry::Expiry::default()),
-        run(keeper, sweep::Sweep::default()),
+        run(keeper, sweep::Sweep),
     );
 }
 
 /// Runs the one job that every keeper does, whether it leads or not.
-pub(crate) async fn count_grace(keeper: &Arc<Keeper>) {
-    run(keeper, collect::Tick::default()).await;
+pub(crate) async fn count_time(keeper: &Arc<Keeper>) {
+    run(keeper, tick::Tick::default()).await;
 }
 
 async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {

@@ -6,17 +6,13 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::Standing;
 
-use super::lingering::Lingering;
+use super::tick::has_idled;
 use super::{Job, Scan, rest_for};
-use crate::{Error, Keeper, millis, now_ms};
+use crate::{Config, Error, Keeper};
 
 const PARALLEL_CLEARS: usize = 16;
 
-#[derive(Default)]
-pub(super) struct Multiparts {
-    /// By id and time of last progress.
-    idle: Lingering<(u64, u64)>,
-}
+pub(super) struct Multiparts;
 
 impl Job for Multiparts {
     const NAME: &str = "multiparts";
@@ -26,7 +22,7 @@ impl Job for Multiparts {
         while let Some(mut page) =
             scan.next(|at| async move { catalog.multiparts(&at).await }).await?
         {
-            page.retain(|upload| upload.has_ended || self.is_abandoned(keeper, upload));
+            page.retain(|upload| upload.has_ended || is_abandoned(config, upload));
             let clears = futures::stream::iter(page).map(|upload| async move {
                 if catalog.clear_multipart(&upload).await? && !upload.has_ended {
                     keeper.metrics.expired_uploads.inc();
@@ -35,18 +31,11 @@ impl Job for Multiparts {
             });
             clears.buffer_unordered(PARALLEL_CLEARS).try_collect::<()>().await?;
         }
-        self.idle.end_pass();
         Ok(rest_for(config.abandon_after.0.min(config.multipart_expiry.0).min(config.grace.0)))
     }
 }
 
-impl Multiparts {
-    /// No leader need last for days, so the long expiry has to go by the gateways' clocks. But a
-    /// wrong clock ends nothing that this keeper has not itself seen idle for a while.
-    fn is_abandoned(&mut self, keeper: &Keeper, upload: &Standing) -> bool {
-        let (short, long) = (keeper.config.abandon_after.0, keeper.config.multipart_expiry.0);
-        let is_due = upload.for_put || upload.active_ms.saturating_add(millis(long)) <= now_ms();
-        let patience = if upload.for_put { short } else { short.min(long) };
-        is_due && self.idle.see((upload.id.random, upload.active_ms)) >= patience
-    }
+fn is_abandoned(config: &Config, upload: &Standing) -> bool {
+    let patience = if upload.for_put { config.abandon_after } else { config.multipart_expiry };
+    has_idled(config, upload.ticks, upload.active_ms, patience.0)
 }

@@ -3,14 +3,15 @@
 //! They come from gateways that died in mid-upload, collections that were cut short, and old disks.
 //! A pass marks every chunk that the catalog names, and then lists what the nodes hold. So the
 //! catalog is asked about a single chunk only if it is unmarked, which nearly none is.
+//!
+//! One whose upload is fenced goes at once. Any other may be of a live upload, so it gets a note, and
+//! the collector looks again after `abandon_after`.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::chunk::{Layout, Status};
 
-use super::lingering::Lingering;
 use super::marks::Marks;
 use super::{Job, Scan, rest_after_scan, rest_for};
 use crate::survey::{Sighting, Survey, ids};
@@ -22,11 +23,10 @@ use crate::{Error, Keeper, now_ms};
 const CHUNKS_PER_GROUP: u64 = 200;
 const FREE_GROUPS: u64 = 256;
 
-#[derive(Default)]
-pub(super) struct Sweep {
-    /// Uploads that have an unmarked chunk, and no checkpoint.
-    suspects: Lingering<(u64, u64)>,
-}
+/// The most notes that one pass adds to the catalog. Other suspects wait for the next.
+const MAX_NOTES: usize = 250_000;
+
+pub(super) struct Sweep;
 
 #[derive(Hash)]
 enum Mark {
@@ -52,37 +52,36 @@ impl Job for Sweep {
                 && !marks.may_contain(Mark::Chunk(*key))
                 && !marks.may_contain(Mark::Upload(upload_of(*key)))
         };
+        let mut room = MAX_NOTES;
         for sighting in sightings.iter().filter(|sighting| sighting.chunks() > 0) {
-            if let Err(error) = self.sweep_group(keeper, sighting, is_suspect).await {
+            if let Err(error) = sweep_group(keeper, sighting, is_suspect, &mut room).await {
                 tracing::warn!(group = sighting.number, %error, "a group was not swept");
             }
         }
-        self.suspects.end_pass();
         let groups = sightings.iter().filter(|sighting| sighting.chunks() > 0).count() as u64;
         let work = chunks + groups.saturating_sub(FREE_GROUPS) * CHUNKS_PER_GROUP;
         Ok(rest_for(keeper.config.abandon_after.0).max(rest_after_scan(work)))
     }
 }
 
-impl Sweep {
-    async fn sweep_group(
-        &mut self,
-        keeper: &Keeper,
-        sighting: &Sighting,
-        is_suspect: impl Fn(&Copies) -> bool,
-    ) -> Result<(), Error> {
-        let holders = ids(sighting.holders());
-        let mut walk = Walk::new(&keeper.fleet, sighting.number, &holders, 0);
-        while let Some(mut chunks) = walk.next().await? {
-            chunks.retain(&is_suspect);
-            let chunks = walk.revisit(&chunks, Detail::Full).await?;
-            let abandoned: HashSet<_> = (chunks.iter().map(|copies| copies.key))
-                .filter(|&key| self.suspects.see(upload_of(key)) >= keeper.config.abandon_after.0)
-                .collect();
-            keeper.delete_orphans(sighting.number, chunks, |key| abandoned.contains(&key)).await;
-        }
-        Ok(())
+/// `room` is how many more notes may be made.
+async fn sweep_group(
+    keeper: &Keeper,
+    sighting: &Sighting,
+    is_suspect: impl Fn(&Copies) -> bool,
+    room: &mut usize,
+) -> Result<(), Error> {
+    let holders = ids(sighting.holders());
+    let mut walk = Walk::new(&keeper.fleet, sighting.number, &holders, 0);
+    while let Some(mut chunks) = walk.next().await? {
+        chunks.retain(&is_suspect);
+        let chunks = walk.revisit(&chunks, Detail::Full).await?;
+        let mut unproven = keeper.delete_orphans(sighting.number, chunks, |_| false).await;
+        unproven.truncate(*room);
+        *room -= unproven.len();
+        keeper.note_suspects(&unproven).await?;
     }
+    Ok(())
 }
 
 /// Scans in the order in which a chunk can move, so that one which moves meanwhile is still seen.
