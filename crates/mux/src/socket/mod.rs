@@ -158,3 +158,41 @@ fn limit_unsent(tcp: &TcpStream, bytes: usize) -> io::Result<()> {
     SockRef::from(tcp).set_tcp_notsent_lowat(bytes as u32)?;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_wire::Content;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::tls::records::MOST_OVERHEAD;
+    use crate::tls::records::pair::pair;
+
+    #[tokio::test]
+    async fn p6_b_a_hello_in_tiny_records_lets_other_handshakes_run() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut stranger = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (tcp, [records, mut theirs]) = (listener.accept().await.unwrap().0, pair());
+        let (mut plaintext, mut bytes) = (Vec::new(), Vec::new());
+        let hello = Content::Hello(vec![7; 160].into());
+        let _ = Frame::<Block>::connection(hello).encode(&mut plaintext);
+        for byte in plaintext {
+            let mut record = [0; 1 + MOST_OVERHEAD];
+            let size = theirs.seal(&[byte], &mut record).unwrap();
+            bytes.extend(&record[..size]);
+        }
+        stranger.write_all(&bytes).await.unwrap();
+        // With all of it here, the socket itself gives no cause to wait.
+        while tcp.peek(&mut bytes).await.unwrap() < bytes.len() {}
+
+        let mut socket =
+            Socket { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() };
+        let (mut read, mut polls) = (std::pin::pin!(socket.read_one()), 0);
+        let counted = poll_fn(|cx| {
+            polls += 1;
+            read.as_mut().poll(cx)
+        });
+        assert!(matches!(counted.await.unwrap().content, Content::Hello(_)));
+        assert!(polls >= 10, "{polls}");
+    }
+}
