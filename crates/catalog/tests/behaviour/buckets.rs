@@ -13,6 +13,7 @@ on_both_engines!(
     p1_a_bucket_is_never_deleted_from_under_a_saved_object,
     p1_a_delete_may_stop_at_any_step_and_wake_later,
     p1_a_late_closure_does_not_block_a_bucket_that_survived,
+    p2_e_a_delete_in_doubt_stays_unknown_when_its_bucket_goes,
 );
 
 async fn buckets_belong_to_tenants(world: World) {
@@ -147,4 +148,16 @@ async fn p1_a_late_closure_does_not_block_a_bucket_that_survived(world: World) {
     for name in 0..10 {
         other.put(&name.to_string(), new_key(), "bytes").await.unwrap();
     }
+}
+
+async fn p2_e_a_delete_in_doubt_stays_unknown_when_its_bucket_goes(world: World) {
+    let (gateway, admin) = (world.gateway(), world.gateway());
+    gateway.tap.lose_next_commit();
+    let mut second_try = gateway.tap.pause_after(0);
+    let delete = tokio::spawn(async move { gateway.remove("a", new_key()).await });
+    second_try.reached().await;
+    admin.delete_bucket(BUCKET, new_key()).await.unwrap();
+    second_try.wake();
+    let outcome = delete.await.unwrap();
+    assert!(matches!(&outcome, Err(Error::Unknown(why)) if why.contains("bucket")), "{outcome:?}");
 }

@@ -35,6 +35,8 @@ enum Fate {
     /// Says that it has arrived, and waits to be let through.
     Hold(oneshot::Sender<()>, oneshot::Receiver<()>),
     LoseAnswer,
+    /// It never arrives, but its sender cannot tell.
+    Lose,
 }
 
 /// A process that will stop just before some commit, as if paused.
@@ -64,6 +66,10 @@ impl Tap {
 
     pub(crate) fn lose_next_answer(&self) {
         self.script.lock().push_back(Fate::LoseAnswer);
+    }
+
+    pub(crate) fn lose_next_commit(&self) {
+        self.script.lock().push_back(Fate::Lose);
     }
 
     /// Since this was last called.
@@ -142,6 +148,9 @@ impl Engine for Tapped<dyn Engine> {
         checks.iter_mut().chain(writes).for_each(|(key, _)| self.prefix(key));
         let fate = self.tap.script.lock().pop_front();
         Box::pin(async move {
+            if matches!(fate, Some(Fate::Lose)) {
+                return Err(Fault::Unknown("the commit was lost".into()));
+            }
             let lose_answer = matches!(fate, Some(Fate::LoseAnswer));
             if let Some(Fate::Hold(arrive, released)) = fate {
                 let _ = arrive.send(());
