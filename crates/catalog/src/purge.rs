@@ -5,13 +5,17 @@
 //!
 //! Nearly all of them are *brief*: their going can end nothing but the retries of a dated key. The
 //! rest are kept much longer, for they take an application's key or a slow upload with them.
+//!
+//! Fences lie between. One takes with it every upload that began earlier, so it goes once the range
+//! refuses keys of its age, and no older upload has a checkpoint. An older one with no checkpoint is
+//! refused, and its client, which still has every byte, sends it again.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::collect::PAGE_ROWS;
 use crate::keys::Space;
-use crate::records::{self, Fence, Guard, Offer, Receipt, Tombstone};
+use crate::records::{self, Fence, Guard, Offer, Progress, Receipt, Tombstone};
 use crate::view::View;
 use crate::{Catalog, Cursor, Pace, Result};
 
@@ -46,6 +50,15 @@ pub struct Purged {
     pub offers: u64,
     /// How many it read and left that are not brief, and so will be there for many more passes.
     pub lasting: u64,
+}
+
+/// The cutoffs for one space of one range.
+#[derive(Clone, Copy)]
+struct Due {
+    brief_ms: u64,
+    /// For the fences that are not brief. 0 in other spaces.
+    fence_ms: u64,
+    long_ms: u64,
 }
 
 /// What a purge needs to know of a record.
@@ -87,8 +100,10 @@ impl Catalog {
     }
 
     async fn purge_part(&self, space: Space, part: Cursor, asked: Cutoffs) -> Result<Tally> {
+        let fence_ms = if space == Space::Fence { self.fence_cutoff(&part).await? } else { 0 };
+        let mut cutoffs = Due { brief_ms: asked.brief_ms, fence_ms, long_ms: asked.long_ms };
         let (mut tally, mut due, mut next) = (Tally::default(), Vec::new(), Some(part));
-        let (mut pace, mut cutoffs, mut newest_ms) = (Pace::default(), asked, 0);
+        let (mut pace, mut newest_ms) = (Pace::default(), 0);
         let page_rows = if space == Space::Receipt { RECEIPT_PAGE_ROWS } else { PAGE_ROWS };
         while let Some(cursor) = next {
             let (page, _) = self.rows(space, &cursor, page_rows).await?;
@@ -117,6 +132,20 @@ impl Catalog {
         }
         Ok(tally)
     }
+
+    /// Only the comfort of slow uploads depends on this. Any cutoff would be safe.
+    async fn fence_cutoff(&self, part: &Cursor) -> Result<u64> {
+        let (mut cutoff_ms, mut next) = (u64::MAX, Some(part.clone()));
+        while let Some(cursor) = next {
+            let (page, guard) = self.rows(Space::Checkpoint, &cursor, PAGE_ROWS).await?;
+            cutoff_ms = cutoff_ms.min(guard.horizon_ms);
+            for (_, value) in &page.items {
+                cutoff_ms = cutoff_ms.min(records::decode::<Progress>(value)?.holder.started_ms);
+            }
+            next = page.next;
+        }
+        Ok(cutoff_ms)
+    }
 }
 
 /// Says how many of `rows` were this range's, and how many of those it removed.
@@ -124,7 +153,7 @@ fn remove(
     view: &mut View<'_>,
     space: Space,
     rows: &[(Bytes, Bytes)],
-    cutoffs: Cutoffs,
+    cutoffs: Due,
 ) -> Result<(usize, u64)> {
     let old = view.guard()?;
     let (mut guard, mut removed) = (old.clone(), 0);
@@ -161,12 +190,13 @@ impl Entry {
         Ok(Self { stamp_ms, is_brief, floor })
     }
 
-    fn is_due(&self, cutoffs: Cutoffs) -> bool {
-        self.stamp_ms < cutoffs.long_ms || self.is_brief && self.stamp_ms < cutoffs.brief_ms
+    fn is_due(&self, cutoffs: Due) -> bool {
+        let early_ms = if self.is_brief { cutoffs.brief_ms } else { cutoffs.fence_ms };
+        self.stamp_ms < cutoffs.long_ms.max(early_ms)
     }
 
     /// Makes `guard` refuse whatever this record did.
-    fn raise(&self, guard: &mut Guard, space: Space, cutoffs: Cutoffs) {
+    fn raise(&self, guard: &mut Guard, space: Space, cutoffs: Due) {
         let after_ms = self.stamp_ms.saturating_add(1);
         guard.floor = guard.floor.max(self.floor);
         let long_ms = if self.stamp_ms < cutoffs.long_ms {
@@ -174,6 +204,9 @@ impl Entry {
         } else if space == Space::Receipt {
             guard.long_horizon()
         } else {
+            if !self.is_brief {
+                guard.fence_horizon_ms = guard.fence_horizon_ms.max(after_ms);
+            }
             return;
         };
         (guard.horizon_ms, guard.long_horizon_ms) = (guard.horizon_ms.max(after_ms), Some(long_ms));

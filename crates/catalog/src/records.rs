@@ -10,15 +10,19 @@ use prost::{Enumeration, Message};
 use crate::{Error, Result};
 
 const FIRST_FORMAT: u8 = 1;
-/// Only a guard has this, once it has a long horizon or a tick. Everything in a range checks its
-/// guard, so that stops the programs which know of neither, and nothing stops them sooner.
-const FORMAT: u8 = 2;
+/// Only a guard has a later one: the second once it has a long horizon or a tick, and the third once
+/// it has a horizon for fences. Everything in a range checks its guard, so that stops the programs
+/// which do not know of these, and nothing stops them sooner.
+const FORMAT: u8 = 3;
 
 pub(crate) fn encode(record: &(impl Message + 'static)) -> Bytes {
-    let guard = (record as &dyn Any).downcast_ref::<Guard>();
-    let is_second = guard.is_some_and(|it| it.long_horizon_ms.is_some() || it.tick > 0);
+    let format = match (record as &dyn Any).downcast_ref::<Guard>() {
+        Some(guard) if guard.fence_horizon_ms > 0 => FORMAT,
+        Some(guard) if guard.long_horizon_ms.is_some() || guard.tick > 0 => 2,
+        _ => FIRST_FORMAT,
+    };
     let mut bytes = Vec::with_capacity(1 + record.encoded_len());
-    bytes.push(if is_second { FORMAT } else { FIRST_FORMAT });
+    bytes.push(format);
     record.encode_raw(&mut bytes);
     bytes.into()
 }
@@ -57,6 +61,9 @@ pub(crate) struct Guard {
     /// Counts the time that the range's records have waited. See [`crate::ticks`].
     #[prost(uint64, tag = "6")]
     pub(crate) tick: u64,
+    /// Fences of uploads that began before this may be gone, so all those uploads are refused.
+    #[prost(uint64, tag = "7")]
+    pub(crate) fence_horizon_ms: u64,
 }
 
 impl Guard {
@@ -432,6 +439,6 @@ mod tests {
         let mut stored = encode(&Counter { value: 7 }).to_vec();
         stored[0] = FORMAT + 1;
         let error = decode::<Counter>(&stored).unwrap_err().to_string();
-        assert!(error.contains("format 3, which is newer"), "{error}");
+        assert!(error.contains("format 4, which is newer"), "{error}");
     }
 }

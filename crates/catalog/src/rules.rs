@@ -330,9 +330,11 @@ fn evict(view: &mut View<'_>, position: &Position, progress: Progress, now_ms: u
     discard(view, position, Note::Checkpoint(progress.holder), progress.layout, now_ms);
 }
 
-/// Behind the long horizon a fence may have been purged, so every upload there counts as fenced.
+/// Behind a horizon a fence may have been purged, so every upload there counts as fenced.
 pub(crate) fn is_fenced(view: &mut View<'_>, at: &Position, upload: UploadId) -> Result<bool> {
-    Ok(upload.started_ms < view.guard()?.long_horizon() || view.has(&at.fence(upload)))
+    let guard = view.guard()?;
+    let horizon_ms = guard.long_horizon().max(guard.fence_horizon_ms);
+    Ok(upload.started_ms < horizon_ms || view.has(&at.fence(upload)))
 }
 
 pub(crate) fn fence(view: &mut View<'_>, position: &Position, upload: UploadId) {

@@ -1,10 +1,10 @@
 //! A dated key's result is purged soon. That must end nothing but that key's late retries.
 
-use keelhaul_catalog::{Cutoffs, Error, Purged};
+use keelhaul_catalog::{Cutoffs, Error, Purged, Resume};
 use keelhaul_model::object::condition::Test;
 
 use crate::collection::only_checkpoint;
-use crate::harness::{Gateway, World, key, new_key};
+use crate::harness::{Gateway, Upload, World, key, new_key};
 use crate::multipart::{create_as, named, try_create};
 use crate::uploads::checkpointed;
 
@@ -17,6 +17,9 @@ on_both_engines!(
     p3_c_a_slow_replay_gets_the_result_that_it_once_saw,
     overwrites_deletes_and_replays_leave_nothing_that_lasts,
     a_keeper_whose_clock_is_fast_expires_no_fresh_key,
+    p1_d_a_fence_goes_early_and_its_upload_stays_refused,
+    p1_d_a_fence_stays_while_an_older_upload_has_a_checkpoint,
+    p3_g_a_slow_upload_that_a_purged_fence_refuses_keeps_its_key,
 );
 
 /// Takes the horizon of `name`'s range past every key made so far.
@@ -136,4 +139,47 @@ async fn p3_g_a_reservation_does_not_outlive_its_keys_commit(world: World) {
     gateway.purge_brief().await;
     gateway.put("a", new_key(), "newer").await.unwrap();
     assert_eq!(gateway.put("a", key, "once").await, Err(Error::KeyExpired));
+}
+
+/// An upload that the collector has given up on. It began after any earlier one.
+async fn fenced(gateway: &Gateway, name: &str) -> Upload {
+    tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    let upload = gateway.upload(name, key("paused"), "collected").await;
+    gateway.fence(&upload.write.owner(), &[upload.id]).await.unwrap();
+    upload
+}
+
+async fn p1_d_a_fence_goes_early_and_its_upload_stays_refused(world: World) {
+    let gateway = world.gateway();
+    let chosen = gateway.put("a", key("chosen"), "bytes").await;
+    let paused = fenced(&gateway, "a").await;
+    assert_eq!(gateway.purge_brief().await.fences, 0, "keys of its age are still good");
+    gateway.remove("a", new_key()).await.unwrap();
+    assert_eq!(gateway.purge_brief().await.fences, 1);
+
+    assert_eq!(paused.write.checkpoint(paused.progress()).await, Err(Error::Superseded));
+    assert_eq!(paused.finish().await, Err(Error::Superseded));
+    assert_eq!(gateway.put("a", key("paused"), "again").await.unwrap().version, 2);
+    assert_eq!(gateway.put("a", key("chosen"), "bytes").await, chosen);
+}
+
+async fn p1_d_a_fence_stays_while_an_older_upload_has_a_checkpoint(world: World) {
+    let gateway = world.gateway();
+    let slow = checkpointed(&gateway, "a", new_key()).await;
+    fenced(&gateway, "a").await;
+    pass_horizon(&gateway, "a").await;
+    slow.finish().await.unwrap();
+    assert_eq!(gateway.purge_brief().await.fences, 1);
+}
+
+async fn p3_g_a_slow_upload_that_a_purged_fence_refuses_keeps_its_key(world: World) {
+    let (gateway, key) = (world.gateway(), new_key());
+    let idle = gateway.upload("a", key, "bytes").await;
+    idle.write.reserve().await.unwrap();
+    fenced(&gateway, "a").await;
+    pass_horizon(&gateway, "a").await;
+    assert_eq!(idle.finish().await, Err(Error::Superseded));
+    let retry = gateway.upload("a", key, "bytes").await;
+    assert_eq!(retry.write.resume().await, Ok(Resume::Afresh));
+    retry.finish().await.unwrap();
 }
