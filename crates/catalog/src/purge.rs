@@ -61,6 +61,19 @@ struct Due {
     long_ms: u64,
 }
 
+/// What a scan has seen of a range's receipts.
+struct Stamps {
+    newest_ms: u64,
+    /// Of the brief ones that it did not remove.
+    oldest_left_ms: u64,
+}
+
+impl Stamps {
+    fn brief_cutoff(&self, asked: Cutoffs) -> u64 {
+        asked.brief_ms.min(self.newest_ms.saturating_add(1).saturating_sub(asked.lead_ms))
+    }
+}
+
 /// What a purge needs to know of a record.
 struct Entry {
     stamp_ms: u64,
@@ -100,10 +113,28 @@ impl Catalog {
     }
 
     async fn purge_part(&self, space: Space, part: Cursor, asked: Cutoffs) -> Result<Tally> {
+        let mut stamps = Stamps { newest_ms: 0, oldest_left_ms: u64::MAX };
+        let first = self.purge_rows(space, part.clone(), asked, &mut stamps).await?;
+        // Where later names are also newer, a scan finds the receipt that leads the others too late.
+        let overdue_ms = stamps.brief_cutoff(asked).saturating_sub(asked.lead_ms / 4);
+        if stamps.oldest_left_ms >= overdue_ms {
+            return Ok(first);
+        }
+        let second = self.purge_rows(space, part, asked, &mut stamps).await?;
+        Ok(Tally { removed: first.removed + second.removed, ..second })
+    }
+
+    async fn purge_rows(
+        &self,
+        space: Space,
+        part: Cursor,
+        asked: Cutoffs,
+        stamps: &mut Stamps,
+    ) -> Result<Tally> {
         let fence_ms = if space == Space::Fence { self.fence_cutoff(&part).await? } else { 0 };
         let mut cutoffs = Due { brief_ms: asked.brief_ms, fence_ms, long_ms: asked.long_ms };
         let (mut tally, mut due, mut next) = (Tally::default(), Vec::new(), Some(part));
-        let (mut pace, mut newest_ms) = (Pace::default(), 0);
+        let mut pace = Pace::default();
         let page_rows = if space == Space::Receipt { RECEIPT_PAGE_ROWS } else { PAGE_ROWS };
         while let Some(cursor) = next {
             let (page, _) = self.rows(space, &cursor, page_rows).await?;
@@ -111,13 +142,18 @@ impl Catalog {
             let entries = page.items.iter().map(|(_, value)| Entry::decode(space, value));
             let entries = entries.collect::<Result<Vec<_>>>()?;
             if space == Space::Receipt {
-                newest_ms = entries.iter().map(|entry| entry.stamp_ms).fold(newest_ms, u64::max);
-                let led_ms = newest_ms.saturating_add(1).saturating_sub(asked.lead_ms);
-                cutoffs.brief_ms = asked.brief_ms.min(led_ms);
+                stamps.newest_ms =
+                    entries.iter().map(|entry| entry.stamp_ms).fold(stamps.newest_ms, u64::max);
+                cutoffs.brief_ms = stamps.brief_cutoff(asked);
             }
             for (row, entry) in page.items.into_iter().zip(entries) {
-                tally.lasting += u64::from(!entry.is_due(cutoffs) && !entry.is_brief);
-                due.extend(entry.is_due(cutoffs).then_some(row));
+                if entry.is_due(cutoffs) {
+                    due.push(row);
+                } else if entry.is_brief {
+                    stamps.oldest_left_ms = stamps.oldest_left_ms.min(entry.stamp_ms);
+                } else {
+                    tally.lasting += 1;
+                }
             }
             while due.len() >= if next.is_some() { pace.rows() } else { 1 } {
                 let rows = &due[..due.len().min(pace.rows())];

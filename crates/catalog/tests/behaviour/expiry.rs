@@ -1,10 +1,11 @@
 //! A dated key's result is purged soon. That must end nothing but that key's late retries.
 
-use keelhaul_catalog::{Cutoffs, Error, Purged, Resume};
+use keelhaul_catalog::{BucketName, Cutoffs, Error, Purged, Resume, WriteKey};
+use keelhaul_model::object::IdempotencyKey;
 use keelhaul_model::object::condition::Test;
 
 use crate::collection::only_checkpoint;
-use crate::harness::{Gateway, Upload, World, key, new_key};
+use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, now_ms};
 use crate::multipart::{create_as, named, try_create};
 use crate::uploads::checkpointed;
 
@@ -17,6 +18,7 @@ on_both_engines!(
     p3_c_a_slow_replay_gets_the_result_that_it_once_saw,
     overwrites_deletes_and_replays_leave_nothing_that_lasts,
     a_keeper_whose_clock_is_fast_expires_no_fresh_key,
+    receipts_go_although_the_newest_comes_pages_later,
     p1_d_a_fence_goes_early_and_its_upload_stays_refused,
     p1_d_a_fence_stays_while_an_older_upload_has_a_checkpoint,
     p3_g_a_slow_upload_that_a_purged_fence_refuses_keeps_its_key,
@@ -127,6 +129,23 @@ async fn a_keeper_whose_clock_is_fast_expires_no_fresh_key(world: World) {
     let cutoffs = Cutoffs { brief_ms: u64::MAX, lead_ms: 900_000, long_ms: 0 };
     assert_eq!(gateway.purge(cutoffs).await.unwrap().receipts, 0);
     under_way.finish().await.unwrap();
+}
+
+async fn receipts_go_although_the_newest_comes_pages_later(world: World) {
+    let gateway = world.gateway();
+    for _ in 0..11 {
+        let deletes = [(); 100].map(|()| gateway.remove("a", new_key()));
+        futures::future::try_join_all(deletes).await.unwrap();
+    }
+    // The same name has the same stripe, and there the later bucket comes last.
+    let later = BucketName { name: "later", ..BUCKET };
+    gateway.create_bucket(later, new_key()).await.unwrap();
+    let in_half_an_hour = IdempotencyKey { id: vec![1], issued_ms: now_ms() + 1_800_000 };
+    let key = WriteKey::new(&["encoder"], &in_half_an_hour).unwrap();
+    gateway.delete(later, "a", key, None).await.unwrap();
+
+    let cutoffs = Cutoffs { brief_ms: u64::MAX, lead_ms: 900_000, long_ms: 0 };
+    assert_eq!(gateway.purge(cutoffs).await.unwrap().receipts, 1100);
 }
 
 /// A record that is replaced behind the horizon leaves no receipt to take a reservation's place.
