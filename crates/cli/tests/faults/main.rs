@@ -2,6 +2,7 @@
 //! short run of the fault suite; `make soak` is the long one.
 
 mod growth;
+mod seals;
 mod tools;
 
 use std::time::Duration;
