@@ -50,6 +50,8 @@ pub struct Purged {
     pub offers: u64,
     /// How many it read and left that are not brief, and so will be there for many more passes.
     pub lasting: u64,
+    /// How many it left, of any kind, that are older than `brief_ms` by half of `lead_ms`.
+    pub old: u64,
 }
 
 /// The cutoffs for one space of one range.
@@ -86,6 +88,16 @@ struct Entry {
 struct Tally {
     removed: u64,
     lasting: u64,
+    old: u64,
+}
+
+impl std::ops::Add for Tally {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let (removed, lasting) = (self.removed + other.removed, self.lasting + other.lasting);
+        Self { removed, lasting, old: self.old + other.old }
+    }
 }
 
 impl Catalog {
@@ -94,21 +106,23 @@ impl Catalog {
         let root = self.purge_part(Space::BucketReceipt, Cursor::default(), cutoffs).await?;
         let receipts = self.purge_space(Space::Receipt, cutoffs).await?;
         let fences = self.purge_space(Space::Fence, cutoffs).await?;
+        let tombstones = self.purge_space(Space::Tombstone, cutoffs).await?;
+        let offers = self.purge_space(Space::Offer, cutoffs).await?;
+        let Tally { lasting, old, .. } = root + receipts + fences + tombstones + offers;
         Ok(Purged {
             receipts: root.removed + receipts.removed,
-            tombstones: self.purge_space(Space::Tombstone, cutoffs).await?.removed,
+            tombstones: tombstones.removed,
             fences: fences.removed,
-            offers: self.purge_space(Space::Offer, cutoffs).await?.removed,
-            lasting: root.lasting + receipts.lasting + fences.lasting,
+            offers: offers.removed,
+            lasting,
+            old,
         })
     }
 
     async fn purge_space(&self, space: Space, cutoffs: Cutoffs) -> Result<Tally> {
         let parts = futures::stream::iter(self.cursors().await?);
         let tallies = parts.map(|part| self.purge_part(space, part, cutoffs));
-        let add = async |a: Tally, b: Tally| {
-            Ok(Tally { removed: a.removed + b.removed, lasting: a.lasting + b.lasting })
-        };
+        let add = async |sum: Tally, tally| Ok(sum + tally);
         tallies.buffer_unordered(PARALLEL_RANGES).try_fold(Tally::default(), add).await
     }
 
@@ -134,7 +148,8 @@ impl Catalog {
         let fence_ms = if space == Space::Fence { self.fence_cutoff(&part).await? } else { 0 };
         let mut cutoffs = Due { brief_ms: asked.brief_ms, fence_ms, long_ms: asked.long_ms };
         let (mut tally, mut due, mut next) = (Tally::default(), Vec::new(), Some(part));
-        let mut pace = Pace::default();
+        let (mut pace, old_ms) =
+            (Pace::default(), asked.brief_ms.saturating_sub(asked.lead_ms / 2));
         let page_rows = if space == Space::Receipt { RECEIPT_PAGE_ROWS } else { PAGE_ROWS };
         while let Some(cursor) = next {
             let (page, _) = self.rows(space, &cursor, page_rows).await?;
@@ -149,7 +164,10 @@ impl Catalog {
             for (row, entry) in page.items.into_iter().zip(entries) {
                 if entry.is_due(cutoffs) {
                     due.push(row);
-                } else if entry.is_brief {
+                    continue;
+                }
+                tally.old += u64::from(entry.stamp_ms < old_ms);
+                if entry.is_brief {
                     stamps.oldest_left_ms = stamps.oldest_left_ms.min(entry.stamp_ms);
                 } else {
                     tally.lasting += 1;

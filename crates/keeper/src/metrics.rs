@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     pub(crate) groups_to_repair: Gauge,
     pub(crate) groups_moving: Gauge,
     pub(crate) lost_chunks: Gauge,
+    pub(crate) old_records: Gauge,
     pub(crate) passes: ByJob,
     pub(crate) failures: ByJob,
     pub(crate) last_pass_seconds: ByJob<Gauge<f64, AtomicU64>>,
@@ -62,13 +63,14 @@ impl Metrics {
         }
     }
 
-    fn gauges(&self) -> [(&str, &str, &Gauge); 5] {
+    fn gauges(&self) -> [(&str, &str, &Gauge); 6] {
         [
             ("leading", "1 if this keeper runs the jobs", &self.leading),
             ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
             ("groups_to_repair", "Groups whose nodes differ", &self.groups_to_repair),
             ("groups_moving", "Groups that still have leavers", &self.groups_moving),
             ("lost_chunks", "Chunks of which no copy is left", &self.lost_chunks),
+            ("old_records", "Records that have outlived retry_window by half", &self.old_records),
         ]
     }
 }

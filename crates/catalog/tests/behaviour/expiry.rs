@@ -118,7 +118,7 @@ async fn overwrites_deletes_and_replays_leave_nothing_that_lasts(world: World) {
     let notes = gateway.notes().await;
     gateway.collect(&notes[0], &[replay.id]).await.unwrap();
     gateway.drop_versions(&notes[1..]).await.unwrap();
-    let all = Purged { receipts: 3, tombstones: 1, fences: 1, offers: 0, lasting: 0 };
+    let all = Purged { receipts: 3, tombstones: 1, fences: 1, ..Purged::default() };
     assert_eq!(gateway.purge_brief().await, all);
 }
 
@@ -145,7 +145,8 @@ async fn receipts_go_although_the_newest_comes_pages_later(world: World) {
     gateway.delete(later, "a", key, None).await.unwrap();
 
     let cutoffs = Cutoffs { brief_ms: u64::MAX, lead_ms: 900_000, long_ms: 0 };
-    assert_eq!(gateway.purge(cutoffs).await.unwrap().receipts, 1100);
+    let Purged { receipts, old, .. } = gateway.purge(cutoffs).await.unwrap();
+    assert_eq!((receipts, old), (1100, 3), "the newest is left, and those of the two buckets");
 }
 
 /// A record that is replaced behind the horizon leaves no receipt to take a reservation's place.

@@ -122,6 +122,7 @@ impl Job for Purge {
         let cutoffs = Cutoffs { brief_ms, lead_ms: millis(window), long_ms };
         let purged = keeper.catalog.purge(cutoffs).await?;
         keeper.metrics.purged_records.inc_by(purged.receipts + purged.tombstones + purged.fences);
+        keeper.metrics.old_records.set(purged.old as i64);
         // Each pass reads them all, and a record that is purged late costs only its room.
         let slowest = Duration::from_secs(purged.lasting / LASTING_ROWS_PER_SECOND);
         Ok(rest_for(2 * window).max(slowest.min(rest_for(retention))))
