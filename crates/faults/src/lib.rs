@@ -12,12 +12,14 @@
 //! });
 //! ```
 
+mod creep;
 mod deck;
 mod fault;
 mod load;
 mod suite;
 mod watch;
 
+pub use creep::{Trend, Trends};
 pub use deck::Deck;
 pub use fault::{Fault, Kind};
 pub use suite::{Plan, Suite, Tally};

@@ -16,7 +16,7 @@ use keelhaul_testkit::{Builder, Cluster, Image, Lab, Loss, NodeStatus, wait_unti
 
 use crate::load::{Load, reasons};
 use crate::watch::Watch;
-use crate::{Fault, Kind};
+use crate::{Fault, Kind, Trends};
 
 const SHARD_MEMBERS: usize = 3;
 const WORKLOADS: [&str; 2] = ["contention", "mixed"];
@@ -128,6 +128,11 @@ impl<'a> Suite<'a> {
     /// What it has come through so far. Calls are counted at the end of their round.
     pub fn tally(&self) -> &Tally {
         &self.tally
+    }
+
+    /// What the nodes have used so far, and how fast they have answered.
+    pub fn trends(&self) -> &Trends {
+        &self.watch.trends
     }
 
     /// Does these faults together and under load, ends them, and waits until every node is back.

@@ -66,6 +66,21 @@ impl NodeStatus {
         self.get("/readyz").is_some()
     }
 
+    /// As [`Cluster::metric`], or `None` if it does not answer.
+    pub fn metric(&self, metric: &str) -> Option<f64> {
+        let text = self.get("/metrics")?;
+        fn split(series: &str) -> (&str, &str) {
+            series.trim_end_matches('}').split_once('{').unwrap_or((series, ""))
+        }
+        let (wanted, label) = split(metric);
+        let samples = text.lines().filter_map(|line| {
+            let (series, value) = line.rsplit_once(' ')?;
+            let (found, labels) = split(series);
+            (found == wanted && labels.contains(label)).then(|| value.parse::<f64>().ok())?
+        });
+        Some(samples.fold(0.0, |sum, sample| sum + sample))
+    }
+
     fn get(&self, path: &str) -> Option<String> {
         http_get(self.metrics.split('/').nth(2)?, path)
     }
@@ -297,17 +312,7 @@ impl Cluster {
     /// of those that have the label. It is 0 if there are none.
     #[track_caller]
     pub fn metric(&self, name: &str, metric: &str) -> f64 {
-        let text = self.get(name, "/metrics").unwrap_or_else(|| panic!("{name} shows no metrics"));
-        fn split(series: &str) -> (&str, &str) {
-            series.trim_end_matches('}').split_once('{').unwrap_or((series, ""))
-        }
-        let (wanted, label) = split(metric);
-        let samples = text.lines().filter_map(|line| {
-            let (series, value) = line.rsplit_once(' ')?;
-            let (found, labels) = split(series);
-            (found == wanted && labels.contains(label)).then(|| value.parse::<f64>().ok())?
-        });
-        samples.fold(0.0, |sum, sample| sum + sample)
+        self.node(name).metric(metric).unwrap_or_else(|| panic!("{name} shows no metrics"))
     }
 
     /// A page from a node's monitoring endpoint, if it answers 200.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use keelhaul_faults::{Deck, Kind, Plan, Suite};
+use keelhaul_faults::{Deck, Kind, Plan, Suite, Trend};
 
 /// The disks are pages on the heap, and each mount has a new thread. The C library's allocator keeps
 /// what every one of them has freed, which came to 26 GiB in twenty minutes.
@@ -76,7 +76,7 @@ fn main() -> ExitCode {
     let cluster = plan.cluster.catalog_shards(SHARDS).gateways(args.gateways);
     plan.cluster = args.set.iter().fold(cluster, |cluster, setting| cluster.set(setting));
     if !args.load.is_empty() {
-        plan.loads = args.load;
+        plan.loads = args.load.clone();
     }
     let mut kinds = args.only.clone();
     if kinds.is_empty() {
@@ -96,6 +96,7 @@ fn main() -> ExitCode {
         false => (HANDS_BETWEEN_CHANGES, &["storage", "gateway", "shard"][..]),
     };
 
+    let mut trends = Vec::new();
     let tally = Suite::run(&plan, |suite| {
         let (start, mut deck) = (Instant::now(), Deck::new(suite.lab(), &kinds, seed));
         let (mut hands, mut parts, mut extras) = (0, parts.iter().cycle(), Extras::default());
@@ -111,10 +112,14 @@ fn main() -> ExitCode {
                 extras.add_or_remove(suite, part);
             }
         }
+        trends = suite.trends().judge();
     });
     let Some(tally) = tally else { return ExitCode::FAILURE };
     println!("{:?}\nno violation: {tally}", tally.faults);
-    ExitCode::SUCCESS
+    trends.iter().for_each(|trend| println!("{trend}"));
+    // Other loads may have keys of their own, whose results are rightly kept for a day.
+    let creeps = args.load.is_empty() && trends.iter().any(Trend::creeps);
+    if creeps { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
 
 /// What has been added to the cluster, by its kind. Only these are ever removed, because the lab's
