@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
-use keelhaul_testkit::{Builder, Cluster, wait_until};
+use keelhaul_testkit::{Builder, Cluster, PATIENCE, wait_until};
 
 use crate::harness::{BUCKET, Harness, MIB, body, held_bytes};
 
@@ -129,7 +129,7 @@ fn p2_f_orphans_are_reclaimed_though_no_keeper_lasts() {
 }
 
 fn copy_folder(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
+    assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().expect("cp").success());
 }
 
 #[test]
@@ -262,4 +262,37 @@ fn p3_g_a_retry_whose_receipt_was_purged_is_refused_and_not_applied_again() {
             ErrorKind::NotFound
         );
     });
+}
+
+#[test]
+fn p1_d_an_idle_upload_that_a_purged_fence_refuses_is_sent_again() {
+    let builder = Cluster::builder().storage(3).catalog_shards(1);
+    let cluster = Harness::start(builder.set("keeper.retry_window=2s"));
+    let refusals = || {
+        cluster.metric("gateway-0", r#"keelhaul_requests_total{operation="put",outcome="refused"}"#)
+    };
+    cluster.runtime.block_on(async {
+        let (client, bytes) = (&cluster.client, body(1, MIB));
+        let options = PutOptions { key: Some(Key::new("job-1")), ..PutOptions::default() };
+        let mut idle = client.upload(BUCKET, "idle", None, options);
+        idle.write(bytes.slice(..MIB / 2)).await.unwrap();
+        wait_until("it has begun", || {
+            cluster.metric("gateway-0", "keelhaul_uploaded_bytes_total") > 0.0
+        });
+
+        // An aborted upload leaves a fence, and the deletes take the horizon past it.
+        let aborted = client.create_multipart(BUCKET, "other", Default::default()).await.unwrap();
+        aborted.abort(None).await.unwrap();
+        let started = Instant::now();
+        while cluster.keeper_metric("purged_records_total") < 10.0 {
+            assert!(started.elapsed() < PATIENCE, "nothing is purged");
+            client.delete(BUCKET, "other", Default::default()).await.ok();
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+        idle.write(bytes.slice(MIB / 2..)).await.unwrap();
+        idle.finish().await.unwrap();
+    });
+    assert!(refusals() > 0.0);
+    cluster.record("idle", 1, MIB);
+    cluster.verify();
 }
