@@ -3,11 +3,14 @@ package engine
 import (
 	"slices"
 	"sync"
+
+	"keelhaul/catalog-node/internal/batch"
 )
 
-// Batches are joined only up to this size, since an entry is applied in one go.
+// Batches are joined up to the size that a member will apply. An entry mostly waits
+// for the network and a sync, so on a slow network this limits a shard's throughput.
 const (
-	fullRoundOperations = 1024
+	fullRoundOperations = batch.MaxOperations
 	fullRoundBytes      = 1 << 20
 )
 

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
 	"testing"
 )
 
@@ -42,5 +44,17 @@ func TestP3c_RivalsShareAnEntryAndAreJudgedInOrder(t *testing.T) {
 	}
 	if !store.commit(change(c, nil)[0]) {
 		t.Fatal("the last write is not what is kept")
+	}
+}
+
+func TestTheFullestRoundIsApplied(t *testing.T) {
+	var rs rounds
+	var first *round
+	for i := 0; first == nil || rs.open == first; i++ {
+		rs.join([]Commit{{Writes: []Entry{{Key: []byte(strconv.Itoa(i)), Value: []byte("v")}}}}, true)
+		first = cmp.Or(first, rs.open)
+	}
+	if verdicts := newStore(t).commitAll(first.commits); len(verdicts) != fullRoundOperations || slices.Contains(verdicts, false) {
+		t.Fatalf("not all of %d commits were applied", len(first.commits))
 	}
 }
