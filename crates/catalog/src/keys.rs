@@ -170,6 +170,11 @@ impl Position {
         Space::Offer.suffixed(&self.0, suffix.as_flattened())
     }
 
+    /// Where the positions of this name's offers from then on begin.
+    pub(crate) fn offers_since(&self, made_ms: u64) -> Vec<u8> {
+        [&self.0[..], &made_ms.to_be_bytes()].concat()
+    }
+
     /// What the positions of this name's replaced versions begin with.
     pub(crate) fn versions(&self) -> Vec<u8> {
         [&self.0[..], b"v"].concat()

@@ -30,8 +30,9 @@ const MAX_ROUND: usize = 64;
 
 /// A process that loses this many races for a name makes an offer instead.
 const RACES: u32 = 2;
-/// It goes straight to offers for this long after meeting another's.
-const STAYS_HOT: Duration = Duration::from_millis(500);
+/// It goes straight to offers for this long after meeting another's. One of forty may write a hot
+/// name only every few seconds, and each time that it races, it can spoil a joint commit.
+const STAYS_HOT: Duration = Duration::from_secs(5);
 const MAX_HOT: usize = 256;
 
 #[derive(Default)]

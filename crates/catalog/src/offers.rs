@@ -25,10 +25,12 @@ use crate::transact::{Bounds, Patience};
 use crate::view::{Snapshot, View};
 use crate::{Body, Catalog, Error, Result, WriteKey, now_ms};
 
-/// These three keep a transaction well within what an engine takes.
+/// These keep a transaction, and the read for it, within what an engine takes.
 const MAX_OFFER_BYTES: usize = 32 << 10;
 const MAX_OFFERS: usize = 48;
-const MAX_WRITES: usize = 256;
+const MAX_WRITES: usize = 512;
+/// A write takes five operations, or at worst ten. This leaves room for two full offers of those.
+const FULL_OPERATIONS: usize = 2_750;
 
 /// How long each offer's maker has to act, before the next takes it to be slow or dead. That
 /// takes it several round trips, and if turns were fixed a slow shard would have everyone step in.
@@ -37,7 +39,7 @@ const LEAST_TURN: Duration = Duration::from_millis(40);
 const LONGEST_TURN: Duration = Duration::from_secs(1);
 const POLLS_IN_A_TURN: u32 = 16;
 
-/// An older offer was left by a process that died, and is dropped so as to surprise nobody.
+/// An older offer was left by a process that died, and is left for the purge so as to surprise nobody.
 const LIFETIME_MS: u64 = 10_000;
 
 pub(crate) type Proposal = (Arc<Intent>, Arc<Change>);
@@ -86,12 +88,17 @@ impl Catalog {
         loop {
             let queue =
                 self.wait_for_turn(position, &key, turn, &mut had_company, patience).await?;
-            let others = proposals(position, &queue)?;
+            let offered = queue.iter().map(|(key, offer)| Ok((key, proposals(position, offer)?)));
+            let offered: Vec<_> = offered.collect::<Result<_>>()?;
             let decide = |view: &mut View<'_>| {
                 let now_ms = now_ms();
-                queue.iter().for_each(|(key, _)| view.remove(key.clone()));
-                // A write that is refused here is refused again when its own process asks.
-                others.iter().for_each(|write| drop(settle(view, write, now_ms)));
+                for (other, writes) in &offered {
+                    if view.operations() < FULL_OPERATIONS || **other == key {
+                        view.remove(Bytes::clone(other));
+                        // A write that is refused here is refused again when its own process asks.
+                        writes.iter().for_each(|write| drop(settle(view, write, now_ms)));
+                    }
+                }
                 Ok(writes.iter().map(|write| settle(view, write, now_ms)).collect())
             };
             if let Some(verdicts) = self.race(place, patience, None, 1, decide).await? {
@@ -187,8 +194,10 @@ impl Catalog {
         limit: usize,
         patience: &mut Patience,
     ) -> Result<Queue> {
-        let (from, until) = (position.as_bytes(), keys::successor(position.as_bytes()));
-        let bounds = Bounds { space: Space::Offer, from, until: until.as_deref(), limit };
+        // Until it compacts, etcd walks over every key that was ever in a span.
+        let from = position.offers_since(now_ms().saturating_sub(LIFETIME_MS));
+        let until = keys::successor(position.as_bytes());
+        let bounds = Bounds { space: Space::Offer, from: &from, until: until.as_deref(), limit };
         let rows = self.scan(bounds, None, patience).await?.rows;
         rows.iter().map(|(at, value)| Ok((Space::Offer.key(at), records::decode(value)?))).collect()
     }
@@ -211,9 +220,11 @@ pub(crate) fn offer(writes: &[Proposal]) -> Option<Offer> {
     Some(offer).filter(|offer| offer.encoded_len() <= MAX_OFFER_BYTES)
 }
 
-fn proposals(position: &Position, queue: &Queue) -> Result<Vec<Proposal>> {
-    let live = queue.iter().filter(|(_, offer)| offer.made_ms.abs_diff(now_ms()) < LIFETIME_MS);
-    live.flat_map(|(_, offer)| &offer.writes).map(|write| unpack(position, write.clone())).collect()
+fn proposals(position: &Position, offer: &Offer) -> Result<Vec<Proposal>> {
+    if offer.made_ms.abs_diff(now_ms()) >= LIFETIME_MS {
+        return Ok(Vec::new());
+    }
+    offer.writes.iter().map(|write| unpack(position, write.clone())).collect()
 }
 
 fn pack(intent: &Intent, change: &Change) -> Option<OfferedWrite> {

@@ -73,6 +73,11 @@ impl<'a> View<'a> {
         self.guessed
     }
 
+    /// How many checks and writes its transaction would have.
+    pub(crate) fn operations(&self) -> usize {
+        self.consulted.len() + self.changed.len()
+    }
+
     pub(crate) fn into_transaction(self) -> Transaction {
         Transaction {
             checks: self.consulted.into_iter().collect(),

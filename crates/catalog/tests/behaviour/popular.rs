@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,11 +22,14 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{World, new_key};
 
 const READ: Duration = Duration::from_millis(1);
+const PUTS: u32 = 12_000;
 
 #[derive(Clone)]
 struct Slow {
     rows: Arc<Mutex<BTreeMap<Bytes, Bytes>>>,
     commit: Duration,
+    /// The checks and writes of commits that failed. They cost a member as much as any others.
+    wasted: Arc<AtomicU32>,
 }
 
 impl Cluster for Slow {
@@ -54,6 +58,10 @@ impl Engine for Slow {
             sleep(self.commit).await;
             let mut rows = self.rows.lock();
             let holds = transaction.checks.iter().all(|(key, it)| rows.get(key) == it.as_ref());
+            if !holds {
+                let operations = transaction.checks.len() + transaction.writes.len();
+                self.wasted.fetch_add(operations as u32, Relaxed);
+            }
             for (key, value) in transaction.writes.into_iter().filter(|_| holds) {
                 match value {
                     Some(value) => rows.insert(key, value),
@@ -65,15 +73,17 @@ impl Engine for Slow {
     }
 }
 
-/// The median and the 99th percentile of puts to 2,000 names of Zipf popularity, in commits.
-async fn waits(gateways: usize, a_second: f64, commit_ms: u64) -> [f64; 2] {
+/// The median and the 99th percentile of puts to 2,000 names of Zipf popularity, in commits, and the
+/// operations wasted for each put.
+async fn waits(gateways: usize, a_second: f64, commit_ms: u64) -> [f64; 3] {
     let commit = Duration::from_millis(commit_ms);
-    let world = World::on_engine(Arc::new(Slow { rows: Arc::default(), commit })).await;
+    let engine = Arc::new(Slow { rows: Arc::default(), commit, wasted: Arc::default() });
+    let world = World::on_engine(engine.clone()).await;
     let gateways: Vec<_> = (0..gateways).map(|_| world.gateway()).collect();
     let names = WeightedIndex::new((1..=2000).map(|rank| f64::from(rank).powf(-1.05))).unwrap();
     let mut random = StdRng::seed_from_u64(1);
     let mut start = Duration::ZERO;
-    let puts = (0..12_000).map(|_| {
+    let puts = (0..PUTS).map(|_| {
         start += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / a_second);
         let gateway = gateways[random.random_range(0..gateways.len())].clone();
         let name = random.sample(&names).to_string();
@@ -90,7 +100,8 @@ async fn waits(gateways: usize, a_second: f64, commit_ms: u64) -> [f64; 2] {
     let all = join_all(puts).await.into_iter().map(Result::unwrap);
     let mut waits: Vec<_> = all.skip(4000).collect();
     waits.sort_by(f64::total_cmp);
-    [50, 99].map(|percent| waits[waits.len() * percent / 100])
+    let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    [median, p99, f64::from(engine.wasted.load(Relaxed)) / f64::from(PUTS)]
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,9 +109,16 @@ async fn a_put_to_a_popular_name_takes_few_commits_however_slow_they_are() {
     for case @ (gateways, a_second, commit_ms) in
         [(2, 72.0, 300), (8, 720.0, 250), (40, 7200.0, 50)]
     {
-        let [median, p99] = waits(gateways, a_second, commit_ms).await;
+        let [median, p99, _] = waits(gateways, a_second, commit_ms).await;
         println!("{case:?}: median {median:.1}, p99 {p99:.1}");
         // When a busy process could pass offers over, this was 35.
         assert!(p99 < 10.0, "{case:?}: {p99}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateways_that_seldom_write_a_hot_name_do_not_race_for_it() {
+    let [.., wasted] = waits(40, 1000.0, 100).await;
+    // It is 3.6, and was 5.8 when a name was forgotten after half a second.
+    assert!(wasted < 4.7, "{wasted}");
 }

@@ -8,8 +8,11 @@ use bytes::{Buf, Bytes};
 use super::wire::{Body, Kind, take_value};
 use crate::engine::{Answer, Query, Transaction};
 
-// A member allows 4,096 operations and 8 MiB. A batch is applied in one go, so it is kept well
-// below that, and is closed by the operation that takes it past any of these.
+/// A member allows this many in a request, and 8 MiB.
+const MAX_OPERATIONS: usize = 4096;
+
+// A batch is applied in one go, so it is kept well below that, and is closed by the operation that
+// takes it past any of these.
 const FULL_OPERATIONS: usize = 1024;
 const FULL_BYTES: usize = 1 << 20;
 const FULL_ROWS: usize = 1024;
@@ -121,6 +124,7 @@ impl Batch for Commits {
         // etcd judges every check before any write, so a commit may not follow one that writes
         // its keys.
         if self.operations >= FULL_OPERATIONS
+            || self.count > 0 && self.operations + checks.len() + writes.len() > MAX_OPERATIONS
             || self.request.len() >= FULL_BYTES
             || checks.iter().chain(writes).any(|(key, _)| self.written.contains(key))
         {
@@ -167,5 +171,14 @@ mod tests {
         assert!(batch.add(transaction(&["guard", "a"], "b")).is_err());
         assert!(batch.add(transaction(&["guard"], "a")).is_err());
         assert!(batch.add(transaction(&["guard", "b"], "b")).is_ok());
+    }
+
+    #[test]
+    fn a_large_commit_goes_alone_if_a_member_would_refuse_it_in_company() {
+        let large = || transaction(&["guard"; MAX_OPERATIONS - 1], "b");
+        let mut batch = Commits::default();
+        assert!(batch.add(transaction(&[], "a")).is_ok());
+        assert!(batch.add(large()).is_err());
+        assert!(Commits::default().add(large()).is_ok());
     }
 }
