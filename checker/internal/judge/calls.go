@@ -18,8 +18,8 @@ func (j *judge) checkCall(operation *history.Operation, call *history.Call) {
 	if result.Status == "wrong" {
 		find(caseOfWrong(operation, result.Reason), result.Reason)
 	}
-	inDoubt := func(a history.Attempt) bool { return a.InDoubt() }
-	if operation.IsWrite() && result.Status == "failed" && slices.ContainsFunc(call.Attempts, inDoubt) {
+	mayCount := func(a history.Attempt) bool { return a.InDoubt() || a.Outcome == "success" }
+	if operation.IsWrite() && result.Status == "failed" && slices.ContainsFunc(call.Attempts, mayCount) {
 		find("P2.b", "reported as failed, though an attempt may have taken effect")
 	}
 	if result.Status != "ok" {

@@ -41,6 +41,7 @@ func (j *judge) checkKey(k *key, deadline time.Time) {
 		j.find(broken, k.name, message, culprits...)
 	}
 	k.checkWriters(find)
+	k.checkSizes(find, j.history.NewBucket)
 	k.checkRemovals(find)
 	k.checkFreshness(find)
 	if k.broken {
@@ -83,6 +84,29 @@ func (k *key) checkWriters(find finder) {
 			put.Kind, put.Version = register.Wrote, number
 		case put.Version != number:
 			find("P3.a", fmt.Sprintf("%s, and it also made v%d", seen, put.Version), v.writer, v.witness)
+		}
+	}
+}
+
+// checkSizes makes sure that each version is the whole of a put. One that only a head or a list
+// has seen names no put, so any that is in doubt will do.
+func (k *key) checkSizes(find finder, beganAbsent bool) {
+	inDoubt := map[uint64]bool{}
+	for _, event := range k.events {
+		if event.Kind == register.MayWrite {
+			inDoubt[event.Operation.Size] = true
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(k.versions)) {
+		v := k.versions[number]
+		if v.describer == nil {
+			continue
+		}
+		seen := fmt.Sprintf("%s saw %d bytes in v%d", v.describer.ID, v.info.Size, number)
+		if v.writer != nil && v.writer != v.describer && v.info.Size != v.writer.Size {
+			find("P2.c", fmt.Sprintf("%s, of the %d that were put", seen, v.writer.Size), v.writer, v.describer)
+		} else if v.writer == nil && beganAbsent && len(inDoubt) > 0 && !inDoubt[v.info.Size] {
+			find("P2.c", seen+", and no put in doubt had so many", v.describer)
 		}
 	}
 }
