@@ -60,4 +60,5 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
 | [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |
+| [Requests that pass for others](edges.md) | A library that ignores what it does not know turns a narrow request into a wide one. Writes now take only what is listed. |
 | [The Go client](go-client.md) | Written from the specification, and about as fast as the Rust command line. |
