@@ -8,13 +8,14 @@ everything that they pass over, and tried each against a cluster. Every row belo
 |---|---|
 | A signed put, with a second `SignedHeaders=` or a letter outside ASCII added to its `Authorization` | Our check read another list than `s3s` had verified, or none. Its holder could add `x-amz-copy-source`, and copy any object |
 | `DELETE ?partNumber=1`, `PUT ?append=true`, a copy with `?partNumber=1` | The whole object was deleted or replaced |
-| A put with `Content-Range`; a write with `If-Unmodified-Since`; a delete with `If-None-Match` | The same |
+| A put with `Content-Range`; a write with `If-Unmodified-Since`; a delete with `If-None-Match`; an empty `If-Match` | The same |
 | A multi-delete of `a<![CDATA[&b]]>` | `a` was deleted |
 | A form with `${filename}` in its key | Every upload had that one name |
 | A checksum in a presigned URL, or `Content-MD5` in a form | It was not checked |
 | A range with `If-Range`, after an overwrite | The tail of the new object, to go after the head of the old |
 | fsspec's `mv("kh://b/a", "b/a")`, or of a file to its own folder | The object was copied onto itself, and then deleted |
 | fsspec's recursive `copy` to a bucket that does not exist | Nothing was copied, and nothing was raised |
+| `keelhaul cp kh://b/x s3://c/x`; a `sync` to an empty path | They succeeded: into a folder called `s3:`, and over the working folder |
 | `keelhaul cp -r kh://b/logs kh://b`, with `logs/logs/x` | `logs/x` was replaced, perhaps before it was read |
 
 **A list of what is refused, or of what is taken?** The screen had the first, and a rule that a parameter with no value is a sub-resource.

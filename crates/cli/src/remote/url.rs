@@ -103,6 +103,10 @@ impl Location {
         OsStringValueParser::new().try_map(|text| match text.to_str() {
             Some("-") => Ok(Self::Standard),
             Some(url) if url.starts_with(SCHEME) => url.parse().map(Self::Remote),
+            Some("") => bail!("the path is empty"),
+            Some(text) if is_like_a_url(text) => {
+                bail!("expected kh://BUCKET/NAME; if this is a path, begin it with ./")
+            }
             None if text.as_encoded_bytes().starts_with(SCHEME.as_bytes()) => {
                 bail!("names must be UTF-8")
             }
@@ -132,6 +136,11 @@ impl Location {
         }
         Ok(())
     }
+}
+
+/// Taken for a path, `s3://b/x` would be saved in a folder called `s3:`, and the copy would succeed.
+fn is_like_a_url(text: &str) -> bool {
+    text.split_once(":/").is_some_and(|(scheme, _)| scheme.chars().all(char::is_alphanumeric))
 }
 
 impl fmt::Display for Location {

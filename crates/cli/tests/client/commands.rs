@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -100,6 +101,28 @@ fn a_copy_never_replaces_one_of_its_own_sources() {
     shell.fails("cp -r kh://farm/logs kh://farm", 1, "itself");
     assert_eq!(shell.ok("cat kh://farm/logs/x"), "outer");
     assert_eq!(shell.ok("cat kh://farm/x"), "outer");
+}
+
+#[test]
+fn a_mistyped_place_is_not_taken_for_a_path() {
+    let shell = Shell::new();
+    shell.write("in/a", "x");
+    shell.ok("cp -r in kh://farm/in");
+    for dest in ["", "s3://farm/out", "kh:/farm/out"] {
+        shell.fails(&format!("cp -r kh://farm/in {dest}"), 2, "path");
+        shell.fails(&format!("sync kh://farm/in {dest}"), 2, "path");
+    }
+    shell.ok("cp -r kh://farm/in ./s3://farm");
+}
+
+#[test]
+fn a_download_keeps_the_permissions_of_the_file_that_it_replaces() {
+    let shell = Shell::new();
+    shell.write("shared", "x");
+    shell.ok("cp shared kh://farm/a");
+    fs::set_permissions(shell.path("shared"), fs::Permissions::from_mode(0o666)).unwrap();
+    shell.ok("cp kh://farm/a shared");
+    assert_eq!(fs::metadata(shell.path("shared")).unwrap().permissions().mode() & 0o777, 0o666);
 }
 
 #[test]

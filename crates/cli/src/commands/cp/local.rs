@@ -25,11 +25,11 @@ pub(super) enum Staged<'a> {
 impl<'a> Staged<'a> {
     pub(super) fn create(dest: &'a Path, may_replace: bool) -> anyhow::Result<Self> {
         block_in_place(|| {
-            let permissions = match fs::metadata(dest) {
+            let old_mode = match fs::metadata(dest) {
                 Ok(_) if !may_replace => return Err(exists()),
-                Ok(old) if old.is_file() => old.permissions(),
+                Ok(old) if old.is_file() => Some(old.permissions().mode() & 0o777),
                 Ok(_) => return Ok(Self::Direct(File::options().write(true).open(dest)?)),
-                Err(_) => Permissions::from_mode(0o666),
+                Err(_) => None,
             };
             let folder = dest.parent().filter(|folder| *folder != Path::new(""));
             let folder = folder.unwrap_or(Path::new("."));
@@ -37,8 +37,14 @@ impl<'a> Staged<'a> {
                 fs::create_dir_all(folder)?;
             }
             let mut builder = tempfile::Builder::new();
-            builder.prefix(".keelhaul-").suffix(".part").permissions(permissions);
-            Ok(Self::Beside { file: builder.tempfile_in(folder)?, dest, may_replace })
+            let permissions = Permissions::from_mode(old_mode.unwrap_or(0o666));
+            builder.prefix(".keelhaul-").suffix(".part").permissions(permissions.clone());
+            let file = builder.tempfile_in(folder)?;
+            if old_mode.is_some() {
+                // The umask has narrowed them. A file system that has none may refuse.
+                _ = file.as_file().set_permissions(permissions);
+            }
+            Ok(Self::Beside { file, dest, may_replace })
         })
     }
 
