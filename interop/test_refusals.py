@@ -51,6 +51,8 @@ class Refusals(RawCase):
             ("PUT", b"new", long_ago),
             ("PUT", b"", self.copy | long_ago),
             ("PUT", b"", self.copy | {"x-amz-copy-source-range": "bytes=0-1"}),
+            ("PUT", b"new", {"If-Match": ""}),
+            ("DELETE", b"", {"If-Match": ""}),
             ("DELETE", b"", long_ago),
             ("DELETE", b"", {"If-None-Match": "*"}),
         ]:

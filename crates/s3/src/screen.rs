@@ -80,6 +80,11 @@ impl S3Access for Screen {
             if UNHEEDED.iter().any(|(it, names)| *it == operation && names.contains(&name)) {
                 return Err(s3_error!(NotImplemented, "{operation} does not take {name}."));
             }
+            // `s3s` would take it for no condition at all.
+            let is_condition = ["if-match", "if-none-match"].contains(&name);
+            if is_condition && value.is_empty() && !request.method().is_safe() {
+                return Err(s3_error!(InvalidArgument, "{name} is empty."));
+            }
         }
         parameters(request.uri()).try_for_each(|it| check_parameter(operation, headers, it))
     }
