@@ -156,6 +156,16 @@ async fn a_refused_copy_stays_refused(world: World) {
     assert_eq!(copy(key("a")).await.write.lookup().await, Err(Error::SourceNotFound));
     assert_eq!(copy(key("a")).await.with("now there").finish().await, Err(Error::SourceNotFound));
 
+    // A client takes a refusal to settle an attempt in doubt, so that attempt must meet it too (P2.e).
+    for (id, refusal, error) in [
+        ("c", Refusal::SourceNotFound, Error::SourceNotFound),
+        ("d", Refusal::ConditionFailed, Error::ConditionFailed),
+    ] {
+        let late = copy(key(id)).await.with("read before the source changed");
+        assert_eq!(copy(key(id)).await.write.refuse(refusal).await, Err(error.clone()));
+        assert_eq!(late.finish().await, Err(error));
+    }
+
     let first = copy(key("b")).await.with("source then").finish().await.unwrap();
     assert_eq!(copy(key("b")).await.write.lookup().await, Ok(Some(first)));
     assert_eq!(copy(key("b")).await.with("source now").finish().await, Ok(first));
