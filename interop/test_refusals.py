@@ -84,6 +84,7 @@ class Refusals(RawCase):
         for forged in [
             true,
             true.replace("AWS4-HMAC-SHA256", claimed),
+            true.replace(", Signature", f";x-amz-copy-source{claimed} Signature"),
             true.replace("SignedHeaders=", "SignedHeaders=é;").encode(),
         ]:
             with self.subTest(forged=forged):

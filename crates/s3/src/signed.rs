@@ -17,10 +17,12 @@ use crate::screen::parameters;
 /// How far a client's clock may be from the front's.
 const MAX_SKEW: Duration = Duration::minutes(15);
 
+/// In version 4's header, the names of the signed headers follow this.
+const LIST: &str = "SignedHeaders=";
+
 pub(crate) fn check(headers: &HeaderMap, uri: &Uri, is_form: bool) -> S3Result<()> {
     let authorization = authorization(headers)?;
-    // `s3s` lets anything stand in the header beside the list that it verifies, so all must agree.
-    for rest in authorization.unwrap_or_default().split("SignedHeaders=").skip(1) {
+    if let Some((_, rest)) = authorization.and_then(|text| text.split_once(LIST)) {
         check_listed(headers, rest.split(',').next().unwrap_or_default())?;
     }
     let is_version_2 = authorization.is_some_and(|text| text.starts_with("AWS "));
@@ -32,11 +34,12 @@ pub(crate) fn check(headers: &HeaderMap, uri: &Uri, is_form: bool) -> S3Result<(
     check_query(headers, &query, is_covered)
 }
 
-/// `s3s` takes text that is not ASCII, and passes over a header that is not UTF-8 for the next.
+/// The header, if it cannot be read in two ways. `s3s` takes text that is not ASCII, passes over a
+/// header that is not UTF-8 for the next, and lets a second list stand beside the one it verifies.
 fn authorization(headers: &HeaderMap) -> S3Result<Option<&str>> {
     let mut values = headers.get_all(AUTHORIZATION).iter();
     match (values.next().map(|value| value.to_str()).transpose(), values.next()) {
-        (Ok(text), None) => Ok(text),
+        (Ok(text), None) if text.is_none_or(|it| it.matches(LIST).count() <= 1) => Ok(text),
         _ => Err(s3_error!(AuthorizationHeaderMalformed)),
     }
 }
