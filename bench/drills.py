@@ -14,6 +14,7 @@ from pathlib import Path
 
 from . import sizes, usage
 from .figures import MIB
+from .overload import greedy, overload
 from .plans import PLANS
 from .processes import Failed, pinned, run
 from .relay import relay
@@ -132,4 +133,10 @@ def far(rig: Rig) -> dict[str, float]:
     return figures
 
 
-DRILLS = {"master": master, "stampede": stampede, "far": far}
+DRILLS = {
+    "master": master,
+    "stampede": stampede,
+    "far": far,
+    "overload": overload,
+    "greedy": greedy,
+}
