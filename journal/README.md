@@ -56,6 +56,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
+| [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. Overload is held back, not refused. |
 | [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left, though the Go client stays with a slow gateway. Hot names held forty gateways back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |

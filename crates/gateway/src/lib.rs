@@ -13,6 +13,7 @@ mod body;
 mod checkpoints;
 mod config;
 mod copy;
+mod door;
 mod get;
 mod metrics;
 mod multipart;
@@ -36,6 +37,7 @@ use keelhaul_replicas::Replicas;
 pub use config::Config;
 
 use access::Access;
+use door::Door;
 use metrics::Metrics;
 use observe::{Gauges, Observer};
 use service::Gateway;
@@ -88,8 +90,17 @@ pub async fn run(
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let dealt = u64::from(rand::random::<u32>()).into();
     let observer = Observer::new(config.stall_after.0);
-    let gateway =
-        Arc::new(Gateway { node, observer, access, catalog, maps, replicas, metrics, dealt });
+    let gateway = Arc::new(Gateway {
+        node,
+        door: Door::new(),
+        observer,
+        access,
+        catalog,
+        maps,
+        replicas,
+        metrics,
+        dealt,
+    });
     let gauges = Gauges(Arc::downgrade(&gateway));
     gateway.node.register(|registry| registry.register_collector(Box::new(gauges)));
 

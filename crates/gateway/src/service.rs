@@ -19,6 +19,7 @@ use prost::Message;
 use tokio::sync::watch;
 
 use crate::access::Access;
+use crate::door::Door;
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::session::Session;
@@ -37,6 +38,7 @@ const WARNING_SPACING_MS: u64 = 100;
 pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
+    pub(crate) door: Door,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) replicas: Replicas,
@@ -91,7 +93,14 @@ impl Service for Gateway {
             Err(error) => ready(Err(error)).boxed(),
         };
         let in_flight = self.metrics.begin(kind);
-        let answer = activity.waits.record(work).await;
+        let work = async {
+            // An operator who is only watching should not make a lone tenant share the door.
+            if !matches!(kind, Kind::Admin) {
+                self.door.enter(session.party, activity.started).await;
+            }
+            work.await
+        };
+        let answer = session.party.run(activity.waits.record(work)).await;
         in_flight.end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
         let (code, payload) = match answer {
             Ok(payload) => {

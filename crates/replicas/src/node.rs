@@ -9,20 +9,24 @@ use bytes::Bytes;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Block, Credit, Open, Stream};
+use keelhaul_turns::Line;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use crate::health::{Conduct, Health};
 use crate::link::{Lane, Link, Linker};
 use crate::waits::{Call, Latency};
 
-/// Of the 1,024 slots on a bulk link. When the disk is behind, writes would otherwise take them
-/// all, and reads that the cache could serve would wait for the disk too.
-const MAX_BULK_WRITES: usize = 256;
+/// For writes in each lane. This is a part of a link's 1,024 slots: when the disk is behind, writes
+/// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
+const WRITE_TURNS: u32 = 256;
 
-/// Enough to keep a node busy. More would only hold memory while they queued, until every stream's
-/// share was a page or two and each byte cost twice as much to read.
-const MAX_BULK_READS: usize = 48;
+/// A write weighs one turn more for each so many blocks. So about 30 MB at most are on their way
+/// to a node, and another tenant's write waits for no more than those.
+const BLOCKS_PER_TURN: u32 = 8;
+
+/// For reads in each lane: enough to keep a node busy. More would only hold memory while they
+/// queued, until every stream's share was a page or two and each byte cost twice as much to read.
+const READ_TURNS: [u32; 2] = [128, 48];
 
 /// How long a node counts as full after it has refused a write for lack of room.
 const FULL_FOR: Duration = Duration::from_secs(5);
@@ -39,9 +43,10 @@ pub(crate) struct Node {
     pub(crate) reported_down: AtomicBool,
     links: [Arc<Link>; 2],
     writes_in_flight: AtomicU32,
-    bulk_writes: Semaphore,
-    /// Turns for the bulk reads that will ask this node first.
-    pub(crate) bulk_reads: Arc<Semaphore>,
+    read_lines: [Line; 2],
+    write_lines: [Line; 2],
+    /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
+    seal_line: Line,
     bulk_write_us: AtomicU64,
     last_full: Mutex<Option<Instant>>,
 }
@@ -60,11 +65,17 @@ impl Node {
             reported_down: AtomicBool::new(false),
             links: [Lane::Small, Lane::Bulk].map(link),
             writes_in_flight: AtomicU32::new(0),
-            bulk_writes: Semaphore::new(MAX_BULK_WRITES),
-            bulk_reads: Arc::new(Semaphore::new(MAX_BULK_READS)),
+            read_lines: READ_TURNS.map(Line::new),
+            write_lines: [WRITE_TURNS; 2].map(Line::new),
+            seal_line: Line::new(WRITE_TURNS),
             bulk_write_us: AtomicU64::new(0),
             last_full: Mutex::default(),
         }
+    }
+
+    /// Where reads that will ask this node first wait, holding no memory.
+    pub(crate) fn read_line(&self, lane: Lane) -> &Line {
+        &self.read_lines[lane as usize]
     }
 
     pub(crate) fn read_health(&self) -> Health {
@@ -139,14 +150,19 @@ impl Node {
         let _call = Call::to(self.id);
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
-        if lane == Lane::Small {
-            return self.call(lane, request, body).await.map(drop);
-        }
         let started = Instant::now();
-        let _turn = self.bulk_writes.acquire().await;
+        let weight = 1 + body.len() as u32 / BLOCKS_PER_TURN;
+        let line = match lane {
+            Lane::Bulk if body.is_empty() => &self.seal_line,
+            lane => &self.write_lines[lane as usize],
+        };
+        let _turn = line.heavy_turn(weight).await;
         self.call(lane, request, body).await?;
-        let mean_us = self.bulk_write_us.load(Relaxed) * 15 + started.elapsed().as_micros() as u64;
-        self.bulk_write_us.store(mean_us / 16, Relaxed);
+        if lane == Lane::Bulk {
+            let took_us = started.elapsed().as_micros() as u64;
+            self.bulk_write_us
+                .store((self.bulk_write_us.load(Relaxed) * 15 + took_us) / 16, Relaxed);
+        }
         Ok(())
     }
 

@@ -12,7 +12,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::node::Node;
 use crate::{REQUEST_TIMEOUT, Replicas, waits};
 
-/// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds.
+/// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds
+/// unless the cluster is overloaded.
 const MIN_MARGIN: Duration = Duration::from_millis(2);
 const MAX_MARGIN: Duration = Duration::from_millis(100);
 
@@ -62,7 +63,7 @@ impl Replicas {
             node.writes.was_timely();
             synced += 1;
             if synced == terms.quorum {
-                deadline = Instant::now() + started.elapsed().clamp(MIN_MARGIN, MAX_MARGIN);
+                deadline = Instant::now() + margin(started.elapsed(), &node);
             }
         }
         if synced < terms.quorum {
@@ -97,4 +98,15 @@ impl Replicas {
             _ => node.writes.was_late(),
         }
     }
+}
+
+/// How long the last copy gets, when the quorum `took` this long and `node` completed it.
+///
+/// If that node's seals are usually this slow, the cluster is overloaded, and which copy is last is
+/// a matter of chance. Going on without it would only add repair to the overload.
+fn margin(took: Duration, node: &Node) -> Duration {
+    if took <= MAX_MARGIN {
+        return took.clamp(MIN_MARGIN, MAX_MARGIN);
+    }
+    took.min(node.seal_latency.recent().unwrap_or_default()).max(MAX_MARGIN)
 }

@@ -1,17 +1,16 @@
 //! Reading a range of an object of any size, a little at a time.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error};
 use keelhaul_mux::{Account, Block, Lease};
-use tokio::sync::{OwnedSemaphorePermit as Turn, Semaphore};
+use keelhaul_turns::{Line, Turn};
 
 use crate::Replicas;
 use crate::layout::Seeker;
@@ -116,10 +115,10 @@ impl Reader {
         let (start, chunk) = self.seeker.seek(self.asked_to, &self.replicas, &self.account).await?;
         let blocks = self.blocks_left(start, &chunk).min(max_blocks);
         let turn = match self.line(&chunk) {
-            Some(line) => line.acquire_owned().await.ok(),
+            Some(line) => Some(line.turn().await),
             None => None,
         };
-        match self.account.try_lease(blocks) {
+        match self.account.lease(blocks).now_or_never() {
             Some(lease) => self.start_read(start, chunk, lease, turn),
             None => {
                 // Memory may be waiting on our client, for whom other streams must not (P5.e).
@@ -135,11 +134,11 @@ impl Reader {
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
-            && let Ok(turn) = self.line(&chunk).map(Semaphore::try_acquire_owned).transpose()
+            && let Some(turn) = self.line(&chunk).and_then(|line| line.try_turn())
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {
-            self.start_read(start, chunk, lease, turn);
+            self.start_read(start, chunk, lease, Some(turn));
             return true;
         }
         false
@@ -181,12 +180,9 @@ impl Reader {
         ((end - self.asked_to).div_ceil(BLOCK_BYTES) as u32).min(MAX_TRANSFER_BLOCKS)
     }
 
-    /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
-    fn line(&self, chunk: &Chunk) -> Option<Arc<Semaphore>> {
-        if self.lane == Lane::Small {
-            return None;
-        }
-        Some(self.replicas.topology().readers(chunk).ok()?.first()?.bulk_reads.clone())
+    /// Where a read of `chunk` waits while its node has enough to do.
+    fn line(&self, chunk: &Chunk) -> Option<Line> {
+        Some(self.replicas.topology().readers(chunk).ok()?.first()?.read_line(self.lane).clone())
     }
 
     fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, turn: Option<Turn>) {

@@ -74,7 +74,7 @@ impl Latency {
         Timer(self.clone(), Instant::now())
     }
 
-    fn recent(&self) -> Option<Duration> {
+    pub(crate) fn recent(&self) -> Option<Duration> {
         let micros = self.micros.load(Relaxed);
         let is_fresh = clock_ms().saturating_sub(self.updated_ms.load(Relaxed)) < STALE_AFTER_MS;
         (micros > 0 && is_fresh).then(|| Duration::from_micros(micros.into()))

@@ -32,6 +32,12 @@ const SCANS_IN_FLIGHT: usize = 4;
 /// With this many reads in a request the shard is busy, and a second would only halve the batches.
 const CROWD_OF_READS: usize = 4;
 
+// Operations that are in flight to one shard, or gathered for it: enough to fill the next request
+// while one is out. The rest wait where tenants take turns.
+const READ_TURNS: u32 = 768;
+const COMMIT_TURNS: u32 = 384;
+const SCAN_TURNS: u32 = 128;
+
 /// The etcd shards of one Keelhaul cluster.
 pub struct Etcd {
     tls: TlsConnector,
@@ -114,9 +120,9 @@ impl Shard {
         let members = Arc::new(Members::start(&endpoints, tls));
         Arc::new(Self {
             endpoints,
-            reads: Queue::start(&members, READS_IN_FLIGHT, CROWD_OF_READS),
-            scans: Queue::start(&members, SCANS_IN_FLIGHT, usize::MAX),
-            commits: Queue::start(&members, COMMITS_IN_FLIGHT, usize::MAX),
+            reads: Queue::start(&members, READS_IN_FLIGHT, CROWD_OF_READS, READ_TURNS),
+            scans: Queue::start(&members, SCANS_IN_FLIGHT, usize::MAX, SCAN_TURNS),
+            commits: Queue::start(&members, COMMITS_IN_FLIGHT, usize::MAX, COMMIT_TURNS),
             members,
         })
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_turns::{Line, Turn};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -11,12 +12,14 @@ use super::malformed;
 use super::members::Members;
 use crate::engine::Fault;
 
-/// How many operations may queue. Beyond that, callers wait to join.
-const QUEUE: usize = 1024;
 /// Timers are no finer than this, so a shorter wait would overrun.
 const SHORTEST_WAIT: Duration = Duration::from_millis(1);
 
-type Reply<B> = oneshot::Sender<Result<<B as Batch>::Output, Fault>>;
+struct Reply<B: Batch> {
+    to: oneshot::Sender<Result<B::Output, Fault>>,
+    /// Lasts until the shard has answered.
+    _turn: Turn,
+}
 
 struct Operation<B: Batch> {
     input: B::Input,
@@ -25,24 +28,33 @@ struct Operation<B: Batch> {
     due: Option<Instant>,
 }
 
-pub(super) struct Queue<B: Batch>(mpsc::Sender<Operation<B>>);
+pub(super) struct Queue<B: Batch> {
+    line: Line,
+    operations: mpsc::Sender<Operation<B>>,
+}
 
 impl<B: Batch> Queue<B> {
     /// No further request leaves while one of `crowd` operations or more is in flight.
-    pub(super) fn start(members: &Arc<Members>, in_flight: usize, crowd: usize) -> Self {
-        let (sender, queued) = mpsc::channel(QUEUE);
+    pub(super) fn start(
+        members: &Arc<Members>,
+        in_flight: usize,
+        crowd: usize,
+        turns: u32,
+    ) -> Self {
+        let (operations, queued) = mpsc::channel(turns as usize);
         let waiting = Arc::new(Mutex::new(Waiting { queued, next: None }));
         for _ in 0..in_flight {
             tokio::spawn(carry::<B>(members.clone(), waiting.clone(), crowd));
         }
-        Self(sender)
+        Self { line: Line::new(turns), operations }
     }
 
     pub(super) async fn call(&self, input: B::Input) -> Result<B::Output, Fault> {
-        let (reply, answer) = oneshot::channel();
+        let (to, answer) = oneshot::channel();
+        let reply = Reply { to, _turn: self.line.turn().await };
         let slack = B::slack(&input);
         let due = (slack >= SHORTEST_WAIT).then(|| Instant::now() + slack);
-        let queued = self.0.send(Operation { input, reply, due }).await;
+        let queued = self.operations.send(Operation { input, reply, due }).await;
         queued.map_err(|_| Fault::Unavailable("shutting down".into()))?;
         answer.await.map_err(|_| Fault::Unknown("shutting down".into()))?
     }
@@ -78,7 +90,7 @@ impl<B: Batch> Waiting<B> {
         loop {
             let Operation { input, reply, due } = operation;
             earliest = earliest.min(due); // None, which cannot wait, is the least.
-            if !reply.is_closed() {
+            if !reply.to.is_closed() {
                 if let Err(input) = batch.add(input) {
                     self.next = Some(Operation { input, reply, due });
                     break;
@@ -99,8 +111,10 @@ impl<B: Batch> Waiting<B> {
 async fn send<B: Batch>(members: &Members, batch: B, replies: Vec<Reply<B>>) {
     let response = members.request(B::KIND, batch.request()).await;
     match response.and_then(|response| batch.outputs(response).ok_or_else(malformed)) {
-        Ok(outputs) => replies.into_iter().zip(outputs).for_each(|(to, it)| drop(to.send(Ok(it)))),
-        Err(fault) => replies.into_iter().for_each(|to| drop(to.send(Err(fault.clone())))),
+        Ok(outputs) => {
+            replies.into_iter().zip(outputs).for_each(|(reply, it)| drop(reply.to.send(Ok(it))))
+        }
+        Err(fault) => replies.into_iter().for_each(|reply| drop(reply.to.send(Err(fault.clone())))),
     }
 }
 
@@ -112,8 +126,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_commit_with_slack_leaves_with_the_next_that_has_none_or_when_it_is_due() {
-        let (queue, queued) = mpsc::channel(QUEUE);
-        let (queue, mut waiting) = (Queue::<Commits>(queue), Waiting { queued, next: None });
+        let (operations, queued) = mpsc::channel(4);
+        let (queue, mut waiting) =
+            (Queue::<Commits> { line: Line::new(4), operations }, Waiting { queued, next: None });
         let start = Instant::now();
         let commit = async |at_ms, slack_ms| {
             tokio::time::sleep_until(start + Duration::from_millis(at_ms)).await;
