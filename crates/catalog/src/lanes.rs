@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_turns::Party;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -92,7 +93,7 @@ impl Catalog {
             Entry::Vacant(lane) => {
                 lane.insert(VecDeque::new());
                 // A task of its own, so that the first caller's cancelling cannot strand the rest.
-                tokio::spawn(self.clone().drive(job, hope));
+                tokio::spawn(Party::current().run(self.clone().drive(job, hope)));
             }
         }
         let reply = answer.await.map_err(|_| Error::Unknown("shutting down".into()))?;

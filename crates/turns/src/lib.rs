@@ -36,7 +36,8 @@ impl Party {
         CURRENT.scope(self, work)
     }
 
-    fn current() -> Self {
+    /// The party that is running. A task that it spawns must be [`run`](Self::run) as it again.
+    pub fn current() -> Self {
         CURRENT.try_with(|party| *party).unwrap_or_default()
     }
 }
