@@ -66,7 +66,7 @@ load average was 100 to 260:
 
 Any keeper, leading or not, adds one to a count that it has seen unchanged for an eighth of `grace`. The keeper's table of waiting versions is gone, and with it the
 limit of 500,000 beyond which it trusted clocks. The price is one rejected commit for each gateway and range every 15 s, while there is garbage. If *every* keeper
-dies within 15 s of starting, nothing is collected. The counts for abandoned uploads still start again.
+dies within 15 s of starting, nothing is collected. The counts for abandoned uploads [followed later](creep.md).
 
 ## Does it level off?
 

@@ -29,7 +29,7 @@ chunks a second, which at these costs is about 3% of one core for the whole clus
 
 The obvious test is the time in its id. But that says when it began, by another machine's clock, and most of a farm's uploads are slow: the test
 would end them for being so. Instead a gateway rewrites the checkpoint of a live upload once a minute, and the keeper times, on its own monotonic
-clock, how long a checkpoint has not changed or a chunk has had no name. A new leader starts counting again, which only delays things.
+clock, how long a checkpoint has not changed or a chunk has had no name. A new leader starts counting again, which only delays things. ([Or so we thought](creep.md).)
 
 ## Keeping up
 

@@ -51,7 +51,7 @@ they are logged and carried by a move. Three lesser things were fixed:
 
 - With 48 offers or more queued, a process could not see that its own had been taken. It waited for the queue to shorten, which under load it need never do.
 - A dead process's offer stayed until the name was next fought over, perhaps for ever. The purge now removes it.
-- A delete that was in doubt, and then found its bucket deleted on a later look, could say `BucketNotFound` where it owed "unknown". That was found by reading, and has no test.
+- A delete that was in doubt, and then found its bucket deleted on a later look, could say `BucketNotFound` where it owed "unknown". That was found by reading. [A later test](creep.md#three-fixes-that-had-no-test) showed that it could not.
 
 ## Starvation, when commits are slow
 
