@@ -24,9 +24,10 @@ const WRITE_TURNS: u32 = 256;
 /// to a node, and another tenant's write waits for no more than those.
 const BLOCKS_PER_TURN: u32 = 8;
 
-/// For reads in each lane: enough to keep a node busy. More would only hold memory while they
-/// queued, until every stream's share was a page or two and each byte cost twice as much to read.
-const READ_TURNS: [u32; 2] = [128, 48];
+/// Enough to keep a node busy. More would only hold memory while they queued, until every stream's
+/// share was a page or two and each byte cost twice as much to read.
+const BULK_READ_TURNS: u32 = 48;
+const SMALL_READ_TURNS: u32 = 128;
 
 /// How long a node counts as full after it has refused a write for lack of room.
 const FULL_FOR: Duration = Duration::from_secs(5);
@@ -43,7 +44,10 @@ pub(crate) struct Node {
     pub(crate) reported_down: AtomicBool,
     links: [Arc<Link>; 2],
     writes_in_flight: AtomicU32,
-    read_lines: [Line; 2],
+    /// For the bulk reads that will ask this node first. They wait before they take memory.
+    pub(crate) bulk_reads: Line,
+    /// For each attempt at a small read, which can thus be hedged while it waits.
+    pub(crate) small_reads: Line,
     write_lines: [Line; 2],
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     seal_line: Line,
@@ -65,17 +69,13 @@ impl Node {
             reported_down: AtomicBool::new(false),
             links: [Lane::Small, Lane::Bulk].map(link),
             writes_in_flight: AtomicU32::new(0),
-            read_lines: READ_TURNS.map(Line::new),
+            bulk_reads: Line::new(BULK_READ_TURNS),
+            small_reads: Line::new(SMALL_READ_TURNS),
             write_lines: [WRITE_TURNS; 2].map(Line::new),
             seal_line: Line::new(WRITE_TURNS),
             bulk_write_us: AtomicU64::new(0),
             last_full: Mutex::default(),
         }
-    }
-
-    /// Where reads that will ask this node first wait, holding no memory.
-    pub(crate) fn read_line(&self, lane: Lane) -> &Line {
-        &self.read_lines[lane as usize]
     }
 
     pub(crate) fn read_health(&self) -> Health {

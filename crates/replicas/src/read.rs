@@ -167,6 +167,7 @@ impl Wanted<'_> {
             ..Open::new(request.encode_to_vec())
         };
         let _watched = (Call::to(node.id), node.read_latency.time());
+        let _turn = if lane == Lane::Small { Some(node.small_reads.turn().await) } else { None };
         let stream = node.open(lane, open).await?;
         stream.answer().await.map_err(|error| node.error(error))?;
         let mut blocks = Vec::with_capacity(count as usize);

@@ -134,11 +134,11 @@ impl Reader {
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
-            && let Some(turn) = self.line(&chunk).and_then(|line| line.try_turn())
+            && let Ok(turn) = self.line(&chunk).map(|line| line.try_turn().ok_or(())).transpose()
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {
-            self.start_read(start, chunk, lease, Some(turn));
+            self.start_read(start, chunk, lease, turn);
             return true;
         }
         false
@@ -180,9 +180,12 @@ impl Reader {
         ((end - self.asked_to).div_ceil(BLOCK_BYTES) as u32).min(MAX_TRANSFER_BLOCKS)
     }
 
-    /// Where a read of `chunk` waits while its node has enough to do.
+    /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
     fn line(&self, chunk: &Chunk) -> Option<Line> {
-        Some(self.replicas.topology().readers(chunk).ok()?.first()?.read_line(self.lane).clone())
+        if self.lane == Lane::Small {
+            return None;
+        }
+        Some(self.replicas.topology().readers(chunk).ok()?.first()?.bulk_reads.clone())
     }
 
     fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, turn: Option<Turn>) {
