@@ -18,6 +18,7 @@
 
 mod appender;
 mod chunk;
+mod crew;
 mod epochs;
 mod error;
 mod files;
@@ -56,6 +57,7 @@ use tokio::sync::Semaphore;
 
 use self::appender::Appender;
 pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
+use self::crew::Crew;
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;
@@ -79,6 +81,7 @@ const GATHERING_BYTES: usize = 8 << 20;
 
 /// How many of the keeper's requests and background steps may have a thread at once.
 const UPKEEP_THREADS: usize = 16;
+const STATUS_THREADS: usize = 4;
 
 /// Whose store it is, and how much it may hold.
 pub(crate) struct Options<'a> {
@@ -121,7 +124,9 @@ pub(crate) struct Store {
     /// Bytes of small chunks that are being copied from the heap. This one is waited for, so it is
     /// kept apart from `staging`, whose holders wait for the network.
     gathering: Arc<Semaphore>,
-    upkeep_threads: Arc<Semaphore>,
+    upkeep_crew: Crew,
+    /// For the keeper's questions, which need no disk. Behind upkeep, a busy node would seem dead.
+    status_crew: Crew,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -178,7 +183,8 @@ impl Store {
             appender,
             staging: Arc::new(Semaphore::new(STAGING_BYTES)),
             gathering: Arc::new(Semaphore::new(GATHERING_BYTES)),
-            upkeep_threads: Arc::new(Semaphore::new(UPKEEP_THREADS)),
+            upkeep_crew: Crew::new(UPKEEP_THREADS),
+            status_crew: Crew::new(STATUS_THREADS),
             threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),
         })
     }
@@ -212,13 +218,8 @@ impl Store {
         &self,
         work: impl FnOnce(&Arc<Core>) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let turn = Arc::clone(&self.upkeep_threads).acquire_owned().await;
         let core = Arc::clone(&self.core);
-        let working = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            work(&core)
-        });
-        working.await.unwrap_or(Err(Error::Closed))
+        self.upkeep_crew.run(move || work(&core)).await.unwrap_or(Err(Error::Closed))
     }
 }
 

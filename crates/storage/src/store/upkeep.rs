@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::chunk::{
@@ -38,7 +39,8 @@ impl Store {
             let damage = damaged.map(|(group, key)| Damage { group, id: Some(key.into()) });
             (digests.collect(), damage.collect())
         };
-        let health = if core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY) {
+        let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
+        let health = if has_failed || self.upkeep_crew.is_stuck() {
             Health::Failing
         } else if core.space.is_full() {
             Health::Full
@@ -69,7 +71,8 @@ impl Store {
         groups: BTreeSet<u32>,
         skipped_ms: Range<u64>,
     ) -> Result<Vec<GroupDigest>, Error> {
-        self.blocking(move |core| {
+        let core = Arc::clone(&self.core);
+        let digests = self.status_crew.run(move || {
             let fences = core.superblock.lock().fences.clone();
             let mut numbers = BTreeSet::from_iter(core.index.read().groups());
             numbers.extend(fences.keys());
@@ -78,9 +81,9 @@ impl Store {
                 fence: fences.get(&group).copied().unwrap_or(0),
                 ..core.index.read().digest(group, skipped_ms.clone())
             };
-            Ok(numbers.into_iter().map(digest).collect())
-        })
-        .await
+            numbers.into_iter().map(digest).collect()
+        });
+        digests.await.ok_or(Error::Closed)
     }
 
     pub(crate) async fn inventory(

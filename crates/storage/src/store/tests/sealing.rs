@@ -5,10 +5,12 @@ use std::pin::pin;
 
 use futures::future::try_join_all;
 use futures::poll;
+use keelhaul_model::chunk::Health;
 use keelhaul_model::cluster::Group;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 
 use super::*;
+use crate::store::crew::STUCK_AFTER;
 
 #[tokio::test]
 async fn p1_g_sizes_around_every_boundary_survive_a_power_cut() {
@@ -209,6 +211,33 @@ async fn pass_a_heap_that_cannot_sync(tuning: Tuning, full_at: u64) {
     let written = written.expect("sealed with no sync");
     assert!(written < full_at + (1 << 20), "unsynced bytes are not bounded");
     writing.await.unwrap();
+}
+
+#[tokio::test]
+async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
+    let (disk, store) = fresh();
+    let samples = Vec::from_iter((0..2 * UPKEEP_THREADS as u64).map(|n| Sample::new(n, KIB)));
+    try_join_all(samples.iter().map(|sample| sample.put(&store, 1))).await.unwrap();
+    disk.stall_syncs(Some(""));
+    let mut removals = pin!(try_join_all(samples.iter().map(|sample| sample.remove(&store))));
+    let asking = async {
+        until(|| disk.stalled_syncs() > 0).await;
+        let digests = store.digests(BTreeSet::new(), 0..0);
+        let is_answered = tokio::time::timeout(STUCK_AFTER / 2, digests).await.is_ok();
+        let at_first = store.status().health();
+        tokio::time::pause();
+        tokio::time::advance(STUCK_AFTER).await;
+        (is_answered, at_first, store.status().health())
+    };
+    let seen = tokio::select! {
+        biased;
+        _ = &mut removals => None,
+        seen = asking => Some(seen),
+    };
+    disk.stall_syncs(None);
+    assert_eq!(seen, Some((true, Health::Good, Health::Failing)));
+    removals.await.unwrap();
+    assert_eq!(store.status().health(), Health::Good);
 }
 
 /// With no small request about, a backlog is written several runs at a time, and across files.
