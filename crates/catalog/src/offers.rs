@@ -130,8 +130,11 @@ impl Catalog {
                 }
                 None => return Ok(Queue::new()),
             };
-            // One at a time steps in: a crowd would slow the shard, and so draw a greater crowd.
-            let (due, poll) = (Instant::now() + turn * rank as u32, turn / POLLS_IN_A_TURN);
+            // One steps in, then two, then four: a crowd would slow the shard, and so draw a greater
+            // crowd. But with a turn for each offer, a long run of dead ones would outlast everyone's
+            // patience, and each who gave up would leave another.
+            let turns = rank.checked_ilog2().map_or(0, |log| log + 1);
+            let (due, poll) = (Instant::now() + turn * turns, turn / POLLS_IN_A_TURN);
             let ahead = queue.get(rank.wrapping_sub(1)).map(|(key, _)| key);
             let seen = match ahead {
                 Some(ahead) => self.watch(position, [own, ahead], due, poll, patience).await?,

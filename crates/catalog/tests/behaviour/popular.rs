@@ -19,7 +19,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{World, new_key};
+use crate::harness::{Gateway, World, new_key};
 
 const READ: Duration = Duration::from_millis(1);
 const PUTS: u32 = 12_000;
@@ -121,4 +121,29 @@ async fn gateways_that_seldom_write_a_hot_name_do_not_race_for_it() {
     let [.., wasted] = waits(40, 1000.0, 100).await;
     // It is 3.6, and was 5.8 when a name was forgotten after half a second.
     assert!(wasted < 4.7, "{wasted}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_recovers_when_the_makers_of_forty_offers_give_up() {
+    let commit = Duration::from_millis(200);
+    let engine = Slow { rows: Arc::default(), commit, wasted: Arc::default() };
+    let world = World::on_engine(Arc::new(engine.clone())).await;
+    let put = async |gateway: &Gateway| gateway.put("hot", new_key(), "bytes").await;
+    let gateways = [(); 41].map(|()| world.gateway_with_patience(Duration::from_secs(8)));
+
+    // The offers of a fight are put back after it, as if their makers had never taken them up.
+    let mut left = BTreeMap::new();
+    let watch = async {
+        loop {
+            sleep(commit / 4).await;
+            let mut offers = engine.rows.lock().clone();
+            // The letter follows the world's namespace.
+            offers.retain(|key, _| key[8] == b'q');
+            left.append(&mut offers);
+        }
+    };
+    tokio::select! { _ = join_all(gateways.iter().map(put)) => {}, () = watch => {} }
+    assert!(left.len() > 30);
+    engine.rows.lock().append(&mut left);
+    put(&gateways[20]).await.unwrap();
 }
