@@ -50,7 +50,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |
 | [A catalog that stops growing](catalog-size.md) | A library's keys are remembered for minutes, versions need no fence, and grace is counted in the catalog. |
 | [Watching 500 nodes](keeper-squads.md) | The keeper asks sixteen of them, and they ask the rest. |
-| [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. A busy winner must look for them, or slow commits starve the rest. |
+| [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. A busy winner must look for them, or slow commits starve the rest. On the whole farm, wasted races and abandoned offers stopped puts for good; both are fixed. |
 
 ## Growing, running and using it
 
@@ -58,7 +58,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
 | [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. Overload is held back, not refused. |
-| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left, though the Go client stays with a slow gateway. Hot names held forty gateways back. |
+| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left, though the Go client stays with a slow gateway. The whole farm ran once: it grew 3.7 times from ten gateways, and hot names held it back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
 | [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |

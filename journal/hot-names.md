@@ -80,12 +80,45 @@ shows why tuning on a healthy disk [had found nothing](sharing-a-disk.md#popular
 With forty real gateways and two shards on one machine, the farm's puts still fell behind: 85% were delivered, with a median of 1.2 s. Every waiter read the whole queue
 whenever its head went. Once the queue is long its offers are large, a round takes only four of them, and each round costs forty reads of 600 KB: a queue that has grown cannot shrink.
 A waiter now watches its own offer and the one ahead, and reads the queue only when it may be first. That gave 93%, 94% and a median of 0.2 to 0.3 s, and a trace showed each
-round of the hottest name well short of its limit. What is left there is the two shards' commits, at 70 ms; [with four](../docs/scale.md#forty-gateways-on-one-machine) all puts are delivered.
+round of the hottest name well short of its limit. What is left there is the two shards' commits, at 70 ms; with four, all puts were delivered, at a p99 of 0.4 s.
 We had guessed that rounds were too small, but allowing four times as many writes in one changed nothing (94.5%).
+
+## A busy shard
+
+Then the whole farm ran on [separate machines](../docs/scale.md#faults-on-the-whole-farm). Puts kept up, narrowly, until a fault put them behind, and then 143,000 of them never finished. A gateway's commits took
+170 ms on average, though an entry of the log took 7 to 36 and a member spent 3 ms applying one. So commits were queueing for entries, and an entry was held to 1,024 operations, or about 120 puts.
+
+That feeds on itself. A slower commit is a longer time in which to lose a race, and a lost race costs the shard as much as a won one. We modelled such a shard on a paused clock, with forty gateways and
+the farm's share of names, and made its entries three times as slow as we had measured:
+
+| In the model | Put p50; p99, ms | Operations wasted for each put |
+|---|---|---|
+| As it was | 1,123; 4,677 | 4.9 |
+| Entries of 4,096 operations | 317; 2,004 | 4.4 |
+| A name stays hot for 10 s, not 0.5 | 349; 1,722 | 2.6 |
+| Both | 271; 777 | 2.2 |
+| Both, after a stall of 2 s | 337; 7,029 | 4.8 |
+| **... and 512 writes in a joint commit, not 256** | 307; 1,011 | 3.1 |
+
+One gateway of forty sees even the tenth name less than twice a second, so it forgot that the name was hot, raced, and spoilt the joint commit of everyone else. Three seconds did nearly as well as ten, and we took five.
+Marking a name after any lost race, and allowing longer turns, helped less, and only when the shard was at its worst. By reading we also found that a scan for offers walks every offer since etcd's last compaction; it now starts ten seconds back. We did not measure that one alone.
+
+With forty real gateways and only two shards on 16 cores, 7,200 puts a second for 50 s went from 77% delivered, with 44,000 unfinished, to 98% and none (`094078f`, `9c25767`). The p99 was still 3.9 s.
+
+## A name that stayed stuck
+
+On nine machines that build caught up from a backlog, and then failed the same way after a partition. This time we asked the history *which* names had timed out. The sixth most popular had four times as many
+failures as the first, and the 48th was among the worst. That is not load.
+
+A waiter gave one turn to each offer ahead of it. A fault leaves offers whose makers have given up, and with a few dozen of those the wait is longer than a put's patience. So each newcomer gave up too, and left one more, for ever. It had been so since
+turns began to follow the shard, and may be what stopped the whole farm as well. No test had both forty gateways and a fault.
+
+The wait now grows with the logarithm of the rank, so that one steps in, then two, then four, and nobody waits over six turns (`6003a7b`). Under the same faults, 7,856 puts that timed out became none.
 
 ## Limits
 
-- Forty real gateways on a slow network [did not keep up](separate-machines.md#hot-names-again) with the farm, before the two changes above.
+- The farm's hottest name is near the limit on a slow network, so a backlog [takes half a minute to clear](../docs/scale.md#recovery-from-each-fault). The last changes have not been run on the whole farm.
+- An offer is ranked by when it was made, not when it landed, so a late one can take a turn that another has begun. In a trace, one joint commit in seven of the hottest name was lost.
 - A writer whose writes never overlap and never lose does not look at the offers, so one that writes a name back to back can still hold up a distant one.
 - Checkpoints, multipart completions and rounds of over 32 KiB still race.
-- An offer is dropped, and not applied, after ten seconds by the taker's clock. A process whose clock is further out than that is back to racing.
+- An offer is passed over, and not applied, after ten seconds by the taker's clock. A process whose clock is further out than that is back to racing.

@@ -1,11 +1,14 @@
 # Runs on separate machines
 
-[docs/scale.md](../docs/scale.md#on-separate-machines) has the figures. The plan was about 150 machines. Seven could be had the first time, and sixteen the second.
+[docs/scale.md](../docs/scale.md#on-separate-machines) has the figures. The plan was about 150 machines. We could have seven the first time, then sixteen, then 137 for a quarter of an hour, and then nine.
 
 ## Which slice to run
 
 A smaller farm can keep each gateway's load or the number of gateways, but not both. So twelve machines ran all 40 gateways with a fiftieth of the paced bytes, and then four
-gateways with all of theirs. Neither shows what the two do together, and nothing here measures growth.
+gateways with all of theirs. Neither showed what the two do together.
+
+For the whole farm we chose many small machines, as a tunnel has one thread. That raised the ceiling, which plain TCP reaches with little CPU, more than what Keelhaul could use of it: the share fell from 87% on 8 cores to 27% in full on 2 or 3.
+We gave those machines back to fix [what they had found](hot-names.md#a-busy-shard), and could not get them again. So the fixes were checked on nine, with the farm's operations and few of its bytes.
 
 The network's ceiling was measured with plain TCP in the farm's own pattern, and not link by link, because the tunnels share the cores and so
 sending slows receiving. Our first probe gave 830 MB/s, and the cluster then moved 1,320. It had used the system's BBR, and Keelhaul asks for CUBIC; with that, and with fewer senders, it gave 1,232 to 1,372.
@@ -58,7 +61,7 @@ An offer's turn was also a fixed 40 ms, which is less than a round takes on a sl
 | The same, and turns that follow the shard | 84% |
 | The same, on uniform names | 100% |
 
-The gain from the turns is within what runs differ by, and on the two machines they gained nothing. **The problem is not solved.** A hot put still takes a commit, a wait, a scan, reads and a second commit. Sending it to one
+The gain from the turns is within what runs differ by, and on the two machines they gained nothing. [More came later](hot-names.md#a-busy-shard). A hot put still takes a commit, a wait, a scan, reads and a second commit. Sending it to one
 gateway for each name, which we rejected before, looks better now.
 
 ## Repair could fail an upload
@@ -71,3 +74,5 @@ sent them again. The writer now waits up to 5 s. The next such run had none, but
 - We took storage nodes to write 1.8 times their payload. That was the kernel counting a whole cached folio each time it is dirtied. Disks wrote about 1.1 times at the tenth's speed.
 - We expected a low `--scale` to mean little traffic. Paced downloads fill their read-ahead at once, whatever their pace, and in a short run that is most of the bytes.
 - We expected a full shard to show in the p99, through Go's collector. With one shard it did not. With four it did, by 1.7 times, but so did the network's own round trip.
+- We took a run of 15 s with 99% delivered to mean that puts kept up. Their p99 of 1.4 s, on a network of 6 ms, said that there was no room left.
+- We read the second collapse as overload too, until we counted the failures by name.
