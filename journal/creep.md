@@ -61,9 +61,13 @@ in a whole window. Its client has every byte, and sends it again. The guard has 
 It wrote tables, and someone had to plot them. It now [fails on creep](../docs/fault-suite.md#creep). Memory alone would not do: with the default window the old leak is 10% of a member's memory over the last quarter of an hour, which
 restarts and changes of shards can hide. So the keeper exports how many records have outlived the window, and the soak judges that too.
 
+With the fixes, that seed's storage nodes had 774, 746, 754, 842 and 816 MiB on disk in each six minutes from the sixth, against 823, 844 and 946 before, and a member's memory stayed at 74 to 76 MiB. Then a new seed, 90201, ran for
+37 minutes on a release build of `6003a7b` with the usual settings, and passed: 430 faults, every call answered, disk from 799 MiB to 779, and members from 123 MiB to 125. It ended with 43 old records.
+The old code has not been run under these limits. Its recorded disk use fails them, in a test, and its leak would come to thousands of old records.
+
 ## What still grows
 
-Adding a shard splits a range, and removing it does not join them again: seven such cycles took the soak from 2 ranges to 9. A deleted bucket leaves one key in each range for ever, 576 in all by the end. Neither is mended.
+Adding a shard splits a range, and removing it does not join them again: seven new shards took the soak from 2 ranges to 9. A deleted bucket leaves one key in each range for ever, 576 in all by the end. Neither is mended.
 
 ## Three fixes that had no test
 
