@@ -73,6 +73,18 @@ Two first definitions were wrong.
 A test of ours was wrong too. It expected 100 short chunks from 100 uploads made with a node down, and got 101. We had assumed one chunk
 to an upload, but one that leaves a replica behind goes on in a new chunk. It now requires that every chunk is counted, however many.
 
+## A busy node seemed dead
+
+With 6,144 busy streams, and no fault, the keeper called storage nodes down seven times in two and a half minutes. The suite's `dead_after` is 3 s, so
+their groups moved, and a new node was still not added after three minutes: the count of moving groups went back to over 30 three times.
+
+Our first guess was a lock held across a sync. None is. A status needs no disk, but it took one of the 16 threads for upkeep, and the collector sends up to 32
+removals at once, each of which waits for the last to sync. Every move added to that queue.
+
+A status now has threads of its own. That alone would have lost something which had worked by accident: a disk that stops for good used to fill those threads, and so
+get its node replaced. So a node now calls itself failing when all 16 are taken and none has started anything for 20 s. With the same seed no node was
+wrongly called down in the three minutes that we watched, and the new one was added in 251 s.
+
 ## Not done
 
 The rate [gives way to clients](sharing-a-disk.md#repair), but does not rise above its setting when a node is idle. Placement counts groups, not bytes or capacity. Two old disk images put
