@@ -32,6 +32,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
 | [Creep](creep.md) | Abandonment is counted in the catalog too. Its own growth was receipts that the purge passed over, and fences. |
+| [`retention` still trusts clocks](retention-and-clocks.md) | Open: a gateway whose clock is far behind can have an application's key applied twice. It should be counted in ticks. |
 | [Flaky tests](flaky-tests.md) | Three were bugs: in form uploads, in popular names, and in when the heap is synced. The rest were the tests' own. |
 | [How long the tests take](test-time.md) | Most of them wait, so they run side by side. The fault suite computes, and runs alone. |
 

@@ -1,0 +1,24 @@
+# `retention` still trusts clocks
+
+**This is open.** An application's key can be applied twice when a gateway's clock is far behind. [The audit](../docs/audit.md#a-run-that-fails-wrong-clocks-shorten-retention) has the command.
+
+## How we came to know
+
+A run with `retention` at 20 s had 115 violations. We put them down to resends that came later than that, which is allowed, and replaced the run with two that passed. A second reader saw that neither
+asked whether such a key lasts *until* then. So we held the resends to 15 s, and the same seed failed in its first minute: two deletes were applied again, after 7 and 15 s.
+
+Both had been committed while a gateway's clock was wrong. The gateway stamps a result, and the keeper purges it by its own clock. Without wrong clocks, the same load passed 38 faults.
+
+## What we had wrong
+
+- We took an explanation that fitted one history for a reason to drop the combination. It was the only one in which a skew of minutes is larger than `retention`, so no other run could find this.
+- We had written the limit down, and thought that enough, since by default it takes clocks that are hours apart. But a machine that starts in 1970 has such a clock. A library's key is *refused* when it goes early. This one is applied.
+
+## The options
+
+Neither has been built.
+
+| | |
+|---|---|
+| Stamp a result no earlier than a time that its range has seen | It would mend a gateway that is behind, but not a keeper that is ahead. |
+| Count `retention` in the range's ticks, as [`grace` and abandonment](creep.md) are | It needs no wall clock. Results must then carry a tick, also through a move, and a range that holds them must keep ticking. This is the one to build. |
