@@ -20,6 +20,7 @@ mod collect;
 mod delta;
 pub mod engine;
 mod error;
+pub mod evaluate;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod intent;

@@ -79,6 +79,15 @@ pub struct Answer {
     pub rows: Vec<(Bytes, Bytes)>,
 }
 
+/// The first keys of a span, as a file that another shard can ingest.
+#[derive(Clone, Debug, Default)]
+pub struct Export {
+    /// Empty if the span has no keys. The shard chooses its size, which is a few megabytes at most.
+    pub file: Bytes,
+    /// The key from which to go on, unless the file holds the whole span.
+    pub next: Option<Bytes>,
+}
+
 /// A conditional write. In both lists, `None` stands for an absent key, and no key appears twice.
 #[derive(Clone, Debug, Default)]
 pub struct Transaction {
