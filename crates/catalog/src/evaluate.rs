@@ -75,6 +75,43 @@ pub struct Evaluated {
 ///
 /// It has no side effect, and a shard may run it several times for one command.
 pub fn evaluate(command: &Bytes, keys: &mut dyn Keys, context: &Context) -> Evaluated {
-    let _ = (command, keys, context);
-    Evaluated::default()
+    let _ = context;
+    let Ok(Swap { checks, writes }) = prost::Message::decode(command.clone()) else {
+        return Evaluated::default();
+    };
+    if checks.iter().any(|check| keys.get(&check.key) != check.value) {
+        return Evaluated { answer: Bytes::from_static(&[0]), effects: Vec::new() };
+    }
+    let effect = |Entry { key, value }| match value {
+        Some(value) => Effect::Put(key, value),
+        None => Effect::Delete(key),
+    };
+    Evaluated {
+        answer: Bytes::from_static(&[1]),
+        effects: writes.into_iter().map(effect).collect(),
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Swap {
+    #[prost(message, repeated, tag = "1")]
+    checks: Vec<Entry>,
+    #[prost(message, repeated, tag = "2")]
+    writes: Vec<Entry>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Entry {
+    #[prost(bytes = "bytes", tag = "1")]
+    key: Bytes,
+    #[prost(bytes = "bytes", optional, tag = "2")]
+    value: Option<Bytes>,
+}
+
+/// The command that makes a transaction's writes if its checks hold.
+pub fn swap(transaction: crate::engine::Transaction) -> Bytes {
+    let entries =
+        |list: Vec<_>| list.into_iter().map(|(key, value)| Entry { key, value }).collect();
+    let swap = Swap { checks: entries(transaction.checks), writes: entries(transaction.writes) };
+    prost::Message::encode_to_vec(&swap).into()
 }

@@ -5,7 +5,6 @@ use keelhaul_model::object::List;
 use prost::Message;
 
 use crate::delta::Delta;
-pub use crate::engine::etcd::fuzzing::response;
 use crate::records::{self, *};
 use crate::{backup, keys, list};
 

@@ -64,7 +64,6 @@ struct Job {
     intent: Arc<Intent>,
     change: Arc<Change>,
     deadline: Instant,
-    slack: Duration,
     reply: oneshot::Sender<Reply>,
 }
 
@@ -83,8 +82,8 @@ impl Catalog {
         patience: &mut Patience,
     ) -> Result<Verdict<Applied>> {
         let (reply, answer) = oneshot::channel();
-        let (deadline, slack) = (patience.deadline, std::mem::take(&mut patience.slack));
-        let job = Job { intent: intent.clone(), change: change.clone(), deadline, slack, reply };
+        let deadline = patience.deadline;
+        let job = Job { intent: intent.clone(), change: change.clone(), deadline, reply };
         match self.0.lanes.waiting.lock().entry(intent.position.clone()) {
             Entry::Occupied(lane) if lane.get().len() >= MAX_WAITING => {
                 return Err(patience.blame(Error::Busy));
@@ -104,7 +103,6 @@ impl Catalog {
     async fn drive(self, first: Job, hope: Option<Hope>) {
         let position = first.intent.position.clone();
         // Later rounds have waited already.
-        let mut slack = first.slack;
         let mut start = Start::First(hope.map(|Hope { mut snapshot, as_of }| {
             self.0.lanes.latest.mend(&position, as_of, &mut snapshot);
             snapshot
@@ -112,7 +110,6 @@ impl Catalog {
         let mut round = vec![first];
         while let Some(deadline) = round.iter().map(|job| job.deadline).max() {
             let mut patience = Patience::until(deadline);
-            patience.slack = std::mem::take(&mut slack);
             let writes: Vec<_> =
                 round.iter().map(|job| (job.intent.clone(), job.change.clone())).collect();
             let start = std::mem::replace(&mut start, Start::Queued);

@@ -13,7 +13,7 @@ use prost::Message;
 use tokio::sync::{Mutex, watch};
 
 use crate::delta::Delta;
-use crate::engine::{Fault, Query, Transaction};
+use crate::engine::{MemberStatus, Query, Transaction};
 use crate::keys::Space;
 use crate::records::{self, Counter, Guard};
 use crate::routes::{Place, Range, Routes};
@@ -140,22 +140,18 @@ impl Catalog {
         let engines = self.0.router.engines(&*self.map().await);
         let probes = engines.into_iter().map(|(id, engine)| async move {
             let query = Query { keys: vec![Space::Single.key(EPOCH)], span: None };
-            let answer = self.patience().attempt(engine.read(query)).await;
+            let answer = self.patience().attempt(engine.get(query)).await;
             (id, answer.map(drop).map_err(|fault| Error::Unavailable(fault.to_string())))
         });
         join_all(probes).await
     }
 
-    /// Whether each member of each shard is up and caught up, by shard id and address.
-    pub async fn probe_members(&self) -> Vec<(u32, String, Result<()>)> {
+    /// How each member of each shard is, by shard id.
+    pub async fn probe_members(&self) -> Vec<(u32, MemberStatus)> {
         let map = self.map().await;
-        let engines = map.shards.iter().map(|shard| (shard.id, self.0.router.as_listed(shard)));
-        let probes = engines.map(|(id, engine)| async move {
-            let unavailable = |fault: Fault| Error::Unavailable(fault.to_string());
-            let query = Query { keys: vec![Space::Single.key(EPOCH)], span: None };
-            let members = engine.read_from_each(query).await.into_iter();
-            members
-                .map(move |(address, result)| (id, address, result.map(drop).map_err(unavailable)))
+        let probes = map.shards.iter().map(async |shard| {
+            let members = self.0.router.as_listed(shard).members().await;
+            members.into_iter().map(|member| (shard.id, member))
         });
         join_all(probes).await.into_iter().flatten().collect()
     }
@@ -195,7 +191,7 @@ impl Catalog {
             return None;
         }
         let query = Query { keys: (known.epoch + 1..=epoch).map(delta_key).collect(), span: None };
-        let deltas = patience.attempt(self.0.router.root.engine.read(query)).await.ok()?.values;
+        let deltas = patience.attempt(self.0.router.root.engine.get(query)).await.ok()?.values;
         let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
             records::decode::<Delta>(&delta?).ok()?.apply(&map)
         })?;
@@ -223,7 +219,7 @@ impl Catalog {
     ) -> Result<T> {
         let stored: Option<Bytes> = loop {
             let query = Query { keys: vec![Space::Single.key(name)], span: None };
-            match patience.attempt(self.0.router.root.engine.read(query)).await {
+            match patience.attempt(self.0.router.root.engine.get(query)).await {
                 Ok(mut answer) => break answer.values.pop().flatten(),
                 Err(fault) => patience.retry(fault).await?,
             }
@@ -235,7 +231,6 @@ impl Catalog {
     async fn create_guard(&self, range: &Range) -> Result<()> {
         let guard = records::encode(&Guard { epoch: range.epoch, ..Guard::default() });
         let create = Transaction {
-            slack: Duration::ZERO,
             checks: vec![(range.guard_key.clone(), None)],
             writes: vec![(range.guard_key.clone(), Some(guard))],
         };

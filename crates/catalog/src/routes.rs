@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
 use parking_lot::{Mutex, RwLock};
 
-use crate::engine::{Checked, Cluster, Engine};
+use crate::engine::{Cluster, Engine};
 use crate::keys::{self, Space};
 use crate::records::{self, Guard};
 use crate::{Error, Result};
@@ -30,7 +30,7 @@ impl Router {
     pub(crate) fn new(cluster: Arc<dyn Cluster>) -> Self {
         // With no guard stored it reads as epoch 0, so the root works before there is a map.
         let root = Range {
-            engine: Arc::new(Checked(cluster.root())),
+            engine: cluster.root(),
             start: Vec::new(),
             end: None,
             epoch: 0,
@@ -60,7 +60,7 @@ impl Router {
 
     /// The engine that has exactly the members which the map lists.
     pub(crate) fn as_listed(&self, shard: &Shard) -> Arc<dyn Engine> {
-        Arc::new(Checked(self.cluster.shard(shard)))
+        self.cluster.shard(shard)
     }
 
     /// Checks `map`, and works out its routes.

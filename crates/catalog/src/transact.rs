@@ -24,13 +24,11 @@ pub(crate) struct Patience {
     pause: Duration,
     /// Some commit may have been applied, or may yet be.
     pub(crate) in_doubt: bool,
-    /// How long the first commit may wait for company.
-    pub(crate) slack: Duration,
 }
 
 impl Patience {
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self { deadline, pause: FIRST_PAUSE, in_doubt: false, slack: Duration::ZERO }
+        Self { deadline, pause: FIRST_PAUSE, in_doubt: false }
     }
 
     /// Pauses before another attempt, or gives up for `reason`.
@@ -198,7 +196,7 @@ impl Catalog {
             let mut query = query(&range);
             let guard = query.keys.len();
             query.keys.push(range.guard_key.clone());
-            let answer = match patience.attempt(range.engine.read(query)).await {
+            let answer = match patience.attempt(range.engine.get(query)).await {
                 Ok(answer) => answer,
                 Err(fault) => {
                     patience.retry(fault).await?;
@@ -236,7 +234,7 @@ impl Catalog {
         let rows: Vec<_> =
             answer.rows.into_iter().map(|(k, value)| (k.slice(1..), value)).collect();
         let next = match rows.last() {
-            Some((last, _)) if rows.len() >= limit => Some(keys::just_after(last)),
+            Some((last, _)) if answer.more => Some(keys::just_after(last)),
             _ => cut(&range),
         };
         let guard = answer.values.last().and_then(Option::as_deref).map(records::decode);
@@ -253,15 +251,10 @@ impl Catalog {
 }
 
 /// False means "read again": the checks failed, or there was no answer.
-async fn commit(
-    range: &Range,
-    mut transaction: Transaction,
-    patience: &mut Patience,
-) -> Result<bool> {
+async fn commit(range: &Range, transaction: Transaction, patience: &mut Patience) -> Result<bool> {
     if Instant::now() >= patience.deadline {
         return Err(patience.blame(Error::Unavailable("no time was left to commit".into())));
     }
-    transaction.slack = std::mem::take(&mut patience.slack);
     match patience.attempt(range.engine.commit(transaction)).await {
         Ok(applied) => Ok(applied),
         Err(fault) => {

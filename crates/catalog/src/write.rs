@@ -25,11 +25,6 @@ use crate::{BucketName, Catalog, Error, Result, WriteKey, WriteRequest, holds, n
 /// How often an attempt that was overtaken looks for its successor's result.
 const SUCCESSOR_POLL: Duration = Duration::from_millis(50);
 
-/// A commit may wait for company for this part of the time that its upload has taken, up to a
-/// limit. A slow upload's then rides with a small one's, and no upload is slowed by over 1%.
-const SLACK_DIVISOR: u32 = 100;
-const MAX_SLACK: Duration = Duration::from_millis(25);
-
 /// What a put or a copy stores. Its chunks must be durable already.
 #[derive(Clone, Debug, Default)]
 pub struct Body {
@@ -283,7 +278,6 @@ impl Write {
         let Attempt { catalog, bucket, intent, .. } = &*self.0;
         let change = Arc::new(change);
         let patience = &mut catalog.patience();
-        patience.slack = (self.0.began.elapsed() / SLACK_DIVISOR).min(MAX_SLACK);
         // Set while we wait, in case this call is dropped.
         patience.in_doubt = self.0.in_doubt.swap(true, Ordering::Relaxed);
         let mut hope = self.0.read_ahead.lock().take().or_else(|| {

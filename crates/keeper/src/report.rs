@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
+use keelhaul_catalog::engine::MemberStatus;
 use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::{Health, Status};
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
@@ -188,8 +189,8 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
 /// A member that can answer a linearizable read has a leader, and has caught up with it.
 async fn probe_catalog(keeper: &Keeper) -> Vec<NodeReport> {
     let members = keeper.catalog.probe_members().await.into_iter();
-    let report = |(shard, address, read): (u32, String, Result<(), keelhaul_catalog::Error>)| {
-        let why_down = read.err().map(|error| error.to_string());
+    let report = |(shard, MemberStatus { address, state }): (u32, MemberStatus)| {
+        let why_down = state.err();
         NodeReport::new(&format!("shard {shard} at {address}"), Role::Catalog, &address, why_down)
     };
     members.map(report).collect()

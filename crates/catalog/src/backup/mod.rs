@@ -141,7 +141,7 @@ impl Catalog {
             let (query, mut patience) =
                 (Query { keys: Vec::new(), span: Some(span) }, self.patience());
             is_used |= loop {
-                match patience.attempt(range.engine.read(query.clone())).await {
+                match patience.attempt(range.engine.get(query.clone())).await {
                     Ok(answer) => break !answer.rows.is_empty(),
                     Err(fault) => patience.retry(fault).await?,
                 }
@@ -164,7 +164,7 @@ impl Catalog {
             let query = Query { keys: vec![range.guard_key.clone()], span: None };
             let mut patience = self.patience();
             loop {
-                match patience.attempt(range.engine.read(query.clone())).await {
+                match patience.attempt(range.engine.get(query.clone())).await {
                     Ok(mut answer) => {
                         let checks = vec![(range.guard_key.clone(), answer.values.remove(0))];
                         let writes = vec![(range.guard_key.clone(), Some(guard.clone()))];

@@ -1,23 +1,22 @@
-//! All that the catalog asks of a database.
+//! What the catalog's client asks of a shard: to read keys, and to run a command.
 //!
-//! Keys and values are opaque bytes. There are no revisions, leases or watches here, so that any
-//! store with strictly serializable transactions can be an engine.
+//! Keys, values, commands and their answers are opaque bytes here.
 
-mod checked;
 mod embedded;
-pub(crate) mod etcd;
+mod etcd;
 mod timed;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-pub use checked::Checked;
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
 pub(crate) use timed::{Timed, Timings};
+use tokio::time::Instant;
+
+use crate::evaluate::Clock;
 
 /// A set of shards.
 pub trait Cluster: Send + Sync + 'static {
@@ -33,22 +32,45 @@ pub trait Cluster: Send + Sync + 'static {
 
 /// One shard: an ordered, durable, strictly serializable map.
 ///
-/// Each call is one attempt. The caller retries.
+/// Each call is one attempt, and the caller retries. The engine tells the shard how much time is
+/// left until `deadline`, and returns by then.
 pub trait Engine: Send + Sync + 'static {
     /// Answers all of `query` as of one instant during the call.
-    fn read(&self, query: Query) -> BoxFuture<'_, Result<Answer, Fault>>;
+    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>>;
 
-    /// Makes the writes, atomically and durably, if every check holds. Says whether they did.
-    fn commit(&self, transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>>;
+    /// Has the shard [evaluate](crate::evaluate::evaluate) `command`, and gives the answer once the
+    /// effects are committed.
+    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>>;
 
-    /// Like [`Self::read`], through each of the shard's servers. An embedded engine has none.
-    fn read_from_each(&self, _query: Query) -> BoxFuture<'_, Vec<Opinion>> {
-        Box::pin(async { Vec::new() })
-    }
+    /// The first keys from `start` up to, but not including, `end`, as of one instant during the call.
+    fn export(
+        &self,
+        start: Bytes,
+        end: Bytes,
+        deadline: Instant,
+    ) -> BoxFuture<'_, Result<Export, Fault>>;
+
+    /// Asks each of the shard's members how it is.
+    fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>>;
 }
 
-/// A server's address, and its answer.
-pub type Opinion = (String, Result<Answer, Fault>);
+/// How one member of a shard is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    /// Its `host:port`.
+    pub address: String,
+    /// Its role if it is up and has caught up, and otherwise what is wrong.
+    pub state: Result<Role, String>,
+}
+
+/// What a healthy member does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It runs the commands.
+    Leader,
+    /// It copies the leader's log.
+    Follower,
+}
 
 /// What to read.
 #[derive(Clone, Debug, Default)]
@@ -75,8 +97,13 @@ pub struct Span {
 pub struct Answer {
     /// One for each of the query's keys.
     pub values: Vec<Option<Bytes>>,
-    /// The span's keys and values, in order.
+    /// The span's first keys and values, in order. If they are large there may be fewer than the
+    /// limit, but there is at least one unless the span is empty.
     pub rows: Vec<(Bytes, Bytes)>,
+    /// Whether the span may have further rows.
+    pub more: bool,
+    /// The shard's clock, as of the read.
+    pub clock: Clock,
 }
 
 /// The first keys of a span, as a file that another shard can ingest.
@@ -95,8 +122,17 @@ pub struct Transaction {
     pub checks: Vec<(Bytes, Option<Bytes>)>,
     /// The value that each of these keys is to get. Never empty.
     pub writes: Vec<(Bytes, Option<Bytes>)>,
-    /// How long the engine may keep it waiting for others to share its cost.
-    pub slack: Duration,
+}
+
+impl dyn Engine {
+    pub(crate) async fn get(&self, query: Query) -> Result<Answer, Fault> {
+        self.read(query, Instant::now() + std::time::Duration::from_secs(8)).await
+    }
+
+    pub(crate) async fn commit(&self, transaction: Transaction) -> Result<bool, Fault> {
+        let deadline = Instant::now() + std::time::Duration::from_secs(8);
+        Ok(self.execute(crate::evaluate::swap(transaction), deadline).await?[..] == [1])
+    }
 }
 
 /// An attempt that got no answer.

@@ -1,15 +1,16 @@
 //! Measures each attempt, as this process sees it: batching, the network and consensus together.
 
 use std::sync::Arc;
-use std::time::Instant;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tokio::time::Instant;
 
-use super::{Answer, Cluster, Engine, Fault, Opinion, Query, Transaction};
+use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query};
 
 /// There is no label for the shard: hundreds of shards, times the buckets, times every gateway,
 /// would swamp Prometheus. Each member's own metrics say which shard is slow.
@@ -64,15 +65,24 @@ impl Cluster for Timed<dyn Cluster> {
 }
 
 impl Engine for Timed<dyn Engine> {
-    fn read(&self, query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
-        Box::pin(self.1.time(&self.1.reads, self.0.read(query)))
+    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
+        Box::pin(self.1.time(&self.1.reads, self.0.read(query, deadline)))
     }
 
-    fn commit(&self, transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>> {
-        Box::pin(self.1.time(&self.1.commits, self.0.commit(transaction)))
+    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(self.1.time(&self.1.commits, self.0.execute(command, deadline)))
     }
 
-    fn read_from_each(&self, query: Query) -> BoxFuture<'_, Vec<Opinion>> {
-        self.0.read_from_each(query)
+    fn export(
+        &self,
+        start: Bytes,
+        end: Bytes,
+        deadline: Instant,
+    ) -> BoxFuture<'_, Result<Export, Fault>> {
+        self.0.export(start, end, deadline)
+    }
+
+    fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
+        self.0.members()
     }
 }

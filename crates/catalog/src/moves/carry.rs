@@ -141,7 +141,7 @@ impl Side<'_> {
     pub(super) async fn read(&self, query: Query) -> Result<Answer> {
         let mut patience = self.catalog.patience();
         loop {
-            match patience.attempt(self.engine.read(query.clone())).await {
+            match patience.attempt(self.engine.get(query.clone())).await {
                 Ok(answer) => return Ok(answer),
                 Err(fault) => patience.retry(fault).await?,
             }
