@@ -6,8 +6,9 @@
 //! strands nobody. A deleted bucket's closures stay, which is how a stale cache is noticed.
 //!
 //! A bucket that is made again gets its old id, and with that its receipts and its versions. So a
-//! write that is resent after the delete is still known (P3.e). To the ranges, such a bucket is one
-//! whose delete failed.
+//! write that is resent after the delete is still known (P3.e). But it has the next
+//! *generation*, which each range copies when its closure is lifted. Multipart uploads and
+//! checkpoints name their generation, so those of the deleted bucket are of no use in the new one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -213,7 +214,8 @@ impl Catalog {
                 let unmarked = Bucket { deleter: None, ..marked.clone() };
                 if empty {
                     view.remove(bucket_key.clone());
-                    view.put(former_key(bucket_key), &unmarked);
+                    let generation = marked.generation + 1;
+                    view.put(former_key(bucket_key), &Bucket { generation, ..unmarked });
                 } else {
                     view.put(bucket_key.clone(), &unmarked);
                 }
@@ -261,12 +263,18 @@ impl Catalog {
         }
     }
 
-    /// Lifts the closure of a delete that `open`, an unmarked record, shows to have failed.
+    /// Lifts the closure of a delete that `open`, an unmarked record, shows to be over: it failed,
+    /// or the bucket has been made again.
     async fn reopen(&self, position: &[u8], open: &Bucket) -> Result<()> {
         let lift = |view: &mut View<'_>| {
             let key = view.range().closure_key(open.id);
             if view.get::<Closure>(&key)?.is_some_and(|old| old.closing <= open.closings) {
                 view.remove(key);
+                // A closure that a paused deleter put late is lifted with an old record.
+                let key = view.range().generation_key(open.id);
+                if view.get::<Counter>(&key)?.unwrap_or_default().value < open.generation {
+                    view.put(key, &Counter { value: open.generation });
+                }
             }
             Ok(())
         };

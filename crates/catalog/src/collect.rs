@@ -9,6 +9,7 @@
 //! that committed it is stopped by its own receipt, and then by the horizon that passed that.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner, UploadId};
@@ -23,6 +24,7 @@ use crate::{Catalog, Error, Object, Pace, Result, now_ms, rules};
 
 pub(crate) const PAGE_ROWS: usize = 256;
 const FIRST_ROWS: usize = 4;
+const ALL_VERSIONS: RangeInclusive<u64> = 0..=u64::MAX;
 
 /// What is left of a scan. The default is all of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -149,20 +151,19 @@ impl Catalog {
         self.transact(Place::At(position.as_bytes()), &mut self.patience(), expire).await
     }
 
-    /// The layouts of a name's checkpoints, parts and record, and of those replaced versions that
-    /// may have chunks of `uploads`.
+    /// The layout of a name's record, and of those of its checkpoints, parts and replaced versions
+    /// that may have chunks of `uploads`. It reads all of those, so ask once for many uploads.
     ///
     /// It shows which chunks to leave alone. It does not show that the others may be deleted:
     /// an upload could be about to name them.
     pub async fn references(&self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
-        self.layouts(&self.position_of(owner).await?, uploads, None).await
+        self.layouts(&self.position_of(owner).await?, uploads, ALL_VERSIONS).await
     }
 
-    /// Whether `upload` holds a checkpoint, and so may well be alive.
-    pub async fn has_checkpoint(&self, owner: &Owner, upload: &UploadId) -> Result<bool> {
+    /// The attempts that hold a checkpoint for this name, and so may well be alive.
+    pub async fn checkpoint_holders(&self, owner: &Owner) -> Result<Vec<UploadId>> {
         let position = self.position_of(owner).await?;
-        let held = |it: Progress| (it.holder == *upload).then_some(());
-        Ok(!self.pick(Space::Checkpoint, position.as_bytes(), held).await?.is_empty())
+        self.pick(Space::Checkpoint, all_of(&position), |it: Progress| Some(it.holder)).await
     }
 
     /// Whether `upload` is known to be unable to commit, now or later.
@@ -179,15 +180,20 @@ impl Catalog {
     /// A chunk of theirs that these layouts do not name, manifests included, may be deleted.
     pub async fn fence(&self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
         let position = self.position_of(owner).await?;
-        self.raise_fences(&position, uploads, None).await?;
-        self.layouts(&position, uploads, None).await
+        self.raise_fences(&position, uploads, &[]).await?;
+        self.layouts(&position, uploads, ALL_VERSIONS).await
     }
 
-    /// Like [`Self::fence`], for the `uploads` that wrote a note's chunks, and removes the note.
-    pub async fn collect(&self, note: &Garbage, uploads: &[UploadId]) -> Result<Vec<Layout>> {
-        let position = self.position_of(&note.owner).await?;
-        self.raise_fences(&position, uploads, Some(note)).await?;
-        self.layouts(&position, uploads, note.result).await
+    /// Like [`Self::fence`], for the `uploads` that wrote the chunks of `notes`, and removes the
+    /// notes. They must all be of one name, whose records are read once however many they are.
+    pub async fn collect(&self, notes: &[Garbage], uploads: &[UploadId]) -> Result<Vec<Layout>> {
+        let first = notes.first().filter(|first| notes.iter().all(|it| it.owner == first.owner));
+        let Some(first) = first else {
+            return Err(Error::Invalid("only one name's notes can be collected together".into()));
+        };
+        let position = self.position_of(&first.owner).await?;
+        self.raise_fences(&position, uploads, notes).await?;
+        self.layouts(&position, uploads, versions_to_read(notes)).await
     }
 
     /// Removes the notes of some versions, which must be in the order of their scan. It takes as
@@ -229,36 +235,34 @@ impl Catalog {
         Ok((taken, layouts.into_iter().map(|object| object.layout).collect()))
     }
 
+    /// Fences `uploads`, and then removes `notes`, in as few transactions as will hold them.
     async fn raise_fences(
         &self,
         position: &Position,
-        uploads: &[UploadId],
-        note: Option<&Garbage>,
+        mut uploads: &[UploadId],
+        mut notes: &[Garbage],
     ) -> Result<()> {
-        let mut groups = uploads.chunks(PAGE_ROWS).peekable();
-        loop {
-            let group = groups.next().unwrap_or_default();
-            let last = groups.peek().is_none();
+        let brief = !notes.is_empty() && notes.iter().all(|note| note.brief);
+        while !uploads.is_empty() || !notes.is_empty() {
+            let fenced = uploads.split_off(..uploads.len().min(PAGE_ROWS)).unwrap_or_default();
+            let room = notes.len().min(PAGE_ROWS - fenced.len());
+            let removed = notes.split_off(..room).unwrap_or_default();
             let raise = |view: &mut View<'_>| {
-                for &upload in group {
-                    if note.is_some_and(|note| note.brief) {
-                        let fence = Fence { stamp_ms: upload.started_ms, brief: true };
+                for &upload in fenced {
+                    if brief {
+                        let fence = Fence { stamp_ms: upload.started_ms, brief };
                         view.put(position.fence(upload), &fence);
                     } else {
                         rules::fence(view, position, upload);
                     }
                 }
-                if let Some(note) = note.filter(|_| last) {
-                    view.remove(note.key.clone());
-                }
+                removed.iter().for_each(|note| view.remove(note.key.clone()));
                 Ok(())
             };
             let (place, hope) = (Place::At(position.as_bytes()), Some(Snapshot::new()));
             self.transact_hoping(place, &mut self.patience(), hope, raise).await?;
-            if last {
-                return Ok(());
-            }
         }
+        Ok(())
     }
 
     /// The order of these reads is what makes collection safe. See the module's comment.
@@ -266,43 +270,38 @@ impl Catalog {
         &self,
         position: &Position,
         uploads: &[UploadId],
-        only_version: Option<u64>,
+        versions: RangeInclusive<u64>,
     ) -> Result<Vec<Layout>> {
-        let name = position.as_bytes();
-        let mut layouts =
-            self.pick(Space::Checkpoint, name, |it: Progress| Some(it.layout)).await?;
-        layouts.extend(self.pick(Space::Part, name, |it: StoredPart| Some(it.layout)).await?);
-        let (place, key) = (Place::At(name), position.object());
-        let record = self.transact(place, &mut self.patience(), |view| view.get(&key)).await?;
-        layouts.extend(record.map(|record: Record| record.layout));
-
-        // A hot name has a hundred thousand versions waiting.
-        let versions = match only_version {
-            Some(version) => position.garbage(Note::Version(version))[1..].to_vec(),
-            None => position.versions(),
-        };
         let uploads: BTreeSet<_> = uploads.iter().copied().map(keys::upload_bytes).collect();
         let matters = |extent: &Extent| match extent.chunk.and_then(|chunk| chunk.id?.upload) {
             Some(upload) if extent.depth == 0 => uploads.contains(&keys::upload_bytes(upload)),
             _ => true,
         };
-        let relevant =
-            |note: Discard| Some(note.layout).filter(|it| it.extents.iter().any(matters));
-        layouts.extend(self.pick(Space::Garbage, &versions, relevant).await?);
+        let relevant = |layout: Layout| Some(layout).filter(|it| it.extents.iter().any(matters));
+
+        let of_checkpoint = |it: Progress| relevant(it.layout);
+        let mut layouts = self.pick(Space::Checkpoint, all_of(position), of_checkpoint).await?;
+        let of_part = |it: StoredPart| relevant(it.layout);
+        layouts.extend(self.pick(Space::Part, all_of(position), of_part).await?);
+        let (place, key) = (Place::At(position.as_bytes()), position.object());
+        let record = self.transact(place, &mut self.patience(), |view| view.get(&key)).await?;
+        layouts.extend(record.map(|record: Record| record.layout));
+        let note_of = |version: &u64| position.garbage(Note::Version(*version))[1..].to_vec();
+        let notes = (note_of(versions.start()), Some(keys::just_after(&note_of(versions.end()))));
+        layouts.extend(self.pick(Space::Garbage, notes, |it: Discard| relevant(it.layout)).await?);
         Ok(layouts)
     }
 
-    /// What `choose` makes of each record whose position begins with `prefix`.
+    /// What `choose` makes of each record from one position up to another.
     async fn pick<R: Message + Default, T>(
         &self,
         space: Space,
-        prefix: &[u8],
+        (start, until): (Vec<u8>, Option<Vec<u8>>),
         choose: impl Fn(R) -> Option<T>,
     ) -> Result<Vec<T>> {
-        let until = keys::successor(prefix);
         // There is nearly always nothing, and a scan takes room in a batch by its limit.
-        let (mut chosen, mut next, mut limit) = (Vec::new(), Some(prefix.to_vec()), FIRST_ROWS);
-        while let Some(from) = next {
+        let (mut chosen, mut next, mut limit) = (Vec::new(), Some(start), FIRST_ROWS);
+        while let Some(from) = next.filter(|from| until.as_ref().is_none_or(|end| from < end)) {
             let bounds = Bounds { space, from: &from, until: until.as_deref(), limit };
             let scan = self.scan(bounds, None, &mut self.patience()).await?;
             for (_, value) in scan.rows {
@@ -343,4 +342,19 @@ impl Catalog {
     pub(crate) async fn position_of(&self, owner: &Owner) -> Result<Position> {
         self.position(owner.bucket_id, &owner.name, &mut self.patience()).await
     }
+}
+
+/// The run of positions that holds a name's records.
+fn all_of(position: &Position) -> (Vec<u8>, Option<Vec<u8>>) {
+    (position.as_bytes().to_vec(), keys::successor(position.as_bytes()))
+}
+
+/// The replaced versions that may have chunks of `notes`. A hot name has a hundred thousand
+/// waiting, but most notes know the only one, or by a result of 0, that there is none.
+fn versions_to_read(notes: &[Garbage]) -> RangeInclusive<u64> {
+    if notes.iter().any(|note| note.result.is_none()) {
+        return ALL_VERSIONS;
+    }
+    let results = || notes.iter().filter_map(|note| note.result).filter(|version| *version != 0);
+    results().min().unwrap_or(0)..=results().max().unwrap_or(0)
 }

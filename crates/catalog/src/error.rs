@@ -25,6 +25,10 @@ pub enum Error {
     /// A part was replaced after the completion had read it. Another attempt may succeed.
     #[error("a part was sent again during the completion")]
     PartReplaced,
+    /// The object that the attempt was rewriting has been replaced or deleted since it was read.
+    /// Another attempt may succeed.
+    #[error("the object changed while it was being copied onto itself")]
+    SourceChanged,
     /// The write's condition was false. This is its recorded result.
     #[error("condition failed")]
     ConditionFailed,
@@ -89,7 +93,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::KeyExpired => return ErrorKind::KeyExpired.into(),
             Error::Superseded => return ErrorKind::Superseded.into(),
             Error::UploadNotFound => return ErrorKind::UploadNotFound.into(),
-            Error::PartReplaced => ErrorKind::Superseded,
+            Error::PartReplaced | Error::SourceChanged => ErrorKind::Superseded,
             Error::SourceNotFound => ErrorKind::NotFound,
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,

@@ -68,6 +68,10 @@ pub struct WriteRequest<'a> {
     pub metadata: Option<&'a Metadata>,
     /// What a copy copies.
     pub source: Option<Source<'a>>,
+    /// The version of this same name that the attempt read its bytes from. If another write has
+    /// come since, the attempt fails with [`Error::SourceChanged`] and the key gets no result.
+    /// It is no part of the request's digest, since each attempt may read another version.
+    pub based_on: Option<u64>,
     /// New for every attempt.
     pub upload: UploadId,
 }
@@ -111,6 +115,8 @@ pub(crate) struct Intent {
     pub(crate) key: WriteKey,
     pub(crate) request: u64,
     pub(crate) condition: Option<Condition>,
+    /// See [`WriteRequest::based_on`].
+    pub(crate) based_on: Option<u64>,
     /// None for a delete.
     pub(crate) upload: Option<UploadId>,
     /// Whether a replay must bring the same bytes. A copy's source may have changed since.

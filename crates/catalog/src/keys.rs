@@ -10,7 +10,7 @@
 //!
 //! and records that a name has several of add a suffix.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use keelhaul_model::checksum::crc32c;
 use keelhaul_model::chunk::{ChunkId, Owner, UploadId};
 
@@ -45,7 +45,7 @@ pub(crate) enum Space {
 
     /// By the start of its range.
     Guard = b'e',
-    /// By the start of its range, and bucket id.
+    /// By the start of its range, and bucket id. With the suffix `g`, the bucket's generation.
     Closure = b'x',
 
     // These belong to one shard, and never move.
@@ -123,6 +123,10 @@ impl Position {
         &self.0
     }
 
+    pub(crate) fn bucket_id(&self) -> u64 {
+        (&self.0[1..NAME_OFFSET]).get_u64()
+    }
+
     pub(crate) fn object(&self) -> Bytes {
         Space::Object.key(&self.0)
     }
@@ -173,11 +177,6 @@ impl Position {
     /// Where the positions of this name's offers from then on begin.
     pub(crate) fn offers_since(&self, made_ms: u64) -> Vec<u8> {
         [&self.0[..], &made_ms.to_be_bytes()].concat()
-    }
-
-    /// What the positions of this name's replaced versions begin with.
-    pub(crate) fn versions(&self) -> Vec<u8> {
-        [&self.0[..], b"v"].concat()
     }
 }
 

@@ -231,7 +231,17 @@ fn proposals(position: &Position, offer: &Offer) -> Result<Vec<Proposal>> {
 }
 
 fn pack(intent: &Intent, change: &Change) -> Option<OfferedWrite> {
-    let &Intent { bucket_id, key, request, condition, upload, same_body, part: None, .. } = intent
+    let &Intent {
+        bucket_id,
+        key,
+        request,
+        condition,
+        upload,
+        same_body,
+        part: None,
+        based_on: None,
+        ..
+    } = intent
     else {
         return None;
     };
@@ -252,8 +262,17 @@ fn unpack(position: &Position, write: OfferedWrite) -> Result<Proposal> {
         write;
     let digest = key.try_into().map_err(|_| Error::Corrupt("an offer's key".into()))?;
     let (position, key) = (position.clone(), WriteKey { digest, issued_ms });
-    let intent =
-        Intent { position, bucket_id, key, request, condition, upload, same_body, part: None };
+    let intent = Intent {
+        position,
+        bucket_id,
+        key,
+        request,
+        condition,
+        upload,
+        same_body,
+        part: None,
+        based_on: None,
+    };
     let change = body.map_or(Change::Delete, |body| {
         let OfferedBody { size, checksum, layout, metadata, tag } = body;
         Change::Store(Body { sum: BodySum { size, checksum }, layout, metadata, tag })

@@ -269,6 +269,9 @@ pub(crate) struct Progress {
     /// The guard's, at `updated_ms`.
     #[prost(uint64, tag = "7")]
     pub(crate) tick: u64,
+    /// The [generation](Bucket::generation) of the bucket in which it was saved.
+    #[prost(uint64, tag = "8")]
+    pub(crate) generation: u64,
 }
 
 /// Writes to a hot name that any process may commit.
@@ -339,6 +342,9 @@ pub(crate) struct Multipart {
     /// The guard's, at `active_ms`.
     #[prost(uint64, tag = "8")]
     pub(crate) tick: u64,
+    /// The [generation](Bucket::generation) of the bucket in which it began.
+    #[prost(uint64, tag = "9")]
+    pub(crate) generation: u64,
 }
 
 /// One part of a multipart upload.
@@ -390,6 +396,9 @@ pub(crate) struct Bucket {
     /// Set while the latest of them is undecided.
     #[prost(message, optional, tag = "4")]
     pub(crate) deleter: Option<Deleter>,
+    /// How many deletes have succeeded. It tells a bucket from earlier ones of its name and id.
+    #[prost(uint64, tag = "5")]
+    pub(crate) generation: u64,
 }
 
 /// What anyone needs to finish a bucket's delete and write its receipt.
@@ -409,7 +418,8 @@ pub(crate) struct Closure {
     pub(crate) closing: u64,
 }
 
-/// The last bucket id, the epoch of the cluster map, or that of the last move to a shard.
+/// The last bucket id, the epoch of the cluster map or of the last move to a shard, or a range's
+/// copy of a bucket's [generation](Bucket::generation).
 #[derive(Clone, Copy, PartialEq, Message)]
 pub(crate) struct Counter {
     #[prost(uint64, tag = "1")]

@@ -127,6 +127,11 @@ impl Range {
         Space::Closure.suffixed(&keys::tuple(&[&self.start]), &bucket_id.to_be_bytes())
     }
 
+    /// It lies beside the closure's key, so that a move carries both.
+    pub(crate) fn generation_key(&self, bucket_id: u64) -> Bytes {
+        [&self.closure_key(bucket_id)[..], b"g"].concat().into()
+    }
+
     /// The guard as last seen, at a time when it confirmed the map.
     pub(crate) fn last_guard(&self) -> Option<Bytes> {
         self.last_guard.lock().clone()

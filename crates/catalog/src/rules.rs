@@ -13,7 +13,9 @@ use keelhaul_model::object::{Condition, ObjectInfo};
 use crate::intent::Intent;
 use crate::keys::{Note, Position};
 use crate::multipart::{self, Ending};
-use crate::records::{Discard, Fence, Guard, Outcome, Progress, Receipt, Record, Tombstone};
+use crate::records::{
+    Counter, Discard, Fence, Guard, Outcome, Progress, Receipt, Record, Tombstone,
+};
 use crate::view::View;
 use crate::{Body, Checkpoint, Error, Result};
 
@@ -125,12 +127,24 @@ pub(crate) fn admit(view: &mut View<'_>, intent: &Intent) -> Result<Verdict<Stat
         let successor = progress.filter(|progress| progress.holder != upload);
         return successor.map(|p| Verdict::Overtaken { size: p.size }).ok_or(Error::Superseded);
     }
+    if let Some(progress) = &progress
+        && Some(progress.holder) == intent.upload
+        && progress.generation != generation(view, position)?
+    {
+        return Err(Error::Superseded);
+    }
 
     let last_version = match &record {
         Some(record) => record.info.version,
         None => view.get::<Tombstone>(&position.tombstone())?.map_or(guard.floor, |t| t.version),
     };
     Ok(Verdict::Proceed(State { record, progress, last_version, guard, is_reserved }))
+}
+
+/// The [generation](crate::records::Bucket::generation) of the name's bucket, if that is open.
+pub(crate) fn generation(view: &mut View<'_>, at: &Position) -> Result<u64> {
+    let key = view.range().generation_key(at.bucket_id());
+    Ok(view.get::<Counter>(&key)?.unwrap_or_default().value)
 }
 
 /// Keeps the horizon from passing a key, unless it has no need of that.
@@ -210,6 +224,7 @@ fn apply(
             }
         }
         Change::Store(body) | Change::Complete(body, _) => {
+            check_basis(intent, state.record.as_ref())?;
             if let Change::Complete(_, ending) = change {
                 multipart::complete(view, position, ending)?;
             }
@@ -235,6 +250,16 @@ fn apply(
         }
     }
     Ok(Verdict::Proceed(Applied { receipt, fresh }))
+}
+
+/// Bytes that were read from this name may replace only the version that they were read from.
+/// Otherwise they would undo the put or the delete that came in between (O-44).
+fn check_basis(intent: &Intent, current: Option<&Record>) -> Result<()> {
+    let current = current.map(|record| record.info.version);
+    match intent.based_on {
+        Some(version) if current != Some(version) => Err(Error::SourceChanged),
+        _ => Ok(()),
+    }
 }
 
 fn record(intent: &Intent, body: &Body, receipt: &Receipt) -> Record {
@@ -270,6 +295,10 @@ pub(crate) fn resume(
 ) -> Result<Verdict<Option<Checkpoint>>> {
     admit(view, intent)?.and_then(|state| {
         let Some(mut progress) = state.progress else { return Ok(Verdict::Proceed(None)) };
+        if progress.generation != generation(view, &intent.position)? {
+            drop_checkpoint(view, &intent.position, &intent.key.digest, progress, now_ms);
+            return Ok(Verdict::Proceed(None));
+        }
         if progress.holder != upload {
             fence(view, &intent.position, progress.holder);
             (progress.holder, progress.updated_ms) = (upload, now_ms);
@@ -298,10 +327,13 @@ pub(crate) fn checkpoint(
     next: &Progress,
 ) -> Result<Verdict<bool>> {
     admit(view, intent)?.and_then(|state| {
+        // A long copy that can no longer commit stops here, and not at its end.
+        check_basis(intent, state.record.as_ref())?;
         if let Some((id, _)) = intent.part {
             multipart::keep_alive(view, &intent.position, id, next.updated_ms)?;
         }
-        let next = Progress { tick: state.guard.tick, ..next.clone() };
+        let generation = generation(view, &intent.position)?;
+        let next = Progress { tick: state.guard.tick, generation, ..next.clone() };
         match state.progress {
             Some(old) if old.holder != next.holder => return Ok(Verdict::Proceed(false)),
             Some(old) if old.size > next.size || old == next => {}

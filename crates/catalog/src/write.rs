@@ -99,6 +99,7 @@ impl Catalog {
                 },
             ),
             condition: request.condition,
+            based_on: request.based_on,
             upload: Some(request.upload),
             same_body: request.source.is_none(),
             part,
@@ -135,6 +136,7 @@ impl Catalog {
                 key,
                 request,
                 condition,
+                based_on: None,
                 upload: None,
                 same_body: false,
                 part: None,
@@ -249,7 +251,15 @@ impl Write {
         rules::check_layout(&layout, sum)?;
         let BodySum { size, checksum } = sum;
         let holder = self.0.upload;
-        let next = Progress { holder, updated_ms: now_ms(), size, checksum, salt, layout, tick: 0 };
+        let next = Progress {
+            holder,
+            updated_ms: now_ms(),
+            size,
+            checksum,
+            salt,
+            layout,
+            ..Progress::default()
+        };
         let verdict = self.step(|view| rules::checkpoint(view, &self.0.intent, &next)).await?;
         Ok(matches!(verdict, Verdict::Proceed(true)))
     }

@@ -22,14 +22,22 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     validate::metadata(copy.metadata.as_ref())?;
     let source_bucket = session.object(Verb::Read, &copy.source_bucket, &copy.source_name)?;
     let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
-    let id = new_upload_id();
+    let bucket = session.object(Verb::Write, &copy.bucket, &copy.name)?;
+    let (key, id) = (session.key(copy.key.as_ref())?, new_upload_id());
+    let source = gateway.catalog.get(source_bucket, name).await;
+    let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
+    let based_on = match &source {
+        Ok(Some(source)) if is_onto_itself => Some(source.info.version),
+        _ => None,
+    };
     let request = WriteRequest {
-        bucket: session.object(Verb::Write, &copy.bucket, &copy.name)?,
+        bucket,
         name: &copy.name,
-        key: session.key(copy.key.as_ref())?,
+        key,
         condition: copy.condition,
         metadata: copy.metadata.as_ref(),
         source: Some(Source { bucket: &copy.source_bucket, name, condition }),
+        based_on,
         upload: id,
     };
     let write = gateway.catalog.begin(request).await?;
@@ -37,7 +45,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     if let Some(written) = write.lookup().await? {
         return Ok(encode(&written));
     }
-    let written = match gateway.catalog.get(source_bucket, name).await? {
+    let written = match source? {
         None => write.refuse(Refusal::SourceNotFound).await?,
         Some(source) if !holds(condition.as_ref(), Some(&source.info)) => {
             write.refuse(Refusal::ConditionFailed).await?

@@ -74,6 +74,7 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
         condition: complete.condition,
         metadata: complete.metadata.as_ref(),
         source: None,
+        based_on: None,
         upload: id,
     };
     let write = call.gateway.catalog.begin(request).await?;

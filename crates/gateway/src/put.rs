@@ -79,6 +79,7 @@ async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Err
         condition: put.condition,
         metadata: put.metadata.as_ref(),
         source: None,
+        based_on: None,
         upload,
     };
     let catalog = &call.gateway.catalog;

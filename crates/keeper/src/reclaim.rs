@@ -17,6 +17,9 @@ use crate::{Error, Keeper};
 /// Catalog calls in flight. They are batched, so many cost little more than one.
 pub(crate) const PARALLEL_PROOFS: usize = 64;
 const PARALLEL_REMOVES: usize = 32;
+/// These two are for each proof.
+const PARALLEL_MANIFESTS: usize = 8;
+const PARALLEL_FENCE_READS: usize = 8;
 
 /// A chunk that nothing names, or ever will.
 pub(crate) struct Condemned {
@@ -59,12 +62,14 @@ impl Drop for Listed<'_> {
 }
 
 impl Keeper {
-    /// Removes an attempt's garbage note, and gives those of its chunks that can go.
-    pub(crate) async fn condemn_note(&self, note: &Garbage) -> Result<Vec<Condemned>, Error> {
+    /// Removes the garbage notes of some attempts at one name, and gives those of their chunks
+    /// that can go.
+    pub(crate) async fn condemn_notes(&self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
         // A manifest that cannot be read must not keep its note for ever. The sweep finds the rest.
-        let chunks = self.fleet.known_chunks(&note.layout).await;
+        let reads = futures::stream::iter(notes).map(|note| self.fleet.known_chunks(&note.layout));
+        let chunks = reads.buffer_unordered(PARALLEL_MANIFESTS).concat().await;
         let uploads = uploads_of(chunks.iter().map(Key::of));
-        Ok(unnamed(&chunks, &self.named_by(&self.catalog.collect(note, &uploads).await?).await?))
+        Ok(unnamed(&chunks, &self.named_by(&self.catalog.collect(notes, &uploads).await?).await?))
     }
 
     /// The same for the first few of some versions' notes, which it takes off the list. If the
@@ -154,32 +159,47 @@ impl Keeper {
         if self.spares_orphans() {
             return HashSet::new();
         }
-        let spare = |error: &Error| tracing::debug!(%error, "sparing a chunk");
-        let examine = async |&(owner, key): &(&Owner, Key)| {
-            let is_over = self.is_over(owner, &key.upload(), abandoned(key)).await;
-            is_over.inspect_err(spare).ok()?.then(|| ((owner.bucket_id, owner.name.clone()), key))
-        };
-        let suspects = futures::stream::iter(&candidates).map(examine).buffered(PARALLEL_PROOFS);
-        // A proof reads all of a name's versions, so it is made once for all of its chunks.
+        // A proof reads all of a name's records, so it is made once for all of its chunks.
         let mut by_name = BTreeMap::<_, Vec<_>>::new();
-        for (name, key) in suspects.collect::<Vec<_>>().await.into_iter().flatten() {
-            by_name.entry(name).or_default().push(key);
+        for (owner, key) in candidates {
+            by_name.entry((owner.bucket_id, owner.name.clone())).or_default().push(key);
         }
         let prove = async |((bucket_id, name), keys)| {
-            let orphans = self.orphans_among(&Owner { bucket_id, name }, keys).await;
-            orphans.inspect_err(spare).unwrap_or_default()
+            let owner = &Owner { bucket_id, name };
+            let orphans = async {
+                self.orphans_among(owner, self.over(owner, keys, &abandoned).await?).await
+            };
+            let spare = |error: &Error| tracing::debug!(%error, "sparing a name's chunks");
+            orphans.await.inspect_err(spare).unwrap_or_default()
         };
         let proofs = futures::stream::iter(by_name).map(prove).buffer_unordered(PARALLEL_PROOFS);
         proofs.concat().await.into_iter().collect()
     }
 
-    async fn is_over(&self, owner: &Owner, id: &UploadId, abandoned: bool) -> Result<bool, Error> {
-        let catalog = &self.catalog;
-        Ok(abandoned && !catalog.has_checkpoint(owner, id).await?
-            || catalog.is_fenced(owner, id).await?)
+    /// Those of `keys` whose uploads are fenced, or are `abandoned` and hold no checkpoint.
+    async fn over(
+        &self,
+        owner: &Owner,
+        keys: Vec<Key>,
+        abandoned: impl Fn(Key) -> bool,
+    ) -> Result<Vec<Key>, Error> {
+        let holders = match keys.iter().any(|key| abandoned(*key)) {
+            true => self.catalog.checkpoint_holders(owner).await?,
+            false => Vec::new(),
+        };
+        let holders: HashSet<_> = holders.iter().map(|it| (it.started_ms, it.random)).collect();
+        let examine = async |key: Key| {
+            let is_over = abandoned(key) && !holders.contains(&(key.started_ms, key.random))
+                || self.catalog.is_fenced(owner, &key.upload()).await?;
+            Ok(Vec::from_iter(is_over.then_some(key)))
+        };
+        futures::stream::iter(keys).map(examine).buffered(PARALLEL_FENCE_READS).try_concat().await
     }
 
     async fn orphans_among(&self, owner: &Owner, mut keys: Vec<Key>) -> Result<Vec<Key>, Error> {
+        if keys.is_empty() {
+            return Ok(keys);
+        }
         // This proves nothing, but saves making a fence for each live object that repair asks about.
         let uploads = uploads_of(keys.iter().copied());
         let named = self.named_by(&self.catalog.references(owner, &uploads).await?).await?;

@@ -252,8 +252,12 @@ fn after_restore(key: &[u8], value: &[u8], leap: u64) -> Result<Option<Bytes>, E
         record.info.version = leap;
         Ok(Some(records::encode(&record)))
     } else if key[0] == Space::Bucket as u8 {
-        // A delete that was under way has failed.
-        Ok(Some(records::encode(&Bucket { deleter: None, ..records::decode(value)? })))
+        // A delete that was under way has failed. The new ranges know of no generation but 0.
+        Ok(Some(records::encode(&Bucket {
+            deleter: None,
+            generation: 0,
+            ..records::decode(value)?
+        })))
     } else {
         Ok(None)
     }

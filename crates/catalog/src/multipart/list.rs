@@ -99,10 +99,7 @@ impl Catalog {
         let stripes = 0..self.routes(patience).await?.stripes;
         let scans = stripes.map(|stripe| self.stripe_uploads(stripe as u8, known.id, request));
         let scans = try_join_all(scans).await?;
-        if scans.iter().any(|scan| scan.closed) {
-            self.current_record(&known, patience).await?;
-        }
-        merge(scans)
+        merge(scans, self.current_record(&known, patience).await?.generation)
     }
 
     /// A stripe's next uploads. There are some, unless that is the end.
@@ -122,11 +119,11 @@ impl Catalog {
         let mut from = if request.after_name.is_empty() { start } else { after.max(start) };
         loop {
             if until.as_ref().is_some_and(|until| from >= *until) {
-                return Ok(Scan { closed: true, ..Scan::default() });
+                return Ok(Scan::default());
             }
             let (until, limit) = (until.as_deref(), UPLOADS_PER_STRIPE);
             let bounds = Bounds { space: Space::Multipart, from: &from, until, limit };
-            match self.scan(bounds, Some(bucket_id), &mut self.patience()).await? {
+            match self.scan(bounds, None, &mut self.patience()).await? {
                 Scan { rows, next: Some(next), .. } if rows.is_empty() => from = next,
                 scan => return Ok(scan),
             }
@@ -156,11 +153,11 @@ impl Catalog {
 }
 
 /// The stripes' uploads in order, as far as every stripe has been read.
-fn merge(scans: Vec<Scan>) -> Result<MultipartPage> {
+fn merge(scans: Vec<Scan>, generation: u64) -> Result<MultipartPage> {
     let order = |info: &MultipartInfo| (info.name.clone(), info.id.clone());
     let parse = |(position, value): &(Bytes, Bytes)| -> Result<_> {
         let record: Multipart = records::decode(value)?;
-        Ok((record.used.is_none(), describe(keys::owner_at(position)?.name, record)))
+        Ok((record.is_open(generation), describe(keys::owner_at(position)?.name, record)))
     };
     let (mut uploads, mut frontiers) = (Vec::new(), Vec::new());
     for scan in scans {

@@ -183,7 +183,17 @@ fn create(
         return Err(Error::Superseded);
     }
     let (id, active_ms, tick) = (fresh, now_ms(), view.guard()?.tick);
-    let record = Multipart { id, active_ms, tick, for_put, metadata, tag, ..Multipart::default() };
+    let generation = rules::generation(view, at)?;
+    let record = Multipart {
+        id,
+        active_ms,
+        tick,
+        generation,
+        for_put,
+        metadata,
+        tag,
+        ..Multipart::default()
+    };
     view.put(at.multipart(fresh), &record);
     let receipt = Receipt {
         stamp_ms: active_ms.max(key.issued_ms),
@@ -202,8 +212,16 @@ fn create(
 
 /// The upload's record, unless it has ended.
 fn open(view: &mut View<'_>, at: &Position, id: UploadId) -> Result<Multipart> {
+    let generation = rules::generation(view, at)?;
     let record = view.get::<Multipart>(&at.multipart(id))?;
-    record.filter(|record| record.used.is_none()).ok_or(Error::UploadNotFound)
+    record.filter(|record| record.is_open(generation)).ok_or(Error::UploadNotFound)
+}
+
+impl Multipart {
+    /// An upload also ends with its bucket (O-69), though its record stays until it expires.
+    fn is_open(&self, generation: u64) -> bool {
+        self.used.is_none() && self.generation == generation
+    }
 }
 
 /// Tells the keeper that somebody is still working on the upload.

@@ -87,7 +87,7 @@ async fn p1_d_an_expired_checkpoint_takes_its_holder_with_it(world: World) {
     assert_eq!(keeper.expire_checkpoint(&before_heartbeat).await, Ok(false));
 
     assert_eq!(keeper.expire_checkpoint(&only_checkpoint(&keeper).await).await, Ok(true));
-    assert_eq!(keeper.collect(&keeper.notes().await[0], &[first.id]).await, Ok(vec![]));
+    assert_eq!(keeper.collect(&keeper.notes().await[..1], &[first.id]).await, Ok(vec![]));
     assert_eq!(second.with("back").finish().await, Err(Error::Superseded));
     assert_eq!(
         gateway.start(request("a", key("k"))).await.write.resume().await,
@@ -100,7 +100,7 @@ async fn p2_f_cleaning_up_a_dead_attempt_spares_what_its_retry_inherited(world: 
     let saved = checkpointed(&gateway, "a", key("k")).await;
     let dead = saved.clone().with("never saved");
     keeper.suspect(&dead.write.owner(), dead.layout.extents[1].chunk.unwrap()).await.unwrap();
-    let note = keeper.notes().await.remove(0);
+    let note = [keeper.notes().await.remove(0)];
     assert_eq!(keeper.collect(&note, &[dead.id]).await, Ok(vec![saved.layout]));
     assert!(keeper.notes().await.is_empty());
 
@@ -238,6 +238,6 @@ async fn p4_d_a_lost_answers_note_spares_its_version_without_reading_the_others(
     let note = gateway.notes().await.remove(0);
     assert_eq!((note.version, &note.layout), (None, &first.layout));
     gateway.tap.counts();
-    assert!(gateway.collect(&note, &[first.id]).await.unwrap().contains(&first.layout));
+    assert!(gateway.collect(&[note], &[first.id]).await.unwrap().contains(&first.layout));
     assert_eq!(gateway.tap.counts().rows, 1);
 }

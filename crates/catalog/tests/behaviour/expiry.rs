@@ -116,7 +116,7 @@ async fn overwrites_deletes_and_replays_leave_nothing_that_lasts(world: World) {
     gateway.remove("a", new_key()).await.unwrap();
 
     let notes = gateway.notes().await;
-    gateway.collect(&notes[0], &[replay.id]).await.unwrap();
+    gateway.collect(&notes[..1], &[replay.id]).await.unwrap();
     gateway.drop_versions(&notes[1..]).await.unwrap();
     let all = Purged { receipts: 3, tombstones: 1, fences: 1, ..Purged::default() };
     assert_eq!(gateway.purge_brief().await, all);

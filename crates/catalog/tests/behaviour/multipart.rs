@@ -1,9 +1,10 @@
 //! Multipart uploads against replaced parts, paused gateways and the collector.
 
+use futures::future::join_all;
 use keelhaul_catalog::{Cursor, Error, MultipartName, Standing, WriteKey};
 use keelhaul_model::PartSet;
 use keelhaul_model::checksum::BodySum;
-use keelhaul_model::chunk::Layout;
+use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{CreateMultipart, ListMultiparts, PartId, Written};
 
 use crate::collection::tick_once;
@@ -17,6 +18,8 @@ on_both_engines!(
     p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out,
     p2_f_an_upload_ages_from_its_last_part,
     p3_c_one_key_begins_one_upload,
+    p2_an_upload_ends_with_its_bucket,
+    p2_f_the_notes_of_many_replaced_parts_share_one_reading_of_the_parts,
     uploads_are_listed_in_order_over_several_pages,
 );
 
@@ -62,6 +65,10 @@ async fn put_part(gateway: &Gateway, id: &Id, number: u32, bytes: &str) -> Layou
     let part = part(gateway, id, number, new_key(), bytes).await;
     part.clone().finish().await.unwrap();
     part.layout
+}
+
+fn writer_of(layout: &Layout) -> UploadId {
+    layout.extents[0].chunk.unwrap().id.unwrap().upload.unwrap()
 }
 
 /// Reads the parts now, and commits when it is awaited.
@@ -128,7 +135,7 @@ async fn p1_d_nothing_commits_into_an_upload_that_has_expired(world: World) {
     assert_eq!(late_completion.await, Err(Error::UploadNotFound));
     assert_eq!(keeper.version("a").await, None);
     assert_eq!(keeper.notes().await[0].layout, saved);
-    assert_eq!(keeper.references(&seen.owner, &[]).await, Ok(vec![]));
+    assert_eq!(keeper.references(&seen.owner, &[writer_of(&saved)]).await, Ok(vec![]));
 }
 
 async fn p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference(world: World) {
@@ -159,6 +166,7 @@ async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out(world: 
     let id = create(&gateway).await;
     put_part(&gateway, &id, 1, "in").await;
     let left_out = put_part(&gateway, &id, 2, "out").await;
+    let writer = writer_of(&left_out);
     put_part(&gateway, &id, 10_000, "in").await;
     completion(&gateway, &id, &[1, 10_000]).await.await.unwrap();
 
@@ -166,7 +174,7 @@ async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out(world: 
     assert!(ended.has_ended && gateway.clear_multipart(&ended).await.unwrap());
     let notes = gateway.notes().await;
     assert_eq!(notes.into_iter().map(|note| note.layout).collect::<Vec<_>>(), [left_out]);
-    assert_eq!(gateway.references(&ended.owner, &[]).await.unwrap().len(), 1);
+    assert_eq!(gateway.references(&ended.owner, &[writer]).await.unwrap().len(), 1);
     assert!(standings(&gateway).await.is_empty());
 }
 
@@ -225,4 +233,53 @@ async fn uploads_are_listed_in_order_over_several_pages(world: World) {
         (list.after_name, list.after_id) = (next.name, next.id);
     }
     assert_eq!(found, expected);
+}
+
+async fn p2_an_upload_ends_with_its_bucket(world: World) {
+    // `gateway` does nothing while the bucket is away, so it has no reason to read it again.
+    let (gateway, admin) = (world.gateway(), world.gateway());
+    let list = ListMultiparts { bucket: BUCKET.name.into(), ..Default::default() };
+    let listed = async || {
+        let page = gateway.list_multiparts(BUCKET.tenant, &list).await.unwrap();
+        Vec::from_iter(page.uploads.into_iter().map(|upload| upload.id))
+    };
+    let mut id = create(&gateway).await;
+    for _ in 0..2 {
+        put_part(&gateway, &id, 1, "of the old bucket").await;
+        let late_part = part(&gateway, &id, 2, new_key(), "late").await;
+        let late_completion = completion(&gateway, &id, &[1]).await;
+        admin.delete_bucket(BUCKET, new_key()).await.unwrap();
+        admin.create_bucket(BUCKET, new_key()).await.unwrap();
+
+        assert_eq!(late_completion.await, Err(Error::UploadNotFound));
+        assert_eq!(late_part.finish().await, Err(Error::UploadNotFound));
+        assert_eq!(gateway.list_parts(named(&id), 0, 10).await, Err(Error::UploadNotFound));
+        id = create(&gateway).await;
+        assert_eq!(listed().await, [id]);
+    }
+
+    // A delete that closes the bucket, and then finds an object in it, ends no upload.
+    let mut pause = admin.tap.pause_after(0);
+    let delete = tokio::spawn(async move { admin.delete_bucket(BUCKET, new_key()).await });
+    pause.reached().await;
+    gateway.put("b", new_key(), "bytes").await.unwrap();
+    pause.wake();
+    assert_eq!(delete.await.unwrap(), Err(Error::BucketNotEmpty));
+    assert_eq!(listed().await, [id]);
+    put_part(&gateway, &id, 1, "new").await;
+    assert_eq!(completion(&gateway, &id, &[1]).await.await.unwrap().size, 3);
+}
+
+async fn p2_f_the_notes_of_many_replaced_parts_share_one_reading_of_the_parts(world: World) {
+    let gateway = world.gateway();
+    let id = create(&gateway).await;
+    let send_all = || join_all((1..=300).map(|number| put_part(&gateway, &id, number, "part")));
+    let (replaced, current) = (send_all().await, send_all().await);
+    let uploads = Vec::from_iter(replaced.iter().chain(&current[..1]).map(writer_of));
+    let notes = gateway.notes().await;
+    gateway.tap.counts();
+    assert_eq!(gateway.collect(&notes, &uploads).await.unwrap(), current[..1]);
+    let counts = gateway.tap.counts();
+    assert_eq!((counts.rows, counts.writes), (300, 301 + 300));
+    assert!(gateway.notes().await.is_empty());
 }

@@ -13,6 +13,7 @@ on_both_engines!(
     p2_d_an_attempt_that_starts_afresh_leaves_the_checkpoint_alone,
     p3_d_starting_over_frees_the_checkpoint_and_fences_its_holder,
     p3_g_a_checkpoint_keeps_an_old_key_alive,
+    p2_a_checkpoint_ends_with_its_bucket,
 );
 
 pub(crate) async fn resumed(gateway: &Gateway, name: &str, key: WriteKey) -> Upload {
@@ -101,4 +102,18 @@ async fn p3_g_a_checkpoint_keeps_an_old_key_alive(world: World) {
     gateway.purge_all().await;
     assert_eq!(first.finish().await, Err(Error::Superseded));
     assert_eq!(resumed(&gateway, "a", key).await.with("back").finish().await.unwrap().size, 9);
+}
+
+async fn p2_a_checkpoint_ends_with_its_bucket(world: World) {
+    let (gateway, admin) = (world.gateway(), world.gateway());
+    let holder = checkpointed(&gateway, "a", key("k")).await;
+    admin.delete_bucket(BUCKET, new_key()).await.unwrap();
+    admin.create_bucket(BUCKET, new_key()).await.unwrap();
+    assert_eq!(holder.clone().with("back").finish().await, Err(Error::Superseded));
+
+    let retry = gateway.upload("a", key("k"), "again").await;
+    assert_eq!(retry.write.resume().await, Ok(Resume::Afresh));
+    assert_eq!(gateway.notes().await[0].layout, holder.layout);
+    assert_eq!(retry.write.checkpoint(retry.progress()).await, Ok(true));
+    assert_eq!(resumed(&gateway, "a", key("k")).await.finish().await.unwrap().size, 5);
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
 use keelhaul_testkit::{Builder, Cluster, PATIENCE, wait_until};
 
@@ -39,6 +40,32 @@ fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free()
     cluster.wait_exact();
     assert_eq!(pinned().err(), Some(ErrorKind::VersionGone));
     cluster.verify();
+}
+
+#[test]
+fn p2_f_an_upload_whose_parts_were_all_sent_twice_does_not_stop_collection() {
+    const PARTS: u32 = 10_000;
+    let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=1s"));
+    // With no keeper meanwhile, the worst backlog is there when collection begins.
+    cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
+    let upload = cluster.runtime.block_on(async {
+        let upload = cluster.client.create_multipart(BUCKET, "twice", Default::default());
+        let upload = upload.await.unwrap();
+        for _ in 0..2 {
+            let send = async |number| _ = upload.put_part(number, body(1, 1), None).await.unwrap();
+            futures::stream::iter(1..=PARTS).for_each_concurrent(64, send).await;
+        }
+        upload
+    });
+    (0..2).for_each(|_| cluster.fill("neighbour", 50));
+    cluster.start_node("keeper-0");
+    wait_until("the replaced parts and versions are collected", || {
+        cluster.keeper_metric("collected_chunks_total") >= f64::from(PARTS + 50)
+    });
+    // The parts that took their place are still there.
+    cluster.record("twice", 0, PARTS as usize);
+    cluster.wait_exact();
+    drop(upload);
 }
 
 #[test]

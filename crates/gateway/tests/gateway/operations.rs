@@ -1,5 +1,7 @@
 //! Each operation does what `docs/operations.md` says, on a healthy cluster.
 
+use std::time::Duration;
+
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 use keelhaul_model::object::condition::Test;
@@ -14,6 +16,7 @@ use prost::Message;
 
 use crate::cluster::{Cluster, Plan, eventually};
 use crate::peer::{BUCKET, MIB, Peer, fresh_key, get, put, random_bytes, sum};
+use crate::relay::State;
 
 const CHUNK: usize = MAX_CHUNK_BYTES as usize;
 
@@ -158,6 +161,59 @@ async fn a_copy_has_its_own_chunks_and_replays_after_its_source_is_gone() {
         let info = ObjectInfo::decode(peer.ask(Operation::Head(head)).await.unwrap()).unwrap();
         assert_eq!(info.metadata, metadata);
     }
+}
+
+/// Makes `copy` wait between its read of the source and its commit while `meanwhile` runs, which
+/// must need no storage node. Then it retries as O-13 says, and gives the final answer.
+async fn interrupted_copy(
+    (cluster, peer): (&Cluster, &Peer),
+    copy: &Copy,
+    meanwhile: impl Future,
+) -> Result<Written, ErrorKind> {
+    let ask = || peer.ask(Operation::Copy(copy.clone()));
+    cluster.relays.iter().for_each(|relay| relay.set(State::Paused));
+    let (answer, ()) = tokio::join!(ask(), async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        meanwhile.await;
+        cluster.relays.iter().for_each(|relay| relay.set(State::Running));
+    });
+    let answer = if answer == Err(ErrorKind::Superseded) { ask().await } else { answer };
+    answer.map(|written| Written::decode(written).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_a_copy_onto_itself_never_undoes_a_write_that_succeeded_meanwhile() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let onto_itself = |source_condition| Copy {
+        bucket: BUCKET.into(),
+        name: "a".into(),
+        key: fresh_key(),
+        source_bucket: BUCKET.into(),
+        source_name: "a".into(),
+        source_condition,
+        metadata: Some(Metadata { content_type: "video/mp4".into(), ..Metadata::default() }),
+        ..Copy::default()
+    };
+    let (both, replace) = ((&cluster, &peer), async || peer.put("a", b"").await.unwrap());
+
+    peer.put("a", b"old").await.unwrap();
+    let copy = onto_itself(None);
+    let written = interrupted_copy(both, &copy, replace()).await.unwrap();
+    peer.expect("a", b"").await;
+    assert_eq!((written.version, written.size), (3, 0));
+
+    // The replay finds another version in place of the one that was copied.
+    let version = peer.put("a", b"old").await.unwrap().version;
+    assert_eq!(peer.ask(Operation::Copy(copy)).await, Ok(written.encode_to_vec().into()));
+
+    let copy = onto_itself(when(Test::Version(version)));
+    assert_eq!(interrupted_copy(both, &copy, replace()).await, Err(ErrorKind::ConditionFailed));
+    peer.expect("a", b"").await;
+
+    peer.put("a", b"old").await.unwrap();
+    let answer = interrupted_copy(both, &onto_itself(None), delete(&peer, "a")).await;
+    assert_eq!(answer, Err(ErrorKind::NotFound));
+    assert_eq!(peer.get("a").await, Err(ErrorKind::NotFound));
 }
 
 #[tokio::test(flavor = "multi_thread")]

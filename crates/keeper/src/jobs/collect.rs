@@ -20,6 +20,10 @@ const PARALLEL_RANGES: usize = 16;
 const CHUNKS_PER_GROUP: usize = 100;
 const MAX_ROUND: usize = 1 << 18;
 
+/// The most of one name's garbage that a pass takes on, apart from versions. The rest waits for the
+/// next pass.
+const EXTENTS_PER_NAME: usize = 1 << 14;
+
 /// How many of the records that last a purge reads in a second, on average.
 const LASTING_ROWS_PER_SECOND: u64 = 20_000;
 
@@ -43,7 +47,52 @@ impl Job for Collect {
         });
         let (results, ()) = tokio::join!(proofs, deletions);
         let wait = keeper.config.grace.0.min(keeper.config.abandon_after.0);
-        results.into_iter().collect::<Result<(), _>>().map(|()| rest_for(wait))
+        let backlogs = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+        Ok(rest_for(if backlogs.contains(&Backlog::Left) { Duration::ZERO } else { wait }))
+    }
+}
+
+/// Whether a pass left notes that were due.
+#[derive(Clone, Copy, PartialEq)]
+enum Backlog {
+    Cleared,
+    Left,
+}
+
+/// Gathers the notes of a scan by name.
+///
+/// To prove that a note's chunks can go, the keeper reads all the parts and checkpoints of its name.
+/// So a pass makes one proof for each name, and its work grows only as the catalog does. With a
+/// proof for each note, one name with many notes and many parts would hold up every other.
+#[derive(Default)]
+struct ByName {
+    /// The last name's list may go on in the next page.
+    lists: Vec<Vec<Garbage>>,
+    /// In the last list.
+    extents: usize,
+    has_overflowed: bool,
+}
+
+impl ByName {
+    fn add(&mut self, note: Garbage) {
+        let extents = note.layout.extents.len();
+        match self.lists.last_mut().filter(|list| list[0].owner == note.owner) {
+            Some(_) if self.extents >= EXTENTS_PER_NAME => self.has_overflowed = true,
+            Some(list) => {
+                list.push(note);
+                self.extents += extents;
+            }
+            None => {
+                self.lists.push(vec![note]);
+                self.extents = extents;
+            }
+        }
+    }
+
+    /// Takes the lists that cannot grow any more.
+    fn take_finished(&mut self, scan: &Scan) -> Vec<Vec<Garbage>> {
+        let finished = self.lists.len().saturating_sub(usize::from(!scan.has_ended()));
+        self.lists.drain(..finished).collect()
     }
 }
 
@@ -52,25 +101,26 @@ async fn condemn(
     keeper: &Keeper,
     part: Cursor,
     mut condemned: mpsc::Sender<Condemned>,
-) -> Result<(), Error> {
+) -> Result<Backlog, Error> {
     let (catalog, config) = (&keeper.catalog, &keeper.config);
     let (mut scan, mut versions, mut result) = (Scan(Some(part)), Vec::<Garbage>::new(), Ok(()));
+    let (mut attempts, mut suspects) = (ByName::default(), ByName::default());
     let mut pace = Pace::default();
     while let Some(notes) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
-        let (mut attempts, mut suspects) = (Vec::new(), Vec::new());
         for note in notes {
             // A version may have readers, and a suspect a writer.
             let has_waited = |time| has_waited(config, note.ticks, time);
             match (note.version, note.is_suspect) {
                 (Some(_), _) if has_waited(config.grace.0) => versions.push(note),
-                (None, true) if has_waited(config.abandon_after.0) => suspects.push(note),
-                (None, false) => attempts.push(note),
+                (None, true) if has_waited(config.abandon_after.0) => suspects.add(note),
+                (None, false) => attempts.add(note),
                 _ => {}
             }
         }
-        let attempts = futures::stream::iter(&attempts).map(|note| keeper.condemn_note(note));
-        let mut proofs: Vec<_> = attempts.buffer_unordered(PARALLEL_PROOFS).collect().await;
-        proofs.push(keeper.condemn_suspects(&suspects).await);
+        let names = futures::stream::iter(attempts.take_finished(&scan));
+        let names = names.map(async |notes| keeper.condemn_notes(&notes).await);
+        let mut proofs: Vec<_> = names.buffer_unordered(PARALLEL_PROOFS).collect().await;
+        proofs.push(keeper.condemn_suspects(&suspects.take_finished(&scan).concat()).await);
         while versions.len() >= if scan.has_ended() { 1 } else { pace.rows() } {
             proofs.push(keeper.condemn_versions(&mut versions, &mut pace).await);
         }
@@ -83,7 +133,8 @@ async fn condemn(
             }
         }
     }
-    result
+    let has_overflowed = attempts.has_overflowed || suspects.has_overflowed;
+    result.map(|()| if has_overflowed { Backlog::Left } else { Backlog::Cleared })
 }
 
 /// Gives up on uploads whose checkpoints have stopped changing, which makes them garbage.

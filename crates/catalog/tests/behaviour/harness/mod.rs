@@ -239,6 +239,7 @@ pub(crate) fn request(name: &str, key: WriteKey) -> WriteRequest<'_> {
         condition: None,
         metadata: None,
         source: None,
+        based_on: None,
         upload,
     }
 }
