@@ -94,6 +94,7 @@ impl Catalog {
                 },
             ),
             condition: request.condition,
+            based_on: request.based_on,
             upload: Some(request.upload),
             same_body: request.source.is_none(),
             part,
@@ -130,6 +131,7 @@ impl Catalog {
                 key,
                 request,
                 condition,
+                based_on: None,
                 upload: None,
                 same_body: false,
                 part: None,
@@ -244,7 +246,15 @@ impl Write {
         rules::check_layout(&layout, sum)?;
         let BodySum { size, checksum } = sum;
         let holder = self.0.upload;
-        let next = Progress { holder, updated_ms: now_ms(), size, checksum, salt, layout, tick: 0 };
+        let next = Progress {
+            holder,
+            updated_ms: now_ms(),
+            size,
+            checksum,
+            salt,
+            layout,
+            ..Progress::default()
+        };
         let verdict = self.step(|view| rules::checkpoint(view, &self.0.intent, &next)).await?;
         Ok(matches!(verdict, Verdict::Proceed(true)))
     }
