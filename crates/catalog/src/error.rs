@@ -2,8 +2,6 @@
 
 use keelhaul_model::ErrorKind;
 
-use crate::engine::Fault;
-
 /// A failed call. It had no effect and never will, unless it is [`Error::Unknown`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -50,9 +48,11 @@ pub enum Error {
     /// The request makes no sense.
     #[error("{0}")]
     Invalid(String),
-    /// Too many writes are waiting for this name.
-    #[error("too many writes are waiting for this object")]
-    Busy,
+    /// The shard is nearly out of room. It still takes deletes, so another attempt may succeed.
+    #[error(
+        "a catalog shard is nearly full, and takes no new objects: delete some, or add a shard"
+    )]
+    Full,
     /// A shard did not answer in time.
     #[error("the catalog is unavailable: {0}")]
     Unavailable(String),
@@ -68,15 +68,6 @@ impl Error {
     /// Whether the call may have taken effect.
     pub(crate) fn is_unknown(&self) -> bool {
         matches!(self, Self::Unknown(_))
-    }
-}
-
-impl From<Fault> for Error {
-    fn from(fault: Fault) -> Self {
-        match fault {
-            Fault::Unavailable(reason) => Self::Unavailable(reason),
-            Fault::Unknown(reason) => Self::Unknown(reason),
-        }
     }
 }
 
@@ -97,8 +88,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::SourceNotFound => ErrorKind::NotFound,
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,
-            Error::Busy => ErrorKind::Busy,
-            Error::Unavailable(_) => ErrorKind::Unavailable,
+            Error::Unavailable(_) | Error::Full => ErrorKind::Unavailable,
             Error::Corrupt(_) => ErrorKind::Internal,
             Error::Unknown(_) => ErrorKind::OutcomeUnknown,
         };

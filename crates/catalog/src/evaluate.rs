@@ -6,6 +6,9 @@
 
 use bytes::Bytes;
 
+use crate::format::replies::Reply;
+use crate::rules;
+
 /// A shard's keys, including the effects of every command that was evaluated before this one.
 pub trait Keys {
     /// The value of `key`. If the disk fails, this returns `None` and the shard discards the
@@ -30,7 +33,7 @@ impl Clock {
     /// The time to store in a record that is being written. It is the next reading, since the
     /// record will be committed before that tick is.
     pub fn stamp_ms(self) -> u64 {
-        self.now_ms + self.period_ms
+        self.now_ms.saturating_add(self.period_ms)
     }
 }
 
@@ -75,43 +78,7 @@ pub struct Evaluated {
 ///
 /// It has no side effect, and a shard may run it several times for one command.
 pub fn evaluate(command: &Bytes, keys: &mut dyn Keys, context: &Context) -> Evaluated {
-    let _ = context;
-    let Ok(Swap { checks, writes }) = prost::Message::decode(command.clone()) else {
-        return Evaluated::default();
-    };
-    if checks.iter().any(|check| keys.get(&check.key) != check.value) {
-        return Evaluated { answer: Bytes::from_static(&[0]), effects: Vec::new() };
-    }
-    let effect = |Entry { key, value }| match value {
-        Some(value) => Effect::Put(key, value),
-        None => Effect::Delete(key),
-    };
-    Evaluated {
-        answer: Bytes::from_static(&[1]),
-        effects: writes.into_iter().map(effect).collect(),
-    }
-}
-
-#[derive(Clone, PartialEq, prost::Message)]
-struct Swap {
-    #[prost(message, repeated, tag = "1")]
-    checks: Vec<Entry>,
-    #[prost(message, repeated, tag = "2")]
-    writes: Vec<Entry>,
-}
-
-#[derive(Clone, PartialEq, prost::Message)]
-struct Entry {
-    #[prost(bytes = "bytes", tag = "1")]
-    key: Bytes,
-    #[prost(bytes = "bytes", optional, tag = "2")]
-    value: Option<Bytes>,
-}
-
-/// The command that makes a transaction's writes if its checks hold.
-pub fn swap(transaction: crate::engine::Transaction) -> Bytes {
-    let entries =
-        |list: Vec<_>| list.into_iter().map(|(key, value)| Entry { key, value }).collect();
-    let swap = Swap { checks: entries(transaction.checks), writes: entries(transaction.writes) };
-    prost::Message::encode_to_vec(&swap).into()
+    let (reply, effects) = rules::run(command, keys, context)
+        .unwrap_or_else(|error| (Reply::Failed(error.into()), Vec::new()));
+    Evaluated { answer: reply.into_bytes(), effects }
 }

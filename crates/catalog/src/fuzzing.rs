@@ -1,23 +1,65 @@
-//! Fuzz targets for what the catalog reads: records, keys, list cursors and members' responses.
+//! Fuzz targets for what the catalog reads: commands, replies, records, keys and list cursors.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::List;
 use prost::Message;
 
-use crate::delta::Delta;
-use crate::records::{self, *};
-use crate::{backup, keys, list};
+use crate::client::map::delta::Delta;
+use crate::client::{backup, list};
+use crate::evaluate::{Clock, Context, Effect, Keys, evaluate};
+use crate::format::commands::Changes;
+use crate::format::guard::Guard;
+use crate::format::records::*;
+use crate::format::replies::Reply;
+use crate::format::{self, keys};
+
+#[derive(Default)]
+struct Store(BTreeMap<Bytes, Bytes>);
+
+impl Keys for Store {
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key).cloned()
+    }
+}
+
+/// Runs a series of commands, each after a byte that gives its length. An earlier one may store
+/// anything at all for a later one to read.
+pub fn command(mut input: &[u8]) {
+    let (mut store, mut clock) = (Store::default(), Clock { now_ms: 0, period_ms: 100 });
+    while let Some(&length) = input.split_off_first()
+        && let Some(command) = input.split_off(..usize::from(length))
+    {
+        clock.now_ms += clock.period_ms;
+        let context = Context { clock, wall_ms: 1 << 40, is_full: length % 16 == 0 };
+        let evaluated = evaluate(&Bytes::copy_from_slice(command), &mut store, &context);
+        let reply = Reply::from_bytes(&evaluated.answer).expect("an answer can be read");
+        let is_refusal = matches!(reply, Reply::Failed(_) | Reply::NotHere(()) | Reply::Frozen(_));
+        assert!(!is_refusal || evaluated.effects.is_empty());
+        for effect in evaluated.effects {
+            match effect {
+                Effect::Put(key, value) => _ = store.0.insert(key, value),
+                Effect::Delete(key) => _ = store.0.remove(&key),
+                Effect::DeleteSpan(start, end) => assert!(start < end),
+                Effect::Ingest(_) => {}
+            }
+        }
+    }
+}
 
 /// The first byte says what the rest is stored as.
 pub fn record(input: &[u8]) {
     let Some((kind, bytes)) = input.split_first() else { return };
+    let bytes = &Bytes::copy_from_slice(bytes);
     match kind {
         0 => _ = reread::<Record>(bytes).map(|record| record.receipt().answer(0)),
         1 => _ = reread::<Receipt>(bytes).map(|receipt| receipt.answer(0)),
         2 => _ = reread::<Guard>(bytes),
         3 => _ = reread::<Changes>(bytes),
         4 => _ = reread::<Arrival>(bytes),
-        5 => _ = reread::<Leftovers>(bytes),
+        5 => _ = Reply::from_bytes(bytes),
         6 => _ = reread::<Tombstone>(bytes),
         7 => _ = reread::<Fence>(bytes),
         8 => _ = reread::<Progress>(bytes),
@@ -25,25 +67,24 @@ pub fn record(input: &[u8]) {
         10 => _ = reread::<StoredPart>(bytes),
         11 => _ = reread::<Discard>(bytes),
         12 => _ = reread::<Bucket>(bytes),
-        13 => _ = reread::<Closure>(bytes),
-        14 => _ = reread::<Counter>(bytes),
-        15 => _ = reread::<Tenure>(bytes),
-        16 => _ = reread::<ClusterMap>(bytes),
-        17 => _ = reread::<Delta>(bytes).map(|delta| delta.apply(bytes)),
-        18 => {
+        13 => _ = reread::<Counter>(bytes),
+        14 => _ = reread::<Tenure>(bytes),
+        15 => _ = reread::<ClusterMap>(bytes),
+        16 => _ = reread::<Delta>(bytes).map(|delta| delta.apply(bytes)),
+        17 => {
             let mut file = Vec::new();
             let mut writer = backup::file::Writer::start(&mut file).expect("a vector");
-            let _ = writer.add("o".into(), bytes.to_vec().into());
-            let _ = backup::inspect(&[&file, bytes].concat()[..]);
+            let _ = writer.add("o".into(), bytes.clone());
+            let _ = backup::inspect(&[&file, &bytes[..]].concat()[..]);
         }
         _ => _ = (keys::owner_at(bytes), keys::upload_from(bytes)),
     }
 }
 
 /// Whatever can be read is written again, and must then read the same.
-fn reread<T: Message + Default + PartialEq + 'static>(bytes: &[u8]) -> Option<T> {
-    let record = records::decode::<T>(bytes).ok()?;
-    assert!(records::decode::<T>(&records::encode(&record)).is_ok_and(|again| again == record));
+fn reread<T: Message + Default + PartialEq>(bytes: &Bytes) -> Option<T> {
+    let record = format::decode::<T>(bytes).ok()?;
+    assert!(format::decode::<T>(&format::encode(&record)).is_ok_and(|again| again == record));
     Some(record)
 }
 

@@ -1,138 +1,44 @@
 //! The catalog: which version each name has, where its bytes are, and what became of each write.
 //!
-//! The logic here runs in its callers' processes, on a narrow [`engine::Engine`]: read some keys,
-//! and write some keys if others are unchanged. Every decision is a pure function of the keys it
-//! consulted, and commits only if they still hold those values. So a process may be paused at any
-//! point, for any time, and what it does on waking is either still right or has no effect.
+//! The catalog is divided among *shards*, each of which is a replicated, ordered map of keys. This
+//! crate has the two halves that give those keys a meaning:
 //!
-//! - Gateways use [`Catalog::get`], [`Catalog::list`], [`Catalog::begin`] and [`Catalog::delete`].
-//! - The keeper uses [`Catalog::garbage`], [`Catalog::fence`] and [`Catalog::purge`], and moves
-//!   ranges between shards with [`Catalog::plan_move`] and [`Catalog::advance_move`].
-//! - Multipart uploads start at [`Catalog::create_multipart`].
-//! - Everyone follows the cluster map with [`Catalog::watch_map`].
+//! - `rules` runs on a shard's leader, through [`evaluate`]. It turns a command into an answer and
+//!   changes to keys. It does no I/O and reads no clock.
+//! - `client` runs in every other node, behind [`Catalog`]. It sends each read or command to the
+//!   shard that owns its name, through an [`engine`], and retries.
 //!
-//! Timeouts, leader changes, stale maps and lost races are retried inside. An [`Error`] means that
-//! the call had no effect, except for [`Error::Unknown`].
+//! They share only `format`. Every write is one command and one round trip.
+//!
+//! Timeouts, leader changes and stale maps are retried inside. An [`Error`] means that the call had
+//! no effect, except for [`Error::Unknown`].
 
-mod backup;
-mod buckets;
-mod collect;
-mod delta;
+mod client;
 pub mod engine;
 mod error;
 pub mod evaluate;
+mod format;
 #[cfg(fuzzing)]
 pub mod fuzzing;
-mod intent;
-mod keys;
-mod lanes;
-mod latest;
-mod leadership;
-mod list;
-mod map;
-mod moves;
-mod multipart;
-mod offers;
-mod pace;
-mod purge;
-mod read;
-mod records;
-mod routes;
 mod rules;
-mod ticks;
-mod transact;
-mod view;
-mod write;
+mod sample;
 
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
-
-use keelhaul_model::now_ms;
-
-pub use backup::BackupError;
-pub use buckets::BucketName;
-pub use collect::{Cursor, Garbage, Page, Unfinished};
+pub use client::backup::BackupError;
+pub use client::buckets::{BucketName, Buckets};
+pub use client::collect::Collector;
+pub use client::leadership::Leadership;
+pub use client::list::AgedPage;
+pub use client::moves::{Moves, Step};
+pub use client::multipart::{Assembly, MultipartName, Multiparts, Part};
+pub use client::objects::{Object, Objects};
+pub use client::purge::{Purged, Retention};
+pub use client::request::{Source, WriteRequest};
+pub use client::scanner::{Cursor, Garbage, Page, Scanner, Standing, Unfinished};
+pub use client::write::{Body, Checkpoint, Refusal, Resume, Write};
+pub use client::{Catalog, Options};
 pub use error::Error;
-pub use intent::{Source, WriteKey, WriteRequest};
-pub use leadership::Leadership;
-pub use moves::Step;
-pub use multipart::{Assembly, MultipartName, Part, Standing};
-pub use pace::Pace;
-pub use purge::{Cutoffs, Purged};
-pub use read::Object;
+pub use format::commands::WriteKey;
 pub use rules::holds;
-pub use ticks::Ticks;
-pub use write::{Body, Checkpoint, Refusal, Resume, Write};
+pub use sample::Sample;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
-
-/// A process's handle on the catalog. Clones share connections, batches and caches.
-#[derive(Clone)]
-pub struct Catalog(Arc<Shared>);
-
-struct Shared {
-    options: Options,
-    timings: Arc<engine::Timings>,
-    router: routes::Router,
-    follower: map::Follower,
-    buckets: buckets::Cache,
-    lanes: lanes::Lanes,
-    /// Of all the callers that find a move stranded, one finishes it.
-    handing_over: tokio::sync::Mutex<()>,
-}
-
-/// How a [`Catalog`] behaves.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// How long a call goes on retrying before it gives up.
-    pub patience: Duration,
-    /// How often the cluster map is checked for changes.
-    pub map_poll: Duration,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { patience: Duration::from_secs(8), map_poll: Duration::from_secs(1) }
-    }
-}
-
-impl Catalog {
-    /// The catalog of a cluster whose root shard has these members (`host:port`).
-    ///
-    /// It connects when first used. Must be called inside a tokio runtime.
-    pub fn etcd(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
-        Self::new(Arc::new(engine::Etcd::new(root_endpoints, tls)), Options::default())
-    }
-
-    /// A catalog in one local file, which is made if it is missing.
-    pub fn embedded(file: &Path) -> Result<Self> {
-        Ok(Self::new(Arc::new(engine::Embedded::open(file)?), Options::default()))
-    }
-
-    /// A catalog on any engine.
-    pub fn new(cluster: Arc<dyn engine::Cluster>, options: Options) -> Self {
-        let timings = Arc::<engine::Timings>::default();
-        let cluster = Arc::new(engine::Timed(cluster, timings.clone()));
-        Self(Arc::new(Shared {
-            options,
-            timings,
-            router: routes::Router::new(cluster),
-            follower: map::Follower::default(),
-            buckets: buckets::Cache::default(),
-            lanes: lanes::Lanes::default(),
-            handing_over: Default::default(),
-        }))
-    }
-
-    /// Exports how long the engine takes, and how often it does not answer.
-    pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
-        self.0.timings.register(registry);
-    }
-}
-
-impl std::fmt::Debug for Catalog {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Catalog").field("options", &self.0.options).finish_non_exhaustive()
-    }
-}

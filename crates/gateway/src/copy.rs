@@ -24,7 +24,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
     let bucket = session.object(Verb::Write, &copy.bucket, &copy.name)?;
     let (key, id) = (session.key(copy.key.as_ref())?, new_upload_id());
-    let source = gateway.catalog.get(source_bucket, name).await;
+    let source = gateway.catalog.objects().get(source_bucket, name).await;
     let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
     let based_on = match &source {
         Ok(Some(source)) if is_onto_itself => Some(source.info.version),
@@ -40,7 +40,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         based_on,
         upload: id,
     };
-    let write = gateway.catalog.begin(request).await?;
+    let write = gateway.catalog.objects().begin(request).await?;
     // A replay gets the original result, whatever has become of the source since.
     if let Some(written) = write.lookup().await? {
         return Ok(encode(&written));

@@ -34,8 +34,8 @@ pub(crate) async fn find(
     let bucket = call.session.object(Verb::Read, bucket, name)?;
     let catalog = &call.gateway.catalog;
     let object = match version {
-        Some(version) => catalog.get_version(bucket, name, version).await?,
-        None => catalog.get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
+        Some(version) => catalog.objects().get_version(bucket, name, version).await?,
+        None => catalog.objects().get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
     };
     if !holds(condition.as_ref(), Some(&object.info)) {
         let reason = format!("the object has version {}", object.info.version);

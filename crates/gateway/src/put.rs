@@ -59,7 +59,7 @@ pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
 
     Box::pin(async {
         let finish = writer.finish(intake.blocks, sum);
-        let (layout, (), ()) = tokio::join!(finish, checkpoints.settle(), write.prepare());
+        let (layout, ()) = tokio::join!(finish, checkpoints.settle());
         Ok(encode(&write.commit(Body { sum, layout: layout?, metadata: put.metadata, tag }).await?))
     })
     .await
@@ -84,8 +84,8 @@ async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Err
     };
     let catalog = &call.gateway.catalog;
     Ok(match &put.part {
-        None => catalog.begin(request).await?,
-        Some(part) => catalog.begin_part(request, part).await?,
+        None => catalog.objects().begin(request).await?,
+        Some(part) => catalog.multiparts().begin_part(request, part).await?,
     })
 }
 

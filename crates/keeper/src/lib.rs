@@ -89,8 +89,7 @@ pub async fn run(
     let keeper =
         Arc::new(Keeper { config, node, catalog, maps, fleet, metrics, deleting, map_turn, moved });
     keeper.node.set_ready(true);
-    let counting = shutdown.run_until_cancelled(jobs::count_time(&keeper));
-    tokio::join!(server::serve(&keeper, listener, &shutdown), counting, async {
+    tokio::join!(server::serve(&keeper, listener, &shutdown), async {
         keeper.stand_for_office(&shutdown).await;
         keeper.node.set_ready(false);
     });

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_catalog::{Garbage, Pace};
+use keelhaul_catalog::Garbage;
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use parking_lot::Mutex;
 
@@ -16,6 +16,8 @@ use crate::{Error, Keeper};
 
 /// Catalog calls in flight. They are batched, so many cost little more than one.
 pub(crate) const PARALLEL_PROOFS: usize = 64;
+/// A shard takes about a millisecond to remove so many, and clients' commands wait behind that.
+pub(crate) const NOTES_PER_COMMAND: usize = 1024;
 const PARALLEL_REMOVES: usize = 32;
 /// These two are for each proof.
 const PARALLEL_MANIFESTS: usize = 8;
@@ -69,29 +71,24 @@ impl Keeper {
         let reads = futures::stream::iter(notes).map(|note| self.fleet.known_chunks(&note.layout));
         let chunks = reads.buffer_unordered(PARALLEL_MANIFESTS).concat().await;
         let uploads = uploads_of(chunks.iter().map(Key::of));
-        Ok(unnamed(&chunks, &self.named_by(&self.catalog.collect(notes, &uploads).await?).await?))
+        Ok(unnamed(
+            &chunks,
+            &self.named_by(&self.catalog.collector().collect(notes, &uploads).await?).await?,
+        ))
     }
 
-    /// The same for the first few of some versions' notes, which it takes off the list. If the
-    /// catalog fails it takes them all, and they wait for the next pass.
+    /// The same for the notes of replaced and deleted versions, all of whose chunks can go.
     pub(crate) async fn condemn_versions(
         &self,
-        notes: &mut Vec<Garbage>,
-        pace: &mut Pace,
+        notes: &[Garbage],
     ) -> Result<Vec<Condemned>, Error> {
-        let collected = self.catalog.collect_versions(notes, pace).await;
-        let (taken, current) = collected.inspect_err(|_| notes.clear())?;
-        let mut chunks = Vec::new();
-        for note in notes.drain(..taken) {
-            chunks.extend(self.fleet.known_chunks(&note.layout).await);
+        self.catalog.collector().remove_notes(notes).await?;
+        let mut condemned = Vec::with_capacity(notes.len());
+        for note in notes {
+            condemned
+                .extend(self.fleet.known_chunks(&note.layout).await.iter().map(Condemned::from));
         }
-        // Versions share no chunks, so a record either is one of these or names none of theirs.
-        let outermost = |layout: &Layout| layout.extents.first()?.chunk.as_ref().map(Key::of);
-        let candidates: HashSet<_> = chunks.iter().map(Key::of).collect();
-        let is_back =
-            |layout: &Layout| outermost(layout).is_some_and(|it| candidates.contains(&it));
-        let restored: Vec<_> = current.into_iter().filter(is_back).collect();
-        Ok(unnamed(&chunks, &self.named_by(&restored).await?))
+        Ok(condemned)
     }
 
     /// Notes that these chunks seem to be orphans.
@@ -100,7 +97,8 @@ impl Keeper {
             return Ok(());
         }
         let known = chunks.iter().filter_map(|it| Some((it.owner()?, it.model()?.chunk?)));
-        let notes = futures::stream::iter(known).map(|(at, chunk)| self.catalog.suspect(at, chunk));
+        let notes = futures::stream::iter(known)
+            .map(|(at, chunk)| self.catalog.collector().suspect(at, chunk));
         Ok(notes.buffer_unordered(PARALLEL_PROOFS).try_collect().await?)
     }
 
@@ -115,8 +113,9 @@ impl Keeper {
         let keys = suspects.iter().map(|(owner, chunk)| (*owner, Key::of(chunk))).collect();
         let proven = self.prove_orphans(keys, |_| true).await;
         // Whatever could not be proved, the sweep finds again.
-        let dismissals = futures::stream::iter(notes).map(|note| self.catalog.dismiss(note));
-        dismissals.buffer_unordered(PARALLEL_PROOFS).try_collect::<()>().await?;
+        for batch in notes.chunks(NOTES_PER_COMMAND) {
+            self.catalog.collector().remove_notes(batch).await?;
+        }
         let chunks = suspects.iter().map(|(_, chunk)| chunk);
         Ok(chunks.filter(|chunk| proven.contains(&Key::of(chunk))).map(Condemned::from).collect())
     }
@@ -184,13 +183,13 @@ impl Keeper {
         abandoned: impl Fn(Key) -> bool,
     ) -> Result<Vec<Key>, Error> {
         let holders = match keys.iter().any(|key| abandoned(*key)) {
-            true => self.catalog.checkpoint_holders(owner).await?,
+            true => self.catalog.collector().checkpoint_holders(owner).await?,
             false => Vec::new(),
         };
         let holders: HashSet<_> = holders.iter().map(|it| (it.started_ms, it.random)).collect();
         let examine = async |key: Key| {
             let is_over = abandoned(key) && !holders.contains(&(key.started_ms, key.random))
-                || self.catalog.is_fenced(owner, &key.upload()).await?;
+                || self.catalog.collector().is_fenced(owner, &key.upload()).await?;
             Ok(Vec::from_iter(is_over.then_some(key)))
         };
         futures::stream::iter(keys).map(examine).buffered(PARALLEL_FENCE_READS).try_concat().await
@@ -202,11 +201,13 @@ impl Keeper {
         }
         // This proves nothing, but saves making a fence for each live object that repair asks about.
         let uploads = uploads_of(keys.iter().copied());
-        let named = self.named_by(&self.catalog.references(owner, &uploads).await?).await?;
+        let named =
+            self.named_by(&self.catalog.collector().references(owner, &uploads).await?).await?;
         keys.retain(|key| !named.contains(key));
         if !keys.is_empty() {
             let uploads = uploads_of(keys.iter().copied());
-            let named = self.named_by(&self.catalog.fence(owner, &uploads).await?).await?;
+            let named =
+                self.named_by(&self.catalog.collector().fence(owner, &uploads).await?).await?;
             keys.retain(|key| !named.contains(key));
         }
         Ok(keys)

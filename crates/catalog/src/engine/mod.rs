@@ -81,6 +81,13 @@ pub struct Query {
     pub span: Option<Span>,
 }
 
+impl Query {
+    /// A query for single keys only.
+    pub fn keys(keys: impl IntoIterator<Item = Bytes>) -> Self {
+        Self { keys: keys.into_iter().collect(), span: None }
+    }
+}
+
 /// The first `limit` keys from `start` up to, but not including, `end`.
 #[derive(Clone, Debug)]
 pub struct Span {
@@ -113,26 +120,6 @@ pub struct Export {
     pub file: Bytes,
     /// The key from which to go on, unless the file holds the whole span.
     pub next: Option<Bytes>,
-}
-
-/// A conditional write. In both lists, `None` stands for an absent key, and no key appears twice.
-#[derive(Clone, Debug, Default)]
-pub struct Transaction {
-    /// The value that each of these keys must have.
-    pub checks: Vec<(Bytes, Option<Bytes>)>,
-    /// The value that each of these keys is to get. Never empty.
-    pub writes: Vec<(Bytes, Option<Bytes>)>,
-}
-
-impl dyn Engine {
-    pub(crate) async fn get(&self, query: Query) -> Result<Answer, Fault> {
-        self.read(query, Instant::now() + std::time::Duration::from_secs(8)).await
-    }
-
-    pub(crate) async fn commit(&self, transaction: Transaction) -> Result<bool, Fault> {
-        let deadline = Instant::now() + std::time::Duration::from_secs(8);
-        Ok(self.execute(crate::evaluate::swap(transaction), deadline).await?[..] == [1])
-    }
 }
 
 /// An attempt that got no answer.

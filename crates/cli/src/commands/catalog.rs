@@ -66,6 +66,6 @@ fn connect(config: &Config) -> anyhow::Result<Catalog> {
     let identity = tls::Identity::from_pem(certificate.as_bytes(), key.as_bytes())?;
     let tls = tls::client_config(&tls::Trust::from_pem(ca.as_bytes())?, Some(&identity))?;
     // Long enough for members that have only just been started.
-    let options = Options { patience: Duration::from_secs(60), ..Options::default() };
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
     Ok(Catalog::new(Arc::new(engine::Etcd::new(endpoints, &tls)), options))
 }

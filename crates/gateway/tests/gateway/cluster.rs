@@ -152,7 +152,7 @@ impl Cluster {
 
     pub(crate) async fn layout(&self, name: &str) -> Layout {
         let bucket = BucketName { tenant: TENANT, name: BUCKET };
-        self.catalog.get(bucket, name).await.unwrap().unwrap().layout
+        self.catalog.objects().get(bucket, name).await.unwrap().unwrap().layout
     }
 
     /// The chunks of an object, manifests included.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_catalog::{BucketName, Checkpoint, Cutoffs, WriteKey, WriteRequest};
+use keelhaul_catalog::{BucketName, Checkpoint, Retention, WriteKey, WriteRequest};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, UploadId};
 use keelhaul_model::object::range::{Bounded, Kind};
@@ -122,7 +122,7 @@ async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
     let (request, tail) = (put("master"), random_bytes(3 * MIB + 1));
     let start = (1 << 32) - MIB as u64;
     let key = WriteKey::new(&[TENANT, "test", ""], request.key.as_ref().unwrap()).unwrap();
-    let earlier = cluster.catalog.begin(WriteRequest {
+    let earlier = cluster.catalog.objects().begin(WriteRequest {
         bucket: BucketName { tenant: TENANT, name: BUCKET },
         name: "master",
         key,
@@ -159,18 +159,19 @@ async fn p3_g_a_retry_does_not_wait_a_minute_of_its_own_to_reserve_the_key() {
         let key = IdempotencyKey { id: random_bytes(16), issued_ms: now_ms() - age_ms };
         Put { key: Some(key), ..put(name) }
     };
-    let purge = async |brief_ms| {
-        cluster.catalog.purge(Cutoffs { brief_ms, lead_ms: 0, long_ms: 0 }).await.unwrap()
+    let purge = async |brief| {
+        cluster.catalog.purge(Retention { brief, lasting: Duration::MAX }).await.unwrap()
     };
-    let before = purge(0).await.lasting;
+    let before = purge(Duration::MAX).await.lasting;
     let mut slow = peer.begin(aged("slow", 60_000)).await;
-    let reserved = eventually("the key is reserved", async || purge(0).await.lasting > before);
+    let reserved =
+        eventually("the key is reserved", async || purge(Duration::MAX).await.lasting > before);
     tokio::time::timeout(Duration::from_secs(30), reserved).await.unwrap();
 
     for _ in 0..2 {
         peer.put_as(aged("other", 0), b"x").await.unwrap();
     }
-    purge(now_ms() + 1).await;
+    purge(Duration::ZERO).await;
     assert_eq!(peer.put_as(aged("late", 60_000), b"x").await, Err(ErrorKind::KeyExpired));
     slow.send(b"at last").await;
     slow.end().await.unwrap();

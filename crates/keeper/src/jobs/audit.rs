@@ -87,7 +87,9 @@ async fn count_lost(keeper: &Keeper, sightings: &[Sighting], chunks: u64) -> Res
     }
 
     let (catalog, mut scan, mut lost) = (&keeper.catalog, Scan::start(), 0);
-    while let Some(page) = scan.next(|at| async move { catalog.objects(&at).await }).await? {
+    while let Some(page) =
+        scan.next(|at| async move { catalog.scanner().objects(&at).await }).await?
+    {
         let mut checks = Vec::new();
         for (owner, object) in page.iter().filter(|(_, it)| it.info.modified_ms < newer_from_ms) {
             let chunks = keeper.fleet.known_chunks(&object.layout).await.into_iter();
@@ -110,7 +112,7 @@ async fn is_lost(keeper: &Keeper, owner: &Owner, chunk: Chunk) -> Result<bool, E
     if !walk.revisit(&[Copies { key, held: Vec::new() }], Detail::Brief).await?.is_empty() {
         return Ok(false);
     }
-    for layout in keeper.catalog.references(owner, &[key.upload()]).await? {
+    for layout in keeper.catalog.collector().references(owner, &[key.upload()]).await? {
         if keeper.fleet.known_chunks(&layout).await.contains(&chunk) {
             tracing::error!(owner.bucket_id, owner.name, "no copy is left of part of an object");
             return Ok(true);

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt};
-use keelhaul_catalog::{Cursor, Cutoffs, Garbage, Pace};
+use keelhaul_catalog::{Cursor, Garbage, Retention};
 
-use super::tick::{has_idled, has_waited};
-use super::{Job, Scan, rest_for};
-use crate::reclaim::{Condemned, PARALLEL_PROOFS};
-use crate::{Error, Keeper, millis, now_ms};
+use super::{Job, Scan, rest_for, rest_for_waiting, time_to_read};
+use crate::reclaim::{Condemned, NOTES_PER_COMMAND, PARALLEL_PROOFS};
+use crate::{Error, Keeper};
 
-/// Each has one transaction under way, so clients' commits never wait behind more than that.
 const PARALLEL_RANGES: usize = 16;
+/// Each range is scanned while this many of its batches are being condemned. Clients have many
+/// commands in flight when a shard is slow, so with only one the collector would fall behind them.
+const PARALLEL_BATCHES: usize = 4;
 
 /// Chunks are gathered up to this many before they are deleted. Each group of each node gets its
 /// own request, which costs a sync, so a large cluster needs large rounds.
@@ -24,9 +25,6 @@ const MAX_ROUND: usize = 1 << 18;
 /// next pass.
 const EXTENTS_PER_NAME: usize = 1 << 14;
 
-/// How many of the records that last a purge reads in a second, on average.
-const LASTING_ROWS_PER_SECOND: u64 = 20_000;
-
 /// Deletes the chunks of replaced and deleted versions, of attempts that lost, and of orphans.
 pub(super) struct Collect;
 
@@ -34,7 +32,7 @@ impl Job for Collect {
     const NAME: &str = "collect";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let parts = futures::stream::iter(keeper.catalog.cursors().await?);
+        let parts = futures::stream::iter(keeper.catalog.scanner().cursors().await?);
         let round = (keeper.map().groups.len() * CHUNKS_PER_GROUP).clamp(1, MAX_ROUND);
         // The catalog works on one round while the disks work on the last.
         let (condemned, to_delete) = mpsc::channel(round);
@@ -46,17 +44,30 @@ impl Job for Collect {
             keeper.metrics.collected_chunks.inc_by(count);
         });
         let (results, ()) = tokio::join!(proofs, deletions);
+        let left = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+        if left.iter().any(|left| left.has_backlog) {
+            return Ok(rest_for(Duration::ZERO));
+        }
         let wait = keeper.config.grace.0.min(keeper.config.abandon_after.0);
-        let backlogs = results.into_iter().collect::<Result<Vec<_>, _>>()?;
-        Ok(rest_for(if backlogs.contains(&Backlog::Left) { Duration::ZERO } else { wait }))
+        Ok(rest_for_waiting(wait, left.iter().map(|left| left.waiting).sum()))
     }
 }
 
-/// Whether a pass left notes that were due.
-#[derive(Clone, Copy, PartialEq)]
-enum Backlog {
-    Cleared,
-    Left,
+/// What a pass left of one range's notes.
+#[derive(Default)]
+struct Left {
+    /// How many were not yet due.
+    waiting: u64,
+    /// Whether any were due.
+    has_backlog: bool,
+}
+
+/// Notes that are due, and that are condemned together.
+enum Batch {
+    Versions(Vec<Garbage>),
+    /// A list for each name.
+    Attempts(Vec<Vec<Garbage>>),
+    Suspects(Vec<Garbage>),
 }
 
 /// Gathers the notes of a scan by name.
@@ -96,45 +107,74 @@ impl ByName {
     }
 }
 
-/// Goes through one range's notes. One that fails does not keep the others waiting.
+/// Goes through one range's notes. A batch that fails does not keep the others waiting.
 async fn condemn(
     keeper: &Keeper,
     part: Cursor,
     mut condemned: mpsc::Sender<Condemned>,
-) -> Result<Backlog, Error> {
-    let (catalog, config) = (&keeper.catalog, &keeper.config);
-    let (mut scan, mut versions, mut result) = (Scan(Some(part)), Vec::<Garbage>::new(), Ok(()));
+) -> Result<Left, Error> {
+    let (due, batches) = mpsc::channel(0);
+    let mut proofs = batches.map(|batch| prove(keeper, batch)).buffer_unordered(PARALLEL_BATCHES);
+    let forward = async {
+        let mut result = Ok(());
+        while let Some(proofs) = proofs.next().await {
+            for proof in proofs {
+                for chunk in proof.map_err(|error| result = Err(error)).unwrap_or_default() {
+                    let _ = condemned.feed(chunk).await; // The receiver outlasts us.
+                }
+            }
+        }
+        result
+    };
+    let (left, result) = tokio::join!(find_due(keeper, part, due), forward);
+    result.and(left)
+}
+
+async fn find_due(
+    keeper: &Keeper,
+    part: Cursor,
+    mut due: mpsc::Sender<Batch>,
+) -> Result<Left, Error> {
+    let (scanner, config) = (keeper.catalog.scanner(), &keeper.config);
+    let (mut scan, mut versions, mut waiting) = (Scan(Some(part)), Vec::new(), 0);
     let (mut attempts, mut suspects) = (ByName::default(), ByName::default());
-    let mut pace = Pace::default();
-    while let Some(notes) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
+    while let Some(notes) = scan.next(|at| async move { scanner.garbage(&at).await }).await? {
+        let mut batches = Vec::new();
         for note in notes {
             // A version may have readers, and a suspect a writer.
-            let has_waited = |time| has_waited(config, note.ticks, time);
             match (note.version, note.is_suspect) {
-                (Some(_), _) if has_waited(config.grace.0) => versions.push(note),
-                (None, true) if has_waited(config.abandon_after.0) => suspects.add(note),
+                (Some(_), _) if note.age >= config.grace.0 => versions.push(note),
+                (None, true) if note.age >= config.abandon_after.0 => suspects.add(note),
                 (None, false) => attempts.add(note),
-                _ => {}
+                _ => waiting += 1,
+            }
+            if versions.len() >= NOTES_PER_COMMAND {
+                batches.push(Batch::Versions(std::mem::take(&mut versions)));
             }
         }
-        let names = futures::stream::iter(attempts.take_finished(&scan));
-        let names = names.map(async |notes| keeper.condemn_notes(&notes).await);
-        let mut proofs: Vec<_> = names.buffer_unordered(PARALLEL_PROOFS).collect().await;
-        proofs.push(keeper.condemn_suspects(&suspects.take_finished(&scan).concat()).await);
-        while versions.len() >= if scan.has_ended() { 1 } else { pace.rows() } {
-            proofs.push(keeper.condemn_versions(&mut versions, &mut pace).await);
+        if scan.has_ended() {
+            batches.push(Batch::Versions(std::mem::take(&mut versions)));
         }
-        for proof in proofs {
-            for chunk in proof.unwrap_or_else(|error| {
-                result = Err(error);
-                Vec::new()
-            }) {
-                let _ = condemned.feed(chunk).await; // The receiver outlasts us.
-            }
+        batches.push(Batch::Attempts(attempts.take_finished(&scan)));
+        batches.push(Batch::Suspects(suspects.take_finished(&scan).concat()));
+        for batch in batches {
+            let _ = due.feed(batch).await; // The receiver outlasts us.
         }
     }
-    let has_overflowed = attempts.has_overflowed || suspects.has_overflowed;
-    result.map(|()| if has_overflowed { Backlog::Left } else { Backlog::Cleared })
+    Ok(Left { waiting, has_backlog: attempts.has_overflowed || suspects.has_overflowed })
+}
+
+/// The chunks that can go, from each of the proofs that a batch needs.
+async fn prove(keeper: &Keeper, batch: Batch) -> Vec<Result<Vec<Condemned>, Error>> {
+    match batch {
+        Batch::Versions(notes) => vec![keeper.condemn_versions(&notes).await],
+        Batch::Suspects(notes) => vec![keeper.condemn_suspects(&notes).await],
+        Batch::Attempts(names) => {
+            let names = futures::stream::iter(names);
+            let proofs = names.map(async |notes| keeper.condemn_notes(&notes).await);
+            proofs.buffer_unordered(PARALLEL_PROOFS).collect().await
+        }
+    }
 }
 
 /// Gives up on uploads whose checkpoints have stopped changing, which makes them garbage.
@@ -144,19 +184,18 @@ impl Job for Expire {
     const NAME: &str = "expire";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let (catalog, patience) = (&keeper.catalog, keeper.config.abandon_after.0);
+        let (catalog, wait) = (&keeper.catalog, keeper.config.abandon_after.0);
         let mut scan = Scan::start();
-        while let Some(page) = scan.next(|at| async move { catalog.checkpoints(&at).await }).await?
+        while let Some(page) =
+            scan.next(|at| async move { catalog.scanner().checkpoints(&at).await }).await?
         {
             for upload in &page {
-                if has_idled(&keeper.config, upload.ticks, upload.updated_ms, patience)
-                    && catalog.expire_checkpoint(upload).await?
-                {
+                if upload.age >= wait && catalog.collector().expire_checkpoint(upload).await? {
                     keeper.metrics.expired_uploads.inc();
                 }
             }
         }
-        Ok(rest_for(patience))
+        Ok(rest_for(wait))
     }
 }
 
@@ -167,15 +206,13 @@ impl Job for Purge {
     const NAME: &str = "purge";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let retention = keeper.config.retention.0;
-        let window = keeper.config.retry_window.0.min(retention);
-        let [brief_ms, long_ms] = [window, retention].map(|it| now_ms().saturating_sub(millis(it)));
-        let cutoffs = Cutoffs { brief_ms, lead_ms: millis(window), long_ms };
-        let purged = keeper.catalog.purge(cutoffs).await?;
+        let lasting = keeper.config.retention.0;
+        let brief = keeper.config.retry_window.0.min(lasting);
+        let purged = keeper.catalog.purge(Retention { brief, lasting }).await?;
         keeper.metrics.purged_records.inc_by(purged.receipts + purged.tombstones + purged.fences);
         keeper.metrics.old_records.set(purged.old as i64);
         // Each pass reads them all, and a record that is purged late costs only its room.
-        let slowest = Duration::from_secs(purged.lasting / LASTING_ROWS_PER_SECOND);
-        Ok(rest_for(2 * window).max(slowest.min(rest_for(retention))))
+        let rest = rest_for_waiting(brief, purged.brief).max(rest_for(2 * brief));
+        Ok(rest.max(time_to_read(purged.lasting).min(rest_for(lasting))))
     }
 }

@@ -1,5 +1,7 @@
 //! Deletes the objects that an expiry rule says are too old.
 //!
+//! An object's age is by the catalog's own clock, so no wall clock can make it go early.
+//!
 //! Each delete is conditional on the version that was seen to be old. So an object that is written
 //! again meanwhile is spared, however long the keeper is paused.
 
@@ -7,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_catalog::{self as catalog, BucketName, WriteKey};
+use keelhaul_catalog::{self as catalog, AgedPage, BucketName, WriteKey};
 use keelhaul_model::cluster::ExpiryRule;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, IdempotencyKey, List};
 use tokio::time::Instant;
 
 use super::{Job, pause_point, rest_after_scan, rest_for};
-use crate::{Error, Keeper, now_ms};
+use crate::{Error, Keeper};
 
 const PARALLEL_DELETES: usize = 64;
 
@@ -54,22 +56,23 @@ async fn apply(keeper: &Keeper, rule: &ExpiryRule) -> Result<u64, Error> {
     let (bucket, prefix) = (rule.bucket.clone(), rule.prefix.clone());
     let (mut list, mut spared) = (List { bucket, prefix, ..List::default() }, 0);
     loop {
-        let cutoff_ms = now_ms().saturating_sub(rule.after_ms);
-        let page = match keeper.catalog.list(&rule.tenant, &list).await {
-            Err(catalog::Error::BucketNotFound) => return Ok(spared),
-            page => page?,
-        };
+        let AgedPage { page, ages } =
+            match keeper.catalog.objects().list_with_ages(&rule.tenant, &list).await {
+                Err(catalog::Error::BucketNotFound) => return Ok(spared),
+                page => page?,
+            };
         // Asked afterwards, so that whatever is deleted was too old while the rule was in force.
         if !keeper.catalog.refresh_map().await?.expiry_rules.contains(rule) {
             return Ok(spared);
         }
         pause_point("ExpiryListed").await;
-        let objects = page.entries.into_iter().filter_map(|it| Some((it.name, it.object?)));
+        let entries = page.entries.into_iter().zip(ages);
+        let objects = entries.filter_map(|(it, age)| Some((it.name, it.object?.version, age)));
         let (old, young): (Vec<_>, Vec<_>) =
-            objects.partition(|(_, it)| it.modified_ms < cutoff_ms);
+            objects.partition(|(.., age)| *age >= Duration::from_millis(rule.after_ms));
         spared += young.len() as u64;
-        let deletes =
-            futures::stream::iter(old).map(|(name, it)| delete(keeper, rule, name, it.version));
+        let deletes = futures::stream::iter(old)
+            .map(|(name, version, _)| delete(keeper, rule, name, version));
         deletes.buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
         if page.next.is_empty() {
             return Ok(spared);
@@ -89,6 +92,7 @@ async fn delete(
     let condition = Condition { test: Some(Test::Version(version)) };
     match keeper
         .catalog
+        .objects()
         .delete(bucket, &name, WriteKey::new(&["expiry"], &key)?, Some(condition))
         .await
     {

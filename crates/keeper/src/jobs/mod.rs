@@ -10,7 +10,6 @@ mod repair;
 mod reshard;
 mod restore;
 mod sweep;
-mod tick;
 mod watch;
 
 use std::sync::Arc;
@@ -47,11 +46,6 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep),
     );
-}
-
-/// Runs the one job that every keeper does, whether it leads or not.
-pub(crate) async fn count_time(keeper: &Arc<Keeper>) {
-    run(keeper, tick::Tick::default()).await;
 }
 
 async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {
@@ -106,6 +100,21 @@ async fn pause_point(name: &str) {
 /// How long to rest, so that what falls due after `time` is done soon after.
 fn rest_for(time: Duration) -> Duration {
     (time / 8).clamp(Duration::from_millis(250), Duration::from_secs(3600))
+}
+
+/// How long to rest after a pass that read `waiting` records which fall due within `time`.
+///
+/// A few are read often, so that they go soon after they are due. When there are millions, reading
+/// them again and again would cost more than their room does. The rest then grows to `time`, so that
+/// each is read twice at the most.
+fn rest_for_waiting(time: Duration, waiting: u64) -> Duration {
+    time_to_read(waiting).min(time).max(rest_for(time))
+}
+
+/// The time over which reading so many records is a small load on a shard.
+fn time_to_read(rows: u64) -> Duration {
+    const ROWS_PER_SECOND: u64 = 20_000;
+    Duration::from_secs(rows / ROWS_PER_SECOND)
 }
 
 /// How long to rest after going through every chunk, so that this takes a small share of the

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::Standing;
 
-use super::tick::has_idled;
 use super::{Job, Scan, rest_for};
 use crate::{Config, Error, Keeper};
 
@@ -20,11 +19,11 @@ impl Job for Multiparts {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let (catalog, config, mut scan) = (&keeper.catalog, &keeper.config, Scan::start());
         while let Some(mut page) =
-            scan.next(|at| async move { catalog.multiparts(&at).await }).await?
+            scan.next(|at| async move { catalog.scanner().multiparts(&at).await }).await?
         {
             page.retain(|upload| upload.has_ended || is_abandoned(config, upload));
             let clears = futures::stream::iter(page).map(|upload| async move {
-                if catalog.clear_multipart(&upload).await? && !upload.has_ended {
+                if catalog.collector().clear_multipart(&upload).await? && !upload.has_ended {
                     keeper.metrics.expired_uploads.inc();
                 }
                 Ok::<_, Error>(())
@@ -36,6 +35,6 @@ impl Job for Multiparts {
 }
 
 fn is_abandoned(config: &Config, upload: &Standing) -> bool {
-    let patience = if upload.for_put { config.abandon_after } else { config.multipart_expiry };
-    has_idled(config, upload.ticks, upload.active_ms, patience.0)
+    let wait = if upload.for_put { config.abandon_after } else { config.multipart_expiry };
+    upload.age >= wait.0
 }

@@ -20,11 +20,11 @@ impl Job for Reshard {
 
     /// Writers wait from one step to another, so there is no rest between those.
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        if !keeper.catalog.plan_move().await? {
+        if !keeper.catalog.moves().plan().await? {
             return Ok(IDLE);
         }
         crash_point("Planned");
-        while let Some(step) = keeper.catalog.advance_move().await? {
+        while let Some(step) = keeper.catalog.moves().advance().await? {
             match step {
                 Step::Overtaken => return Ok(AFTER_SETBACK),
                 Step::Copied | Step::Swept => tracing::debug!(?step, "a key range is moving"),

@@ -90,7 +90,9 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
     let catalog = &keeper.catalog;
     let mut marks = Marks::new(chunks, keeper.node.budget().usage().limit / 2);
     let mut scan = Scan::start();
-    while let Some(page) = scan.next(|at| async move { catalog.checkpoints(&at).await }).await? {
+    while let Some(page) =
+        scan.next(|at| async move { catalog.scanner().checkpoints(&at).await }).await?
+    {
         for unfinished in page {
             for key in keys(keeper, &unfinished.layout).await {
                 marks.insert(Mark::Upload(upload_of(key)));
@@ -98,19 +100,24 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
         }
     }
     let mut scan = Scan::start();
-    while let Some(page) = scan.next(|at| async move { catalog.parts(&at).await }).await? {
-        for part in page {
+    while let Some(page) = scan.next(|at| async move { catalog.scanner().parts(&at).await }).await?
+    {
+        for (_, part) in page {
             keys(keeper, &part.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
         }
     }
     let mut scan = Scan::start();
-    while let Some(page) = scan.next(|at| async move { catalog.objects(&at).await }).await? {
+    while let Some(page) =
+        scan.next(|at| async move { catalog.scanner().objects(&at).await }).await?
+    {
         for (_, object) in page {
             keys(keeper, &object.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
         }
     }
     let mut scan = Scan::start();
-    while let Some(page) = scan.next(|at| async move { catalog.garbage(&at).await }).await? {
+    while let Some(page) =
+        scan.next(|at| async move { catalog.scanner().garbage(&at).await }).await?
+    {
         for note in page {
             keys(keeper, &note.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
         }

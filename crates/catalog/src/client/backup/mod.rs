@@ -1,0 +1,89 @@
+//! Backup and restore: the map, the buckets and the live objects' records.
+//!
+//! A backup is no snapshot. Like a list, it has each name as it was at some moment while it ran.
+
+pub(crate) mod file;
+mod restore;
+
+use std::io::{self, Read, Write};
+
+use keelhaul_model::cluster::{ClusterMap, Restored};
+use keelhaul_model::now_ms;
+
+use self::file::{Reader, Row, Writer};
+pub(super) use self::restore::restore;
+use super::router::{Bounds, Router};
+use crate::format::keys::{MAP, Space};
+use crate::format::records::Record;
+use crate::{Error, format};
+
+const BATCH_ROWS: usize = 1024;
+
+/// Why a backup or a restore failed.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The file could not be read or written.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The catalog failed.
+    #[error(transparent)]
+    Catalog(#[from] Error),
+    /// The file fails its checks.
+    #[error("the file is damaged, cut short, or no backup")]
+    Damaged,
+    /// It was written by a later version of Keelhaul.
+    #[error("the backup has format {0}, which is newer than this program")]
+    NewerFormat(u32),
+    /// It is another cluster's.
+    #[error("the backup is of cluster {0}")]
+    OtherCluster(String),
+    /// The shards hold a catalog, or part of another backup.
+    #[error("the shards are not empty; a restore needs newly created ones")]
+    NotEmpty,
+    /// The leap would not get past the backup's own counters.
+    #[error("this machine's clock is behind the time of the backup")]
+    SlowClock,
+}
+
+pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, BackupError> {
+    let mut writer = Writer::start(out)?;
+    let backup_ms = now_ms();
+    // Buckets before and after, for those that are deleted or made while objects are read.
+    copy_space(router, Space::Bucket, &mut writer).await?;
+    let objects = copy_space(router, Space::Object, &mut writer).await?;
+    copy_space(router, Space::Bucket, &mut writer).await?;
+    // Last, so that it has every group that a record names.
+    let mut map = ClusterMap::clone(&*router.maps.refresh().await?);
+    map.restored = Some(Restored { backup_ms, audited: false });
+    writer.add(MAP, format::encode(&map))?;
+    writer.finish()?;
+    Ok(objects)
+}
+
+async fn copy_space(
+    router: &Router,
+    space: Space,
+    writer: &mut Writer<impl Write>,
+) -> Result<u64, BackupError> {
+    let (mut count, mut next) = (0, Some(Vec::new()));
+    while let Some(from) = next {
+        let bounds = Bounds { space, from: &from, until: None, limit: BATCH_ROWS };
+        let scan = router.scan(bounds, None, &mut router.retry()).await?;
+        count += scan.rows.len() as u64;
+        scan.rows.into_iter().try_for_each(|(at, value)| writer.add(space.key(&at), value))?;
+        next = scan.next;
+    }
+    Ok(count)
+}
+
+/// Checks all of a backup before any of it is used. Gives its map, and its highest version.
+pub(crate) fn inspect(backup: impl Read) -> Result<(ClusterMap, u64), BackupError> {
+    let (mut reader, mut map, mut highest) = (Reader::start(backup)?, None, 0);
+    while let Some(Row { key, value }) = reader.next()? {
+        map = (key == MAP).then(|| format::decode(&value)).transpose()?;
+        if key[0] == Space::Object as u8 {
+            highest = format::decode::<Record>(&value)?.info.version.max(highest);
+        }
+    }
+    Ok((map.ok_or(BackupError::Damaged)?, highest))
+}

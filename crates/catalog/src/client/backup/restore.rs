@@ -1,0 +1,159 @@
+//! Fills empty shards from a backup.
+//!
+//! The cluster went on after the backup, and issued versions, epochs and ids that it does not
+//! show. None of them may come round again, so a restore raises every counter to the *leap*: the
+//! present time in microseconds. No counter gains one in each microsecond, so that is beyond them
+//! all, those that followed an earlier restore of the same backup included.
+//!
+//! The new shards' clocks have nothing to do with the old ones', so every object's age starts again.
+
+use std::io::{Read, Seek};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use keelhaul_model::cluster::{ClusterMap, Shard};
+use keelhaul_model::now_ms;
+
+use super::file::{Reader, Row};
+use super::{BATCH_ROWS, BackupError, inspect};
+use crate::client::map::{self, Maps};
+use crate::client::routes::{Range, Routes};
+use crate::engine::{Query, Span};
+use crate::format::commands::{Entry, Swap};
+use crate::format::guard::{Dates, Guard};
+use crate::format::keys::{
+    DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
+};
+use crate::format::records::{Bucket, Counter, Record};
+use crate::{Error, format};
+
+const BATCH_BYTES: usize = 1 << 20;
+
+pub(crate) async fn restore(
+    maps: &Maps,
+    mut backup: impl Read + Seek,
+    cluster_id: &str,
+    shards: &[Vec<String>],
+) -> Result<u64, BackupError> {
+    let (old, highest_version) = inspect(&mut backup)?;
+    let backup_ms = old.restored.unwrap_or_default().backup_ms;
+    let (restored_ms, leap) = (now_ms(), now_ms() * 1000);
+    if old.cluster_id != cluster_id {
+        return Err(BackupError::OtherCluster(old.cluster_id));
+    }
+    if restored_ms <= backup_ms || leap <= highest_version.max(old.epoch) {
+        return Err(BackupError::SlowClock);
+    }
+    let map = map_after_restore(old, shards, leap);
+    let routes = maps.plan(&map)?;
+    reserve(maps, &routes, backup_ms).await?;
+
+    // Rows compare this guard, so one that arrives after the restore has ended does nothing.
+    let loading = Guard { floor: leap, ..Guard::default() };
+    try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
+    backup.rewind()?;
+    let objects = load(maps, Reader::start(backup)?, &routes, leap).await?;
+    // These refuse the retries whose receipts are lost, and fence every earlier upload.
+    let (expired_keys, expired_uploads) = (Dates::up_to(restored_ms), Dates::up_to(restored_ms));
+    let root_guard = Guard { expired_keys, expired_uploads, ..Guard::default() };
+    let guard = Guard { epoch: leap, floor: leap, ..root_guard.clone() };
+    try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &guard))).await?;
+
+    let mut writes = Vec::from(map::entries(&map));
+    writes.push(Entry::absent(RESTORING));
+    writes.push(Entry::new(ROOT_GUARD, Some(&root_guard)));
+    writes.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: leap })));
+    let publish = Swap { checks: vec![Entry::absent(MAP_EPOCH)], writes, ..Swap::default() };
+    maps.root.shard.swap(publish, &mut maps.retry()).await?;
+    Ok(objects)
+}
+
+/// Marks the root as being restored from this backup, if it is, or if all shards are empty.
+async fn reserve(maps: &Maps, routes: &Routes, backup_ms: u64) -> Result<(), BackupError> {
+    let mut is_used = false;
+    for range in &routes.ranges {
+        let span = Some(Span { start: Space::Guard.key(&[]), end: Space::Guard.end(), limit: 1 });
+        let answer = range.shard.read(Query { keys: Vec::new(), span }, &mut maps.retry()).await?;
+        is_used |= !answer.rows.is_empty();
+    }
+    let (root, mark) = (&maps.root.shard, Counter { value: backup_ms });
+    if !is_used {
+        let checks = [MAP_EPOCH, DRAFT_MAP, RESTORING].map(Entry::absent).into();
+        let writes = vec![Entry::new(RESTORING, Some(&mark))];
+        root.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await?;
+    }
+    let is_ours = root.get(RESTORING, &mut maps.retry()).await? == Some(mark);
+    if is_ours { Ok(()) } else { Err(BackupError::NotEmpty) }
+}
+
+/// A guard that is to serve starts its range's time at 0, which is every restored object's stamp.
+async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Error> {
+    let (key, retry) = (&range.guard_key, &mut maps.retry());
+    loop {
+        let mut answer = range.shard.read(Query::keys([key.clone()]), retry).await?;
+        let offset_ms = if guard.epoch == 0 { 0 } else { -answer.clock.stamp_ms().cast_signed() };
+        let checks = vec![Entry { key: key.clone(), value: answer.values.pop().flatten() }];
+        let writes = vec![Entry::new(key.clone(), Some(&Guard { offset_ms, ..guard.clone() }))];
+        if range.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
+            return Ok(());
+        }
+    }
+}
+
+async fn load(
+    maps: &Maps,
+    mut reader: Reader<impl Read>,
+    routes: &Routes,
+    leap: u64,
+) -> Result<u64, BackupError> {
+    let loading = Guard { floor: leap, ..Guard::default() };
+    let (mut objects, mut bytes, mut writes) = (0, 0, Vec::new());
+    let mut target = &routes.ranges[0];
+    // The map is the last row, and so ends the last batch.
+    while let Some(Row { key, value }) = reader.next()? {
+        let is_object = key[0] == Space::Object as u8;
+        // The first range is the root shard's, which has the buckets too.
+        let range = if is_object { routes.range_at(&key[1..]) } else { &routes.ranges[0] };
+        let is_full = writes.len() >= BATCH_ROWS || bytes >= BATCH_BYTES;
+        if !writes.is_empty() && (is_full || key == MAP || !Arc::ptr_eq(range, target)) {
+            let checks = vec![Entry::new(target.guard_key.clone(), Some(&loading))];
+            let batch = Swap { checks, writes: std::mem::take(&mut writes), ..Swap::default() };
+            if !target.shard.swap(batch, &mut maps.retry()).await? {
+                return Err(BackupError::NotEmpty);
+            }
+            bytes = 0;
+        }
+        (target, objects) = (range, objects + u64::from(is_object));
+        if let Some(value) = after_restore(&key, &value, leap)? {
+            bytes += key.len() + value.len();
+            writes.push(Entry { key, value: Some(value) });
+        }
+    }
+    Ok(objects)
+}
+
+/// What to store for a row, if anything.
+fn after_restore(key: &[u8], value: &Bytes, leap: u64) -> Result<Option<Bytes>, Error> {
+    if key[0] == Space::Object as u8 {
+        let mut record: Record = format::decode(value)?;
+        (record.info.version, record.stamp_ms) = (leap, 0);
+        Ok(Some(format::encode(&record)))
+    } else if key[0] == Space::Bucket as u8 {
+        // A delete that was under way has failed. The new ranges know of no generation but 0.
+        Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, ..format::decode(value)? })))
+    } else {
+        Ok(None)
+    }
+}
+
+/// Groups that have moved since the backup are found on their new nodes, as strays, and repaired.
+fn map_after_restore(mut map: ClusterMap, shards: &[Vec<String>], leap: u64) -> ClusterMap {
+    let shard = |(id, endpoints)| Shard { id, endpoints, leaving: false };
+    map.shards = (0..).zip(shards.iter().cloned()).map(shard).collect();
+    (map.ranges, map.range_move) = (Vec::new(), None);
+    let mut map = ClusterMap { epoch: leap, ..map::complete(map) };
+    map.ranges.iter_mut().for_each(|range| range.epoch = leap);
+    map.groups.iter_mut().for_each(|group| group.epoch = leap);
+    map
+}

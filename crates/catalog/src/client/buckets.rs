@@ -1,0 +1,277 @@
+//! Making, deleting and finding buckets.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use keelhaul_model::object::{BucketInfo, BucketPage, List};
+use parking_lot::RwLock;
+
+use super::list;
+use super::retry::Retry;
+use super::router::{Bounds, Place, Router};
+use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
+use crate::format::keys::{self, Position, Space};
+use crate::format::records::{Bucket, CREATE_BUCKET, DELETE_BUCKET};
+use crate::format::replies::Reply;
+use crate::{Error, Result, WriteKey, format};
+
+const MAX_CACHED: usize = 16_384;
+const PAGE_BUCKETS: usize = 1000;
+
+/// Bucket names are per tenant.
+#[derive(Clone, Copy, Debug)]
+pub struct BucketName<'a> {
+    /// Whose bucket it is.
+    pub tenant: &'a str,
+    /// What they call it.
+    pub name: &'a str,
+}
+
+impl BucketName<'_> {
+    /// What stands for it in keys.
+    pub(crate) fn tuple(self) -> Bytes {
+        keys::tuple(&[self.tenant.as_bytes(), self.name.as_bytes()]).into()
+    }
+}
+
+/// Bucket ids by their names' tuples. An entry may be stale, but never silently.
+#[derive(Default)]
+pub(super) struct Cache(RwLock<HashMap<Bytes, u64>>);
+
+/// A bucket that existed when this process last looked.
+#[derive(Debug)]
+pub(super) struct Known {
+    name: Bytes,
+    pub(super) id: u64,
+}
+
+/// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
+///
+/// A bucket is a record in the root shard that gives a name an id, which no other name will have.
+///
+/// A delete must stop writes on every shard, with no command that spans them. So it marks the
+/// root's record, puts a *closure* in every range, looks for objects, and only then removes or
+/// unmarks the record. Any writer that meets a closure finishes that work, so a crash at any step
+/// strands nobody. A deleted bucket's closures stay, which is how a stale cache is noticed.
+///
+/// A bucket that is made again gets its old id, and with that its receipts and its versions. So a
+/// write that is resent after the delete is still known (P3.e). But it has the next *generation*,
+/// which each range copies when its closure is lifted. Multipart uploads and checkpoints name their
+/// generation, so those of the deleted bucket are of no use in the new one.
+#[derive(Clone, Copy)]
+pub struct Buckets<'a> {
+    pub(super) router: &'a Router,
+    pub(super) cache: &'a Cache,
+}
+
+impl Buckets<'_> {
+    /// Makes a bucket, or replays the result that `key` had.
+    pub async fn create(self, bucket: BucketName<'_>, key: WriteKey) -> Result<BucketInfo> {
+        let name = bucket.tuple();
+        let create = Action::CreateBucket(BucketRequest { name: name.clone(), key });
+        let receipt =
+            match self.router.execute(Place::Root, create, &mut self.router.retry()).await? {
+                Reply::Decided(receipt) => receipt,
+                other => return Err(other.unexpected()),
+            };
+        self.cache.0.write().remove(&name);
+        let created_ms = receipt.answer(CREATE_BUCKET)?.modified_ms;
+        if let Ok(Some(record)) = self.record(&name, &mut self.router.retry()).await {
+            self.reopen_everywhere(record).await;
+        }
+        Ok(BucketInfo { name: bucket.name.to_owned(), created_ms })
+    }
+
+    /// Removes an empty bucket, or replays the result that `key` had.
+    pub async fn delete(self, bucket: BucketName<'_>, key: WriteKey) -> Result<()> {
+        let (name, retry) = (bucket.tuple(), &mut self.router.retry());
+        let request = BucketRequest { name: name.clone(), key };
+        let mut begin = BeginBucketDelete { request, examined: None, was_empty: false };
+        loop {
+            let action = Action::BeginBucketDelete(begin.clone());
+            let step = match self.router.execute(Place::Root, action, retry).await? {
+                Reply::Decided(receipt) => {
+                    self.cache.0.write().remove(&name);
+                    return receipt.answer(DELETE_BUCKET).map(drop);
+                }
+                Reply::Bucket(marked) if marked.deleter.is_some() => {
+                    retry.in_doubt = true;
+                    self.finish_delete(&name, marked).await
+                }
+                Reply::Bucket(Bucket { id, .. }) => {
+                    let is_empty = self.is_empty(id).await;
+                    is_empty.map(|empty| (begin.examined, begin.was_empty) = (Some(id), empty))
+                }
+                other => Err(other.unexpected()),
+            };
+            step.map_err(|error| retry.failure(error))?;
+        }
+    }
+
+    /// A page of the tenant's buckets, in order of name.
+    pub async fn list(self, tenant: &str, start_after: &str) -> Result<BucketPage> {
+        let prefix = keys::tuple(&[tenant.as_bytes()]);
+        let from = keys::just_after(&BucketName { tenant, name: start_after }.tuple());
+        let (until, limit) = (keys::successor(&prefix), PAGE_BUCKETS + 1);
+        let bounds = Bounds { space: Space::Bucket, from: &from, until: until.as_deref(), limit };
+        let rows = self.router.first_rows(bounds).await?;
+        let info = |(position, record): &(Bytes, Bytes)| {
+            let name = keys::unescape(&position[prefix.len()..]);
+            let name = name.ok_or_else(|| Error::Corrupt("a bucket's name".into()))?;
+            Ok(BucketInfo { name, created_ms: format::decode::<Bucket>(record)?.created_ms })
+        };
+        let buckets = rows.iter().take(PAGE_BUCKETS).map(info).collect::<Result<_>>()?;
+        Ok(BucketPage { buckets, more: rows.len() > PAGE_BUCKETS })
+    }
+
+    /// The tenant and the name of each bucket whose id is `wanted`. It reads every bucket's record.
+    pub async fn names(
+        self,
+        wanted: impl Fn(u64) -> bool,
+    ) -> Result<HashMap<u64, (String, String)>> {
+        let parse = |position: &[u8]| {
+            let tenant = keys::unescape(position)?;
+            let name = keys::unescape(&position[keys::tuple(&[tenant.as_bytes()]).len()..])?;
+            Some((tenant, name))
+        };
+        let (mut names, mut next) = (HashMap::new(), Some(Vec::new()));
+        while let Some(from) = next {
+            let bounds =
+                Bounds { space: Space::Bucket, from: &from, until: None, limit: PAGE_BUCKETS };
+            let scan = self.router.scan(bounds, None, &mut self.router.retry()).await?;
+            for (position, record) in scan.rows {
+                let id = format::decode::<Bucket>(&record)?.id;
+                names.extend(parse(&position).filter(|_| wanted(id)).map(|name| (id, name)));
+            }
+            next = scan.next;
+        }
+        Ok(names)
+    }
+
+    pub(super) async fn resolve(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
+        let name = bucket.tuple();
+        if let Some(&id) = self.cache.0.read().get(&name) {
+            return Ok(Known { name, id });
+        }
+        let id = self.record(&name, retry).await?.ok_or(Error::BucketNotFound)?.id;
+        let mut cache = self.cache.0.write();
+        if cache.len() >= MAX_CACHED {
+            cache.clear();
+        }
+        cache.insert(name.clone(), id);
+        Ok(Known { name, id })
+    }
+
+    /// The bucket, and the position of an object's name in it.
+    pub(super) async fn locate(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        retry: &mut Retry,
+    ) -> Result<(Known, Position)> {
+        let known = self.resolve(bucket, retry).await?;
+        let position = self.router.position(known.id, name, retry).await?;
+        Ok((known, position))
+    }
+
+    /// Runs a command on the records at `position`, until it does not find their bucket closed.
+    pub(super) async fn execute_when_open(
+        self,
+        bucket: &Known,
+        position: &Position,
+        action: impl Fn() -> Action,
+        retry: &mut Retry,
+    ) -> Result<Reply> {
+        loop {
+            match self.router.execute(Place::At(position.as_bytes()), action(), retry).await? {
+                Reply::Closed(()) => Box::pin(self.settle(bucket, position, retry)).await?,
+                reply => return Ok(reply),
+            }
+        }
+    }
+
+    /// For a writer that met a closure at `position`: succeeds if it is worth trying again.
+    pub(super) async fn settle(
+        self,
+        known: &Known,
+        position: &Position,
+        retry: &Retry,
+    ) -> Result<()> {
+        let record = self.current_record(known, &mut Retry::until(retry.deadline)).await;
+        let record = record.map_err(|error| retry.failure(error))?;
+        let helped = match record.deleter {
+            Some(_) => self.finish_delete(&known.name, record).await,
+            None => self.in_range(position.as_bytes(), Action::ReopenBucket(record)).await,
+        };
+        // Doubts about this work are not doubts about the caller's write.
+        helped.map_err(|error| {
+            retry.failure(Error::Unavailable(format!("the bucket is being deleted: {error}")))
+        })
+    }
+
+    /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
+    pub(super) async fn current_record(self, known: &Known, retry: &mut Retry) -> Result<Bucket> {
+        self.record(&known.name, retry).await?.ok_or_else(|| {
+            self.cache.0.write().remove(&known.name);
+            Error::BucketNotFound
+        })
+    }
+
+    async fn record(self, name: &[u8], retry: &mut Retry) -> Result<Option<Bucket>> {
+        self.router.maps.root.shard.get(Space::Bucket.key(name), retry).await
+    }
+
+    /// Decides the delete that marked `marked`. Any number of processes may do so at once.
+    async fn finish_delete(self, name: &Bytes, marked: Bucket) -> Result<()> {
+        self.close_everywhere(marked).await?;
+        let was_empty = self.is_empty(marked.id).await?;
+        let decide = DecideBucketDelete { name: name.clone(), marked, was_empty };
+        let (decide, retry) = (Action::DecideBucketDelete(decide), &mut self.router.retry());
+        if let Reply::Bucket(record) = self.router.execute(Place::Root, decide, retry).await? {
+            self.reopen_everywhere(record).await;
+        }
+        Ok(())
+    }
+
+    async fn close_everywhere(self, marked: Bucket) -> Result<()> {
+        let mut closed = Vec::new();
+        // Closing may reveal a newer map, with other ranges.
+        loop {
+            let starts = self.range_starts().await?;
+            if starts == closed {
+                return Ok(());
+            }
+            let close = |start| self.in_range(start, Action::CloseBucket(marked));
+            try_join_all(starts.iter().map(|start| close(&start[..]))).await?;
+            closed = starts;
+        }
+    }
+
+    /// A closure that this misses is lifted by the first writer to meet it.
+    async fn reopen_everywhere(self, record: Bucket) {
+        if record.closings > 0
+            && record.deleter.is_none()
+            && let Ok(starts) = self.range_starts().await
+        {
+            join_all(starts.iter().map(|it| self.in_range(it, Action::ReopenBucket(record)))).await;
+        }
+    }
+
+    async fn range_starts(self) -> Result<Vec<Bytes>> {
+        let routes = self.router.maps.routes(&mut self.router.retry()).await?;
+        Ok(routes.ranges.iter().map(|range| range.start.clone()).collect())
+    }
+
+    async fn in_range(self, position: &[u8], action: Action) -> Result<()> {
+        let retry = &mut self.router.retry();
+        self.router.execute(Place::At(position), action, retry).await?.is_done().map(drop)
+    }
+
+    async fn is_empty(self, bucket_id: u64) -> Result<bool> {
+        let first = List { limit: 1, ..List::default() };
+        let (aged, _) =
+            list::page(self.router, bucket_id, &first, &mut self.router.retry()).await?;
+        Ok(aged.page.entries.is_empty())
+    }
+}

@@ -1,0 +1,182 @@
+//! Listing: a merge of one ordered scan for each stripe.
+//!
+//! A page holds every write that succeeded before it was asked for, but it is no snapshot.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
+use keelhaul_model::object::list_page::Entry;
+use keelhaul_model::object::{List, ListPage, ObjectInfo};
+
+use super::retry::Retry;
+use super::router::{Bounds, Router};
+use crate::format::keys::{self, Space};
+use crate::format::records::Record;
+use crate::{Error, Result, format};
+
+/// A cursor is this byte, then the least name that the next page may hold.
+const CURSOR_FORMAT: u8 = 1;
+/// Each large directory costs a round of reads. After this many, a page ends early.
+const MAX_ROUNDS: usize = 128;
+
+/// A page of a list, and how old its objects are.
+#[derive(Clone, Debug, Default)]
+pub struct AgedPage {
+    /// The page.
+    pub page: ListPage,
+    /// For each entry, a time that has surely passed since its commit, whatever any wall clock
+    /// says. It is zero for a directory.
+    pub ages: Vec<Duration>,
+}
+
+/// Also says whether the bucket was closed anywhere.
+pub(super) async fn page(
+    router: &Router,
+    bucket_id: u64,
+    request: &List,
+    retry: &mut Retry,
+) -> Result<(AgedPage, bool)> {
+    let limit = match request.limit {
+        0 => MAX_LIST_ENTRIES,
+        limit => limit.min(MAX_LIST_ENTRIES),
+    } as usize;
+    let mut from = first_name(request)?;
+    let count = router.maps.routes(retry).await?.stripes as usize;
+    let stripe = |number| Stripe::new(number as u8, bucket_id, &request.prefix, &from);
+    let mut stripes: Vec<_> = (0..count).map(stripe).collect();
+    let AgedPage { mut page, mut ages } = AgedPage::default();
+    let mut rounds = 0;
+    let more = loop {
+        if stripes.iter().any(Stripe::is_starved) {
+            if page.entries.len() == limit || rounds >= MAX_ROUNDS && !page.entries.is_empty() {
+                break true;
+            }
+            rounds += 1;
+            // A stripe's share of what is missing, two standard deviations more, and one to
+            // show what follows: one round is nearly always enough.
+            let share = (limit - page.entries.len()).div_ceil(count);
+            let wanted = share + 2 * share.isqrt() + 1;
+            let starved = stripes.iter_mut().filter(|stripe| stripe.is_starved());
+            try_join_all(starved.map(|stripe| stripe.refill(router, wanted))).await?;
+            continue;
+        }
+        let heads = stripes.iter_mut().filter(|stripe| !stripe.buffer.is_empty());
+        let least = heads.min_by(|a, b| a.buffer[0].0.name.cmp(&b.buffer[0].0.name));
+        let Some((mut entry, mut age)) = least.and_then(|s| s.buffer.pop_front()) else {
+            break false;
+        };
+        if page.entries.len() == limit {
+            break true;
+        }
+        if let Some(directory) = directory_of(&entry.name, request) {
+            from = past(directory);
+            stripes.iter_mut().for_each(|stripe| stripe.skip_to(&from));
+            (entry, age) = (Entry { name: directory.to_owned(), object: None }, Duration::ZERO);
+        } else {
+            from = keys::just_after(entry.name.as_bytes());
+        }
+        page.entries.push(entry);
+        ages.push(age);
+    };
+    if more {
+        page.next = [&[CURSOR_FORMAT], &from[..]].concat();
+    }
+    Ok((AgedPage { page, ages }, stripes.iter().any(|stripe| stripe.closed)))
+}
+
+/// The least name that the page may hold.
+pub(crate) fn first_name(request: &List) -> Result<Vec<u8>> {
+    let from = match &request.cursor[..] {
+        [] if request.start_after.is_empty() => Vec::new(),
+        // A directory sorts before what it holds, so one that holds `start_after` is not after it.
+        [] => match directory_of(&request.start_after, request) {
+            Some(directory) => past(directory),
+            None => keys::just_after(request.start_after.as_bytes()),
+        },
+        [CURSOR_FORMAT, from @ ..] if from.len() <= MAX_NAME_BYTES + 1 => from.to_vec(),
+        _ => return Err(Error::Invalid("that is not a list cursor".into())),
+    };
+    Ok(from.max(request.prefix.clone().into_bytes()))
+}
+
+/// The entry that `name` is rolled up into, if any.
+fn directory_of<'a>(name: &'a str, request: &List) -> Option<&'a str> {
+    let rest = name.strip_prefix(&request.prefix).filter(|_| !request.delimiter.is_empty())?;
+    Some(&name[..request.prefix.len() + rest.find(&request.delimiter)? + request.delimiter.len()])
+}
+
+/// A lower bound for the names after everything in `directory`.
+fn past(directory: &str) -> Vec<u8> {
+    // No byte of UTF-8 is this high.
+    [directory.as_bytes(), &[u8::MAX]].concat()
+}
+
+/// One stripe's part of a list.
+struct Stripe {
+    number: u8,
+    bucket_id: u64,
+    /// Objects, and their ages.
+    buffer: VecDeque<(Entry, Duration)>,
+    /// The position to read from next, unless all has been read.
+    next: Option<Vec<u8>>,
+    until: Option<Vec<u8>>,
+    /// Shrinks when what was read gets skipped, so large directories are barely entered.
+    appetite: usize,
+    closed: bool,
+}
+
+impl Stripe {
+    fn new(number: u8, bucket_id: u64, prefix: &str, from: &[u8]) -> Self {
+        Self {
+            number,
+            bucket_id,
+            buffer: VecDeque::new(),
+            next: Some(keys::name_prefix(number, bucket_id, from)),
+            until: keys::successor(&keys::name_prefix(number, bucket_id, prefix.as_bytes())),
+            appetite: MAX_LIST_ENTRIES as usize,
+            closed: false,
+        }
+    }
+
+    /// Whether the merge must wait for this stripe.
+    fn is_starved(&self) -> bool {
+        self.buffer.is_empty() && self.next.is_some()
+    }
+
+    async fn refill(&mut self, router: &Router, wanted: usize) -> Result<()> {
+        let Some(mut from) = self.next.take() else { return Ok(()) };
+        let mut until = self.until.clone();
+        // A read of nothing still has to notice a deleted bucket.
+        if until.as_ref().is_some_and(|until| from >= *until) {
+            from = keys::name_prefix(self.number, self.bucket_id, &[u8::MAX]);
+            until = Some(keys::just_after(&from));
+        }
+        let limit = wanted.min(self.appetite);
+        self.appetite = 2 * limit;
+        let bounds = Bounds { space: Space::Object, from: &from, until: until.as_deref(), limit };
+        let scan = router.scan(bounds, Some(self.bucket_id), &mut router.retry()).await?;
+        for (position, record) in &scan.rows {
+            let Record { info, stamp_ms, .. } = format::decode(record)?;
+            let object = Some(ObjectInfo { metadata: None, ..info });
+            let entry = Entry { name: keys::owner_at(position)?.name, object };
+            self.buffer.push_back((entry, scan.age(stamp_ms)));
+        }
+        self.next = scan.next;
+        self.closed |= scan.closed;
+        Ok(())
+    }
+
+    fn skip_to(&mut self, name: &[u8]) {
+        let skipped = self.buffer.partition_point(|(entry, _)| entry.name.as_bytes() < name);
+        self.buffer.drain(..skipped);
+        if let Some(next) = self.next.as_mut().filter(|_| self.buffer.is_empty()) {
+            let position = keys::name_prefix(self.number, self.bucket_id, name);
+            if *next < position {
+                *next = position;
+                self.appetite = (self.appetite / 8).max(2);
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Making and changing the cluster map, by compare-and-swap.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
+use prost::Message;
+
+use super::delta::Delta;
+use super::{Maps, delta_key};
+use crate::client::routes::Range;
+use crate::format::commands::{Entry, Swap};
+use crate::format::guard::Guard;
+use crate::format::keys::{DRAFT_MAP, MAP, MAP_EPOCH, RESTORING};
+use crate::format::records::Counter;
+use crate::{Error, Result, format};
+
+const DEFAULT_STRIPES: u32 = 16;
+
+/// The first map is stored as a draft, then each of its ranges gets a guard, and then it is
+/// published. Whoever finds a draft finishes that one.
+pub(crate) async fn create(maps: &Maps, map: ClusterMap) -> Result<Arc<ClusterMap>> {
+    let proposal = complete(map);
+    maps.plan(&proposal)?;
+    let (root, retry) = (&maps.root.shard, &mut maps.retry());
+    loop {
+        let obstacles = [MAP_EPOCH, RESTORING, DRAFT_MAP];
+        let swap = match root.values(obstacles.clone(), retry).await? {
+            [Some(_), _, _] => return maps.refresh().await,
+            [_, Some(_), _] => {
+                let unfinished = Error::Unavailable("a restore has not been finished".into());
+                return Err(retry.failure(unfinished));
+            }
+            [_, _, None] => Swap {
+                checks: obstacles.map(Entry::absent).into(),
+                writes: vec![Entry::new(DRAFT_MAP, Some(&proposal))],
+                ..Swap::default()
+            },
+            [_, _, Some(draft)] => {
+                let draft = format::decode(&draft)?;
+                let routes = maps.plan(&draft)?;
+                try_join_all(routes.ranges.iter().map(|range| create_guard(maps, range))).await?;
+                let writes =
+                    entries(&draft).into_iter().chain([Entry::absent(DRAFT_MAP)]).collect();
+                Swap { checks: vec![Entry::absent(MAP_EPOCH)], writes, ..Swap::default() }
+            }
+        };
+        root.swap(swap, retry).await?;
+    }
+}
+
+async fn create_guard(maps: &Maps, range: &Range) -> Result<()> {
+    let guard = Guard { epoch: range.epoch, ..Guard::default() };
+    let checks = vec![Entry::absent(range.guard_key.clone())];
+    let writes = vec![Entry::new(range.guard_key.clone(), Some(&guard))];
+    range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await.map(drop)
+}
+
+pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<ClusterMap>> {
+    let old_epoch = Counter { value: next.epoch };
+    next.epoch += 1;
+    maps.plan(&next)?;
+    let (root, retry) = (&maps.root.shard, &mut maps.retry());
+    loop {
+        let stored = root.get::<ClusterMap>(MAP, retry).await?;
+        if stored.as_ref() == Some(&next) {
+            break;
+        }
+        let Some(stored) = stored.filter(|stored| stored.epoch == old_epoch.value) else {
+            return Err(retry.failure(Error::Conflict));
+        };
+        if stored.stripes != next.stripes {
+            return Err(Error::Invalid("the number of stripes cannot change".into()));
+        }
+        let delta = Delta::between(&stored.encode_to_vec(), &next.encode_to_vec());
+        let mut writes = Vec::from(entries(&next));
+        writes.push(Entry::new(delta_key(next.epoch), Some(&delta)));
+        let checks = vec![Entry::new(MAP_EPOCH, Some(&old_epoch))];
+        if root.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
+            break;
+        }
+    }
+    let next = Arc::new(next);
+    maps.adopt(&next)?;
+    Ok(next)
+}
+
+/// The records that put `map` in force.
+pub(crate) fn entries(map: &ClusterMap) -> [Entry; 2] {
+    [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&Counter { value: map.epoch }))]
+}
+
+/// Gives each shard one range of whole stripes.
+pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
+    map.epoch = 1;
+    if map.shards.is_empty() {
+        map.shards.push(Shard::default());
+    }
+    let shards = map.shards.len() as u32;
+    if map.stripes == 0 {
+        map.stripes = DEFAULT_STRIPES.max(shards);
+    }
+    if map.ranges.is_empty() {
+        let range = |(index, shard): (u32, &Shard)| {
+            let stripe = (index.saturating_mul(map.stripes) / shards) as u8;
+            let start = if index == 0 { Vec::new() } else { vec![stripe] };
+            KeyRange { start, shard: shard.id, epoch: 1 }
+        };
+        map.ranges = (0..).zip(&map.shards).map(range).collect();
+    }
+    map
+}

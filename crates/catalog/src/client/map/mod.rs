@@ -1,0 +1,185 @@
+//! Keeps the cluster map in the root shard, and follows it.
+//!
+//! The map's epoch has a key of its own, so a poll that finds no change moves a few bytes. The
+//! latest changes are kept as deltas, so one that finds a change moves little more.
+
+pub(crate) mod delta;
+mod edit;
+
+use std::sync::{Arc, Once, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keelhaul_model::cluster::ClusterMap;
+use parking_lot::RwLock;
+use prost::Message;
+use tokio::sync::{Mutex, watch};
+use tokio::time::Instant;
+
+use self::delta::Delta;
+pub(crate) use self::edit::{complete, create, entries, update};
+use super::Options;
+use super::retry::Retry;
+use super::routes::{Range, Routes};
+use super::shard::Shard;
+use crate::engine::{Cluster, MemberStatus, Query};
+use crate::format::keys::{MAP, MAP_EPOCH, Space};
+use crate::format::records::Counter;
+use crate::{Error, Result, format};
+
+/// How many changes are kept. A node that is further behind reads the whole map.
+const DELTAS: u64 = 64;
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
+
+/// The latest map that this process has seen, and the shards that it names.
+pub(crate) struct Maps {
+    cluster: Arc<dyn Cluster>,
+    options: Options,
+    /// The root shard's own records. They can be reached before there is a map.
+    pub(crate) root: Arc<Range>,
+    routes: RwLock<Option<Arc<Routes>>>,
+    /// Its epoch is 0 until a map has been read.
+    latest: watch::Sender<Arc<ClusterMap>>,
+    /// Many callers notice a change at once; one of them fetches it.
+    fetching: Mutex<()>,
+    polling: Once,
+}
+
+impl Maps {
+    pub(crate) fn new(cluster: Arc<dyn Cluster>, options: Options) -> Self {
+        let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, 0));
+        let (routes, latest, fetching) = Default::default();
+        Self { cluster, options, root, routes, latest, fetching, polling: Once::new() }
+    }
+
+    /// Starts a call's time.
+    pub(crate) fn retry(&self) -> Retry {
+        Retry::until(Instant::now() + self.options.timeout)
+    }
+
+    pub(crate) async fn latest(self: &Arc<Self>) -> Arc<ClusterMap> {
+        self.watch().await.borrow().clone()
+    }
+
+    pub(crate) async fn watch(self: &Arc<Self>) -> watch::Receiver<Arc<ClusterMap>> {
+        self.polling.call_once(|| drop(tokio::spawn(poll(Arc::downgrade(self)))));
+        let mut maps = self.latest.subscribe();
+        // `self` holds the sender, so the wait cannot fail.
+        let _ = maps.wait_for(|map| map.epoch > 0).await;
+        maps
+    }
+
+    pub(crate) async fn refresh(&self) -> Result<Arc<ClusterMap>> {
+        self.load(&mut self.retry()).await?;
+        Ok(self.latest.borrow().clone())
+    }
+
+    pub(crate) async fn exists(&self) -> Result<bool> {
+        Ok(self.root.shard.get::<Counter>(MAP_EPOCH, &mut self.retry()).await?.is_some())
+    }
+
+    pub(crate) async fn probe_members(self: &Arc<Self>) -> Vec<(u32, MemberStatus)> {
+        let map = self.latest().await;
+        let probes = map.shards.iter().map(|shard| async move {
+            let members = self.cluster.shard(shard).members().await;
+            members.into_iter().map(move |member| (shard.id, member))
+        });
+        join_all(probes).await.into_iter().flatten().collect()
+    }
+
+    /// The routes of the latest map, which is read if there is none yet.
+    pub(crate) async fn routes(&self, retry: &mut Retry) -> Result<Arc<Routes>> {
+        loop {
+            if let Some(routes) = self.routes.read().clone() {
+                return Ok(routes);
+            }
+            Box::pin(self.load(retry)).await?;
+        }
+    }
+
+    /// Checks `map`, and works out its routes.
+    pub(crate) fn plan(&self, map: &ClusterMap) -> Result<Routes> {
+        let shard = |index, listed| match index {
+            0 => self.root.shard.clone(),
+            _ => Shard(self.cluster.shard(listed)),
+        };
+        let shards = map.shards.iter().enumerate().map(|(index, it)| (it.id, shard(index, it)));
+        Routes::new(map, shards.collect())
+    }
+
+    /// Makes sure that the latest map is no older than the one in force now.
+    pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
+        let epoch = self.read::<Counter>(MAP_EPOCH, retry).await?.value;
+        let _fetching = self.fetching.lock().await;
+        let known = self.latest.borrow().clone();
+        if known.epoch < epoch {
+            let map = match self.catch_up(&known, epoch, retry.deadline).await {
+                Some(map) => map,
+                None => self.read(MAP, retry).await?,
+            };
+            self.adopt(&Arc::new(map))?;
+        }
+        Ok(())
+    }
+
+    /// The map of `epoch`, if the deltas lead to it from `known`.
+    async fn catch_up(&self, known: &ClusterMap, epoch: u64, until: Instant) -> Option<ClusterMap> {
+        if known.epoch == 0 || epoch - known.epoch > DELTAS {
+            return None;
+        }
+        let query = Query::keys((known.epoch + 1..=epoch).map(delta_key));
+        let deltas = self.root.shard.0.read(query, until).await.ok()?.values;
+        let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
+            format::decode::<Delta>(&delta?).ok()?.apply(&map)
+        })?;
+        ClusterMap::decode(&*map).ok().filter(|map| map.epoch == epoch)
+    }
+
+    fn adopt(&self, map: &Arc<ClusterMap>) -> Result<()> {
+        let routes = self.plan(map)?;
+        self.latest.send_if_modified(|latest| {
+            let newer = map.epoch > latest.epoch;
+            if newer {
+                map.shards.iter().take(1).for_each(|root| self.cluster.follow_root(root));
+                *self.routes.write() = Some(Arc::new(routes));
+                *latest = map.clone();
+            }
+            newer
+        });
+        Ok(())
+    }
+
+    async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {
+        let record = self.root.shard.get(key, retry).await?;
+        record
+            .ok_or_else(|| retry.failure(Error::Unavailable("there is no cluster map yet".into())))
+    }
+}
+
+/// The change that led to `epoch`. The keys are used in rotation.
+fn delta_key(epoch: u64) -> Bytes {
+    Space::MapDelta.key(&(epoch % DELTAS).to_be_bytes())
+}
+
+async fn poll(maps: Weak<Maps>) {
+    let mut next_complaint = Instant::now() + COMPLAINT_PERIOD / 10;
+    while let Some(maps) = maps.upgrade() {
+        let result = maps.refresh().await;
+        let has_map = maps.routes.read().is_some();
+        match result {
+            Err(error @ Error::Corrupt(_)) => tracing::error!(%error, "cannot use the cluster map"),
+            // A node does not even listen until it has a map, so nothing else would say why.
+            Err(error) if !has_map && Instant::now() > next_complaint => {
+                tracing::warn!(%error, "waiting for the cluster map");
+                next_complaint = Instant::now() + COMPLAINT_PERIOD;
+            }
+            Err(error) => tracing::debug!(%error, "cannot read the cluster map"),
+            Ok(_) => {}
+        }
+        // A node that has no map can do nothing at all, so it asks more often.
+        let pause = maps.options.map_poll / if has_map { 1 } else { 10 };
+        drop(maps);
+        tokio::time::sleep(pause).await;
+    }
+}

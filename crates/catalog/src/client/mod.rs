@@ -1,0 +1,194 @@
+//! The catalog as other nodes use it.
+//!
+//! [`Catalog`] hands out a small handle for each kind of work. They all reach the shards through
+//! the [`Router`], which follows the cluster map and retries.
+
+pub(crate) mod backup;
+pub(crate) mod buckets;
+pub(crate) mod collect;
+pub(crate) mod leadership;
+pub(crate) mod list;
+pub(crate) mod map;
+pub(crate) mod moves;
+pub(crate) mod multipart;
+pub(crate) mod objects;
+pub(crate) mod purge;
+pub(crate) mod request;
+mod retry;
+mod router;
+mod routes;
+pub(crate) mod scanner;
+mod shard;
+pub(crate) mod write;
+
+use std::io::{Read, Seek, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_model::cluster::ClusterMap;
+use tokio::sync::watch;
+
+use self::collect::Collector;
+use self::moves::Moves;
+use self::multipart::Multiparts;
+use self::objects::Objects;
+use self::router::Router;
+use self::scanner::Scanner;
+use crate::engine::{self, MemberStatus};
+use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
+
+/// A process's handle on the catalog. Clones share connections and caches.
+#[derive(Clone)]
+pub struct Catalog(Arc<Shared>);
+
+struct Shared {
+    timings: Arc<engine::Timings>,
+    router: Router,
+    buckets: buckets::Cache,
+}
+
+/// How a [`Catalog`] behaves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a call goes on retrying before it gives up.
+    pub timeout: Duration,
+    /// How often the cluster map is checked for changes.
+    pub map_poll: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(8), map_poll: Duration::from_secs(1) }
+    }
+}
+
+impl Catalog {
+    /// The catalog of a cluster whose root shard has these members (`host:port`).
+    ///
+    /// It connects when first used. Must be called inside a tokio runtime.
+    pub fn etcd(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
+        Self::new(Arc::new(engine::Etcd::new(root_endpoints, tls)), Options::default())
+    }
+
+    /// A catalog in one local file, which is made if it is missing.
+    pub fn embedded(file: &Path) -> Result<Self> {
+        Ok(Self::new(Arc::new(engine::Embedded::open(file)?), Options::default()))
+    }
+
+    /// A catalog on any engine.
+    pub fn new(cluster: Arc<dyn engine::Cluster>, options: Options) -> Self {
+        let timings = Arc::<engine::Timings>::default();
+        let router = Router::new(Arc::new(engine::Timed(cluster, timings.clone())), options);
+        Self(Arc::new(Shared { timings, router, buckets: buckets::Cache::default() }))
+    }
+
+    /// Exports how long the shards take, and how often they do not answer.
+    pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
+        self.0.timings.register(registry);
+    }
+
+    /// For making, deleting and listing buckets.
+    pub fn buckets(&self) -> Buckets<'_> {
+        Buckets { router: &self.0.router, cache: &self.0.buckets }
+    }
+
+    /// For reading, writing, deleting and listing objects.
+    pub fn objects(&self) -> Objects<'_> {
+        Objects(self)
+    }
+
+    /// For uploads in parts.
+    pub fn multiparts(&self) -> Multiparts<'_> {
+        Multiparts(self)
+    }
+
+    /// For going through all the records of one kind.
+    pub fn scanner(&self) -> Scanner<'_> {
+        Scanner(&self.0.router)
+    }
+
+    /// For ending abandoned uploads, and proving that chunks may be deleted.
+    pub fn collector(&self) -> Collector<'_> {
+        Collector(&self.0.router)
+    }
+
+    /// For moving key ranges between shards.
+    pub fn moves(&self) -> Moves<'_> {
+        Moves(&self.0.router)
+    }
+
+    /// Makes one pass over the receipts, tombstones and fences, and removes those that are due.
+    pub async fn purge(&self, retention: Retention) -> Result<Purged> {
+        purge::purge(&self.0.router, retention).await
+    }
+
+    /// Waits until this process holds `office`, and then keeps renewing it.
+    pub async fn lead(&self, office: &str, holder: &str, term: Duration) -> Leadership {
+        Leadership::win(self.0.router.maps.root.shard.clone(), office, holder, term).await
+    }
+
+    /// Writes a backup, and says how many objects it holds.
+    pub async fn back_up(&self, out: impl Write) -> Result<u64, BackupError> {
+        backup::back_up(&self.0.router, out).await
+    }
+
+    /// Fills empty shards, which have these members, and says how many objects it restored.
+    ///
+    /// There is no map until the last step, and no keeper can make one meanwhile. So a restore that
+    /// is cut short serves nobody, and can be run again.
+    pub async fn restore(
+        &self,
+        backup: impl Read + Seek,
+        cluster_id: &str,
+        shards: &[Vec<String>],
+    ) -> Result<u64, BackupError> {
+        backup::restore(&self.0.router.maps, backup, cluster_id, shards).await
+    }
+
+    /// The latest cluster map that this process has seen. Waits until there is one.
+    pub async fn map(&self) -> Arc<ClusterMap> {
+        self.0.router.maps.latest().await
+    }
+
+    /// Follows the map, at most [`map_poll`](Options::map_poll) behind while the root shard can be
+    /// reached. Waits until there is one.
+    pub async fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.0.router.maps.watch().await
+    }
+
+    /// The map as of now. Watchers have it too by the time this returns.
+    pub async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
+        self.0.router.maps.refresh().await
+    }
+
+    /// Whether the root shard holds a map just now.
+    pub async fn has_map(&self) -> Result<bool> {
+        self.0.router.maps.exists().await
+    }
+
+    /// Makes `map` the cluster's first, unless it has one, and returns the map in force.
+    ///
+    /// Missing stripes, shards and ranges are filled in. After a crash, the next call finishes
+    /// the work, with the map that the first one was given.
+    pub async fn create_map(&self, map: ClusterMap) -> Result<Arc<ClusterMap>> {
+        map::create(&self.0.router.maps, map).await
+    }
+
+    /// Replaces the map that `next` was cloned from, and so still has the epoch of. Fails with
+    /// [`Error::Conflict`](crate::Error::Conflict) if that is no longer the map in force.
+    pub async fn update_map(&self, next: ClusterMap) -> Result<Arc<ClusterMap>> {
+        map::update(&self.0.router.maps, next).await
+    }
+
+    /// How each member of each shard is, by shard id.
+    pub async fn probe_members(&self) -> Vec<(u32, MemberStatus)> {
+        self.0.router.maps.probe_members().await
+    }
+}
+
+impl std::fmt::Debug for Catalog {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Catalog").finish_non_exhaustive()
+    }
+}

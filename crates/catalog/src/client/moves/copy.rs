@@ -1,0 +1,151 @@
+//! Which keys a move takes, and how they get from one shard to the other.
+
+use bytes::Bytes;
+
+use super::Mover;
+use crate::engine::{Answer, Query, Span};
+use crate::format::commands::{Changes, Entry, KeySpan, Swap};
+use crate::format::guard::Guard;
+use crate::format::keys::{self, MoveKeys, Space};
+use crate::format::records::{Arrival, Counter};
+use crate::{Error, Result, format};
+
+/// The most log entries or closures in one delivery. The shard bounds their bytes.
+const PAGE_ROWS: usize = 4096;
+/// Small files share a delivery, until they come to this much.
+const DELIVERY_BYTES: usize = 1 << 20;
+
+/// The positions that move: the end of one range, or all of it.
+pub(super) struct MovingKeys {
+    /// The start of the range that they leave.
+    pub(super) range: Vec<u8>,
+    pub(super) start: Vec<u8>,
+    pub(super) end: Option<Vec<u8>>,
+}
+
+impl MovingKeys {
+    pub(super) fn is_whole(&self) -> bool {
+        self.start == self.range
+    }
+
+    /// The keys of their records, in order.
+    pub(super) fn records(&self) -> Vec<KeySpan> {
+        let span = |space: Space| KeySpan {
+            start: space.key(&self.start),
+            end: self.end.as_ref().map_or(space.end(), |end| space.key(end)),
+        };
+        Space::BY_POSITION.map(span).into()
+    }
+
+    /// The keys of their range's closures. They come after all those of the records.
+    pub(super) fn closures(&self) -> KeySpan {
+        let start = keys::closures(&self.range);
+        let end = keys::successor(&start).unwrap_or_default();
+        KeySpan { start: start.into(), end: end.into() }
+    }
+
+    /// A closure is keyed by its range, so the new range gets copies under its own start.
+    fn on_arrival(&self, entry: Entry) -> Entry {
+        if entry.key.first() != Some(&(Space::Closure as u8)) {
+            return entry;
+        }
+        let bucket = entry.key.get(keys::closures(&self.range).len()..).unwrap_or_default();
+        Entry { key: [&keys::closures(&self.start), bucket].concat().into(), ..entry }
+    }
+}
+
+impl Mover<'_> {
+    /// Makes the next delivery of the copy: files of records, and after those the closures.
+    pub(super) async fn copy(&self, arrival: Option<Arrival>) -> Result<()> {
+        let (mut swap, from) = match &arrival {
+            None => (self.claim_destination().await?, Bytes::new()),
+            Some(arrival) => (Swap::default(), arrival.next.clone()),
+        };
+        let mut next = self.add_files(&mut swap, &from).await?;
+        if next.is_none() {
+            let KeySpan { start, end } = self.moving.closures();
+            let Answer { rows, more, .. } = self.read_source(start.max(from), end).await?;
+            next = rows.last().filter(|_| more).map(|(last, _)| keys::just_after(last).into());
+            let rows = rows.into_iter().map(|(key, value)| Entry { key, value: Some(value) });
+            swap.writes.extend(rows.map(|row| self.moving.on_arrival(row)));
+        }
+        let (copied, next) = (next.is_none(), next.unwrap_or_default());
+        self.deliver(arrival.as_ref(), &Arrival { copied, next, ..Arrival::default() }, swap).await
+    }
+
+    /// Exports records from the key `from` on. Gives the key to go on from, unless that was all.
+    async fn add_files(&self, swap: &mut Swap, from: &Bytes) -> Result<Option<Bytes>> {
+        for span in self.moving.records().into_iter().filter(|span| span.end > from) {
+            let span = KeySpan { start: span.start.max(from.clone()), ..span };
+            if swap.files.iter().map(Bytes::len).sum::<usize>() >= DELIVERY_BYTES {
+                return Ok(Some(span.start));
+            }
+            let export = self.source.shard.export(span, &mut self.maps.retry()).await?;
+            swap.files.extend(Some(export.file).filter(|file| !file.is_empty()));
+            if export.next.is_some() {
+                return Ok(export.next);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Applies the source's log on the destination, at least as far as it goes now.
+    pub(super) async fn deliver_log(&self, mut arrival: Arrival) -> Result<Arrival> {
+        let retry = &mut self.maps.retry();
+        let length = self.source.shard.get::<Counter>(self.keys.log_length(), retry).await?;
+        while arrival.delivered < length.unwrap_or_default().value {
+            let start = self.keys.log_entry(arrival.delivered);
+            let rows = self.read_source(start, self.keys.log().end).await?.rows;
+            if rows.is_empty() {
+                // The log is removed once the move is over.
+                return Err(Error::Conflict);
+            }
+            let mut writes = Vec::new();
+            for (_, entry) in &rows {
+                let changes = format::decode::<Changes>(entry)?.writes.into_iter();
+                writes.extend(changes.map(|change| self.moving.on_arrival(change)));
+            }
+            let next =
+                Arrival { delivered: arrival.delivered + rows.len() as u64, ..arrival.clone() };
+            self.deliver(Some(&arrival), &next, Swap { writes, ..Swap::default() }).await?;
+            arrival = next;
+        }
+        Ok(arrival)
+    }
+
+    async fn read_source(&self, start: Bytes, end: Bytes) -> Result<Answer> {
+        let query = Query { keys: Vec::new(), span: Some(Span { start, end, limit: PAGE_ROWS }) };
+        self.source.shard.read(query, &mut self.maps.retry()).await
+    }
+
+    /// What a move's first delivery adds, to make the destination its own.
+    ///
+    /// Rows from a move that was called off would bring deleted objects back. So a shard that has
+    /// any is refused, and the first delivery of such a move is refused once a later one has begun.
+    async fn claim_destination(&self) -> Result<Swap> {
+        let (shard, retry) = (&self.destination, &mut self.maps.retry());
+        // Were the shards one database under two names, the sweep would delete the only copy.
+        let guard = shard.get::<Guard>(self.source.guard_key.clone(), retry).await?;
+        if guard.and_then(|guard| guard.departure).is_some_and(|it| it.epoch == self.plan.epoch) {
+            return Err(Error::Invalid("the two shards of a move are the same one".into()));
+        }
+        let latest = shard.get::<Counter>(MoveKeys::LATEST, retry).await?;
+        if let Some(Counter { value: epoch }) = latest {
+            if epoch >= self.plan.epoch {
+                return Err(Error::Conflict);
+            }
+            let arrival = shard.get::<Arrival>(MoveKeys(epoch).arrival(), retry).await?;
+            if !arrival.is_some_and(|arrival| arrival.active) {
+                return Err(Error::Invalid(format!(
+                    "shard {} has part of a move that was called off: make it anew, on empty folders",
+                    self.plan.destination
+                )));
+            }
+        }
+        Ok(Swap {
+            checks: vec![Entry::new(MoveKeys::LATEST, latest.as_ref())],
+            writes: vec![Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch }))],
+            ..Swap::default()
+        })
+    }
+}

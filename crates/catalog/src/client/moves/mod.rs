@@ -1,0 +1,287 @@
+//! Moves a range of positions to another shard while it is being written.
+//!
+//! `journal/moves-by-files.md` has the alternatives and the measurements.
+
+mod copy;
+mod median;
+mod plan;
+
+use std::sync::Arc;
+
+use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
+
+use self::copy::MovingKeys;
+use super::map::{self, Maps};
+use super::router::Router;
+use super::routes::Range;
+use super::shard::Shard;
+use crate::engine::Query;
+use crate::format::commands::{Action, Entry, Release, Swap};
+use crate::format::guard::{Departure, Guard};
+use crate::format::keys::{MoveKeys, Space};
+use crate::format::records::Arrival;
+use crate::format::replies::Reply;
+use crate::{Error, Result, format};
+
+/// So few entries of the log are delivered with the range frozen.
+const SHORT_LOG: u64 = 32;
+
+/// What [`Moves::advance`] did. They come in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// The source has begun to log the range's changes.
+    Marked,
+    /// A few more megabytes of records are on the destination.
+    Copied,
+    /// The destination has nearly caught up, and writes to the range wait.
+    Frozen,
+    /// It has caught up, and the source has given the range up. Reads wait too.
+    Released,
+    /// The destination owns the range.
+    Activated,
+    /// The map says so, and the waiting is over.
+    Published,
+    /// In place of those three: the destination is not wanted, and the source keeps the range.
+    CalledOff,
+    /// The old records are gone from the source.
+    Swept,
+    /// The move is off the map.
+    Finished,
+    /// Nothing: another mover got there first, or a writer lifted the freeze.
+    Overtaken,
+}
+
+/// Moves key ranges between shards. Get it from [`Catalog::moves`](crate::Catalog::moves).
+///
+/// The map says which move is under way. All else about it is in the two shards, so any process
+/// can take the next [`Step`], several may try at once, and one may stop or be paused anywhere.
+/// No step rests on a clock, or on being the only mover. Three rules make that so:
+///
+/// 1. Once the move has begun, the source logs every change to the range, in the command that
+///    makes it. A copy that was made after that moment, and then the whole log, give the range.
+/// 2. The destination has a record of how far the copy and the log have come. Every delivery is a
+///    compare-and-swap on that record, so each is made once, and in order.
+/// 3. The source gives the range up only if the whole log has been delivered, and the destination
+///    takes it only after that. So there is never a second owner.
+#[derive(Clone, Copy)]
+pub struct Moves<'a>(pub(super) &'a Router);
+
+impl Moves<'_> {
+    /// Puts the next move that the map's shards call for into the map. Says whether there is one.
+    pub async fn plan(self) -> Result<bool> {
+        plan::plan(self.0).await
+    }
+
+    /// Takes the next step of the move in this process's map, if there is one.
+    pub async fn advance(self) -> Result<Option<Step>> {
+        let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
+        let Some(plan) = &map.range_move else { return Ok(None) };
+        match Mover::new(maps, &map, plan)?.advance().await {
+            Err(Error::Conflict) => maps.refresh().await.map(|_| Some(Step::Overtaken)),
+            step => step.map(Some),
+        }
+    }
+}
+
+/// If a mover has given `range` up and then died, this takes the steps that are left before the
+/// range can be served again.
+pub(super) async fn finish_hand_over(maps: &Arc<Maps>, range: &Range) {
+    let map = maps.latest().await;
+    let Some(Ok(mover)) = map.range_move.as_ref().map(|plan| Mover::new(maps, &map, plan)) else {
+        return;
+    };
+    let source = &mover.source;
+    if (&source.start, source.epoch) == (&range.start, range.epoch) && !mover.is_published() {
+        while let Ok(step @ (Step::Activated | Step::Published)) = mover.carry().await {
+            tracing::warn!(?step, "took a step of a range move for its mover");
+            if step == Step::Published {
+                return;
+            }
+        }
+    }
+}
+
+/// Its methods fail with [`Error::Conflict`] when what they read has changed.
+struct Mover<'a> {
+    maps: &'a Maps,
+    map: &'a ClusterMap,
+    plan: &'a RangeMove,
+    keys: MoveKeys,
+    moving: MovingKeys,
+    /// The range that loses positions, as it was when the move began.
+    source: Range,
+    destination: Shard,
+}
+
+impl<'a> Mover<'a> {
+    fn new(maps: &'a Maps, map: &'a ClusterMap, plan: &'a RangeMove) -> Result<Self> {
+        let routes = maps.plan(map)?;
+        let shard = |id| {
+            let unknown =
+                || Error::Invalid(format!("a move names shard {id}, and the map does not"));
+            routes.shard(id).cloned().ok_or_else(unknown)
+        };
+        let KeyRange { start, shard: source, epoch } = plan.source.clone().unwrap_or_default();
+        let end = routes.range_at(&plan.start).end.clone();
+        Ok(Self {
+            maps,
+            map,
+            plan,
+            keys: MoveKeys(plan.epoch),
+            moving: MovingKeys {
+                range: start.clone(),
+                start: plan.start.clone(),
+                end: end.clone(),
+            },
+            source: Range::new(shard(source)?, start.into(), end, epoch),
+            destination: shard(plan.destination)?,
+        })
+    }
+
+    fn is_published(&self) -> bool {
+        let RangeMove { start, epoch, .. } = self.plan;
+        self.map.ranges.iter().any(|range| range.start == *start && range.epoch == *epoch)
+    }
+
+    /// A shard that has keys of its own has to run until they have left, so it can take these too.
+    fn is_unwanted(&self) -> bool {
+        let id = self.plan.destination;
+        self.map.shards.iter().any(|shard| shard.id == id && shard.leaving)
+            && self.map.ranges.iter().all(|range| range.shard != id)
+    }
+
+    async fn advance(&self) -> Result<Step> {
+        if self.is_published() {
+            return self.sweep().await;
+        }
+        // This is decided on the source alone, since the destination may never answer again.
+        let keys = [self.keys.called_off(), self.source.guard_key.clone()];
+        let [called_off, guard] = self.source.shard.values(keys, &mut self.maps.retry()).await?;
+        let guard: Guard = format::decode_value(&guard)?.unwrap_or_default();
+        if called_off.is_some() {
+            self.finish().await
+        } else if self.is_unwanted() && guard.epoch == self.source.epoch {
+            self.tell_source(Action::CallOff(self.plan.epoch)).await.map(|()| Step::CalledOff)
+        } else {
+            self.carry().await
+        }
+    }
+
+    /// The steps before the map changes.
+    async fn carry(&self) -> Result<Step> {
+        let retry = &mut self.maps.retry();
+        let arrival = self.destination.get::<Arrival>(self.keys.arrival(), retry).await?;
+        let keys = [self.source.guard_key.clone(), self.keys.leftovers()];
+        let answer = self.source.shard.read(Query::keys(keys), retry).await?;
+        let guard: Guard = format::decode_value(&answer.values[0])?.unwrap_or_default();
+        let is_released = answer.values[1].is_some();
+        match (arrival, &guard.departure) {
+            (Some(arrival), _) if arrival.active => self.publish().await,
+            (Some(arrival), _) if is_released => {
+                self.activate(arrival, guard.now_ms(answer.clock), guard).await
+            }
+            _ if guard.epoch != self.source.epoch => Err(Error::Conflict),
+            (_, None) => self.mark().await,
+            (_, Some(departure)) if departure.epoch != self.plan.epoch => Err(Error::Conflict),
+            (Some(arrival), Some(departure)) if arrival.copied => match departure.frozen {
+                false => self.freeze(arrival).await,
+                true => self.release(arrival).await,
+            },
+            (arrival, Some(_)) => self.copy(arrival).await.map(|()| Step::Copied),
+        }
+    }
+
+    async fn mark(&self) -> Result<Step> {
+        let (epoch, start) = (self.plan.epoch, self.plan.start.clone());
+        self.tell_source(Action::BeginMove(Departure { epoch, start, ..Departure::default() }))
+            .await?;
+        Ok(Step::Marked)
+    }
+
+    /// Delivers the log first, until little is added to it meanwhile, or no less than before.
+    async fn freeze(&self, mut arrival: Arrival) -> Result<Step> {
+        let mut last_count = u64::MAX;
+        loop {
+            let before = arrival.delivered;
+            arrival = self.deliver_log(arrival).await?;
+            let count = arrival.delivered - before;
+            if count <= SHORT_LOG || count >= std::mem::replace(&mut last_count, count) {
+                break;
+            }
+        }
+        self.tell_source(Action::Freeze(self.plan.epoch)).await?;
+        Ok(Step::Frozen)
+    }
+
+    async fn release(&self, arrival: Arrival) -> Result<Step> {
+        let delivered = self.deliver_log(arrival).await?.delivered;
+        self.tell_source(Action::Release(Release { epoch: self.plan.epoch, delivered })).await?;
+        Ok(Step::Released)
+    }
+
+    /// `released` was read after the last purge of the moved records, so it covers them all.
+    ///
+    /// The range's time goes on from `time_ms`. It was read before the destination's clock, and is
+    /// reached only at that clock's next tick. So the move makes no record older than it is.
+    async fn activate(&self, arrival: Arrival, time_ms: u64, released: Guard) -> Result<Step> {
+        let query = Query::keys([self.keys.arrival()]);
+        let clock = self.destination.read(query, &mut self.maps.retry()).await?.clock;
+        let offset_ms = time_ms.wrapping_sub(clock.stamp_ms()).cast_signed();
+        let guard = Guard { epoch: self.plan.epoch, offset_ms, departure: None, ..released };
+        let writes = vec![Entry::new(Space::Guard.key(&self.plan.start), Some(&guard))];
+        let active = Arrival { active: true, ..arrival.clone() };
+        self.deliver(Some(&arrival), &active, Swap { writes, ..Swap::default() }).await?;
+        Ok(Step::Activated)
+    }
+
+    async fn publish(&self) -> Result<Step> {
+        let RangeMove { start, destination, epoch, .. } = self.plan.clone();
+        let mut map = self.map.clone();
+        let at = map.ranges.partition_point(|range| range.start < self.source.start);
+        let kept = map.ranges.drain(at..=at).next().filter(|old| old.start < start);
+        let kept = kept.map(|old| KeyRange { epoch, ..old });
+        let moved = KeyRange { start, shard: destination, epoch };
+        map.ranges.splice(at..at, kept.into_iter().chain([moved]));
+        map::update(self.maps, map).await?;
+        Ok(Step::Published)
+    }
+
+    /// The stale copy goes together with the record that says there is one, and that record is
+    /// never made again. So a mover that wakes after the range has come back deletes nothing.
+    async fn sweep(&self) -> Result<Step> {
+        let (key, retry) = (self.keys.leftovers(), &mut self.maps.retry());
+        let [value @ Some(_)] = self.source.shard.values([key.clone()], retry).await? else {
+            return self.finish().await;
+        };
+        let mut removals = self.moving.records();
+        removals.push(self.keys.log());
+        removals.extend(self.moving.is_whole().then(|| self.moving.closures()));
+        let (checks, writes) = (vec![Entry { key: key.clone(), value }], vec![Entry::absent(key)]);
+        self.swap(&self.source.shard, Swap { checks, writes, removals, files: Vec::new() }).await?;
+        Ok(Step::Swept)
+    }
+
+    async fn finish(&self) -> Result<Step> {
+        map::update(self.maps, ClusterMap { range_move: None, ..self.map.clone() }).await?;
+        Ok(Step::Finished)
+    }
+
+    async fn tell_source(&self, step: Action) -> Result<()> {
+        match self.source.shard.execute(&self.source.command(step), &mut self.maps.retry()).await? {
+            Reply::Done(()) => Ok(()),
+            _ => Err(Error::Conflict),
+        }
+    }
+
+    /// Makes `swap` on the destination, and replaces its record of the move, if that is still `old`.
+    async fn deliver(&self, old: Option<&Arrival>, new: &Arrival, mut swap: Swap) -> Result<()> {
+        swap.checks.push(Entry::new(self.keys.arrival(), old));
+        swap.writes.push(Entry::new(self.keys.arrival(), Some(new)));
+        self.swap(&self.destination, swap).await
+    }
+
+    /// A repeat of an attempt that was applied after all is a conflict, which does no harm.
+    async fn swap(&self, shard: &Shard, swap: Swap) -> Result<()> {
+        shard.swap(swap, &mut self.maps.retry()).await?.then_some(()).ok_or(Error::Conflict)
+    }
+}

@@ -1,0 +1,70 @@
+//! Chooses the next move: half of the heaviest range to a shard that has none, or a range off a
+//! shard that is to leave.
+
+use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
+
+use super::median::median;
+use crate::Result;
+use crate::client::map;
+use crate::client::router::Router;
+
+pub(super) async fn plan(router: &Router) -> Result<bool> {
+    let (maps, map) = (&router.maps, router.maps.latest().await);
+    if map.range_move.is_some() {
+        return Ok(true);
+    }
+    let Some((index, destination)) = choose(&map) else { return Ok(false) };
+    let range = &map.ranges[index];
+    let is_leaving = map.shards.iter().any(|shard| shard.id == range.shard && shard.leaving);
+    let start = match stripes_of(&map, index) {
+        _ if is_leaving => Some(range.start.clone()),
+        stripes if stripes.len() > 1 => Some(vec![stripes.start.midpoint(stripes.end) as u8]),
+        _ => median(router, &maps.plan(&map)?.ranges[index]).await?,
+    };
+    let Some(start) = start else { return Ok(false) };
+
+    // Finding the median takes a while, and only these parts of the map went into the choice.
+    let mut next = ClusterMap::clone(&*maps.refresh().await?);
+    if next.range_move.is_none() && (&next.ranges, &next.shards) == (&map.ranges, &map.shards) {
+        let (source, epoch) = (Some(range.clone()), next.epoch + 1);
+        next.range_move = Some(RangeMove { source, start, destination, epoch });
+        map::update(maps, next).await?;
+    }
+    Ok(maps.latest().await.range_move.is_some())
+}
+
+/// The range that is to lose positions, and the shard that is to get them.
+fn choose(map: &ClusterMap) -> Option<(usize, u32)> {
+    let weights = weights(map);
+    let load = |shard: u32| -> u64 {
+        map.ranges.iter().zip(&weights).filter(|(it, _)| it.shard == shard).map(|(_, w)| w).sum()
+    };
+    let staying = map.shards.iter().filter(|shard| !shard.leaving).map(|shard| shard.id);
+    let lightest = staying.clone().min_by_key(|&shard| load(shard))?;
+    let stays = |range: &KeyRange| staying.clone().any(|shard| shard == range.shard);
+    let index = match map.ranges.iter().position(|range| !stays(range)) {
+        Some(homeless) => homeless,
+        None if load(lightest) > 0 => return None,
+        None => (0..weights.len()).max_by_key(|&at| (load(map.ranges[at].shard), weights[at]))?,
+    };
+    Some((index, lightest))
+}
+
+/// Names are hashed to stripes, so all stripes weigh the same. Ranges that share one split it.
+fn weights(map: &ClusterMap) -> Vec<u64> {
+    const STRIPE: u64 = 1 << 32;
+    let spans: Vec<_> = (0..map.ranges.len()).map(|index| stripes_of(map, index)).collect();
+    let sharers = |stripe| spans.iter().filter(|span| span.contains(&stripe)).count() as u64;
+    spans.iter().map(|span| span.clone().map(|stripe| STRIPE / sharers(stripe)).sum()).collect()
+}
+
+/// The stripes that a range has any part of.
+fn stripes_of(map: &ClusterMap, index: usize) -> std::ops::Range<u32> {
+    let first = map.ranges[index].start.first().map_or(0, |&stripe| stripe.into());
+    let end = match map.ranges.get(index + 1).map(|next| &next.start[..]) {
+        Some(&[stripe]) => stripe.into(),
+        Some(&[stripe, ..]) => u32::from(stripe) + 1,
+        _ => map.stripes,
+    };
+    first..end
+}

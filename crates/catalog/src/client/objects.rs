@@ -1,0 +1,139 @@
+//! Reading, writing and deleting objects.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use keelhaul_model::chunk::Layout;
+use keelhaul_model::defect::Defect;
+use keelhaul_model::object::{Condition, Deleted, List, ListPage, ObjectInfo};
+use parking_lot::Mutex;
+use prost::Message;
+
+use super::list::{self, AgedPage};
+use super::request::request_digest;
+use super::router::Place;
+use super::routes::Range;
+use crate::engine::Query;
+use crate::format::commands::{self, Action, Intent, WriteStep};
+use crate::format::keys::{self, Note};
+use crate::format::records::{Discard, Record};
+use crate::format::replies::Reply;
+use crate::{BucketName, Catalog, Error, Result, Write, WriteKey, WriteRequest, format};
+
+/// One version of an object.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Object {
+    /// What a client is told about it.
+    pub info: ObjectInfo,
+    /// Where its bytes are.
+    pub layout: Layout,
+}
+
+impl Object {
+    pub(crate) fn decode(record: &Bytes) -> Result<Self> {
+        let Record { info, layout, .. } = format::decode(record)?;
+        Ok(Self { info, layout })
+    }
+}
+
+/// The catalog's objects. Get it from [`Catalog::objects`].
+#[derive(Clone, Copy)]
+pub struct Objects<'a>(pub(super) &'a Catalog);
+
+impl Objects<'_> {
+    /// The object's current version, in one linearizable read.
+    pub async fn get(self, bucket: BucketName<'_>, name: &str) -> Result<Option<Object>> {
+        let found = self.find(bucket, name, None).await?;
+        if Defect::StaleRead.is_planted() {
+            static CACHE: Mutex<BTreeMap<String, Option<Object>>> = Mutex::new(BTreeMap::new());
+            return Ok(CACHE.lock().entry(name.to_owned()).or_insert(found).clone());
+        }
+        Ok(found)
+    }
+
+    /// A version that is current, or that was replaced or deleted and has not been collected.
+    pub async fn get_version(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        version: u64,
+    ) -> Result<Object> {
+        self.find(bucket, name, Some(version)).await?.ok_or(Error::VersionGone)
+    }
+
+    /// One page of a tenant's bucket. It fails if any shard that might contribute does.
+    pub async fn list(self, tenant: &str, request: &List) -> Result<ListPage> {
+        Ok(self.list_with_ages(tenant, request).await?.page)
+    }
+
+    /// Like [`Self::list`], and also says how old each object is.
+    pub async fn list_with_ages(self, tenant: &str, request: &List) -> Result<AgedPage> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
+        let (page, closed) = list::page(buckets.router, bucket.id, request, retry).await?;
+        if closed {
+            buckets.current_record(&bucket, retry).await?;
+        }
+        Ok(page)
+    }
+
+    /// Begins an attempt at a put or a copy. It costs no round trip once the bucket is known.
+    pub async fn begin(self, request: WriteRequest<'_>) -> Result<Write> {
+        Write::begin(self.0, request, None).await
+    }
+
+    /// Deletes an object, or replays the result that `key` had.
+    pub async fn delete(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        key: WriteKey,
+        condition: Option<Condition>,
+    ) -> Result<Deleted> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let (bucket, position) = buckets.locate(bucket, name, retry).await?;
+        let request = request_digest(&[b"delete", &condition.unwrap_or_default().encode_to_vec()]);
+        let intent = Intent { position, key, request, condition, ..Intent::default() };
+        let step = Some(WriteStep::Delete(()));
+        let action =
+            || Action::Write(commands::Write { intent: intent.clone(), step: step.clone() });
+        match buckets.execute_when_open(&bucket, &intent.position, action, retry).await? {
+            Reply::Decided(receipt) => {
+                let version = receipt.answer(request)?.version;
+                Ok(Deleted { version: (version != 0).then_some(version) })
+            }
+            other => Err(other.unexpected()),
+        }
+    }
+
+    async fn find(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        version: Option<u64>,
+    ) -> Result<Option<Object>> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let (bucket, position) = buckets.locate(bucket, name, retry).await?;
+        let query = |range: &Range| {
+            let mut keys = Vec::with_capacity(4);
+            keys.extend([keys::closure(&range.start, bucket.id), position.object()]);
+            keys.extend(version.map(|version| position.garbage(Note::Version(version))));
+            Query { keys, span: None }
+        };
+        let (.., answer) =
+            buckets.router.read(Place::At(position.as_bytes()), retry, query).await?;
+        let (closure, record) = (&answer.values[0], &answer.values[1]);
+        if closure.is_some() {
+            buckets.current_record(&bucket, retry).await?;
+        }
+        let current = record.as_ref().map(Object::decode).transpose()?;
+        if version.is_none() || current.as_ref().map(|object| object.info.version) == version {
+            return Ok(current);
+        }
+        let note: Option<Discard> = format::decode_value(&answer.values[2])?;
+        Ok(note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })))
+    }
+}

@@ -1,0 +1,103 @@
+//! What a write asks for, reduced to the digests that its receipt keeps.
+
+use aws_lc_rs::digest::{Context, SHA256};
+use keelhaul_model::chunk::UploadId;
+use keelhaul_model::limits::MAX_KEY_BYTES;
+use keelhaul_model::now_ms;
+use keelhaul_model::object::{Condition, IdempotencyKey, Metadata};
+use prost::Message;
+
+use crate::{BucketName, Error, Result, WriteKey};
+
+/// A receipt is kept until its key's time has passed, so that time may not be far ahead.
+const MAX_KEY_LEAD_MS: u64 = 3_600_000;
+
+impl WriteKey {
+    /// Scopes `key` to `identity`: the same key under another identity is another key.
+    pub fn new(identity: &[&str], key: &IdempotencyKey) -> Result<Self> {
+        if !(1..=MAX_KEY_BYTES).contains(&key.id.len()) {
+            let reason = format!("an idempotency key must have 1 to {MAX_KEY_BYTES} bytes");
+            return Err(Error::Invalid(reason));
+        }
+        if key.issued_ms > now_ms() + MAX_KEY_LEAD_MS {
+            return Err(Error::Invalid("the idempotency key is dated in the future".into()));
+        }
+        let issued = key.issued_ms.to_be_bytes();
+        let identity = identity.iter().map(|part| part.as_bytes());
+        Ok(Self::from_digest(digest(identity.chain([&key.id[..], &issued])), key.issued_ms))
+    }
+
+    /// Another key, so that two operations can share the one that their client gave.
+    pub(crate) fn derive(self, purpose: &[u8]) -> Self {
+        Self::from_digest(digest([&self.digest()[..], purpose].into_iter()), self.issued_ms)
+    }
+}
+
+/// One attempt at a put or a copy.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteRequest<'a> {
+    /// Where to write.
+    pub bucket: BucketName<'a>,
+    /// The object's name.
+    pub name: &'a str,
+    /// The same for every attempt.
+    pub key: WriteKey,
+    /// What must be true of the object at the commit.
+    pub condition: Option<Condition>,
+    /// As the request gave it. It only identifies the request; the body says what is stored.
+    pub metadata: Option<&'a Metadata>,
+    /// What a copy copies.
+    pub source: Option<Source<'a>>,
+    /// The version of this same name that the attempt read its bytes from. If another write has
+    /// come since, the attempt fails with [`Error::SourceChanged`] and the key gets no result.
+    /// It is no part of the request's digest, since each attempt may read another version.
+    pub based_on: Option<u64>,
+    /// New for every attempt.
+    pub upload: UploadId,
+}
+
+/// The source of a copy. It only identifies the request: the caller reads it.
+#[derive(Clone, Copy, Debug)]
+pub struct Source<'a> {
+    /// Its bucket.
+    pub bucket: &'a str,
+    /// Its name.
+    pub name: &'a str,
+    /// What must be true of it.
+    pub condition: Option<Condition>,
+}
+
+impl WriteRequest<'_> {
+    pub(crate) fn digest(&self) -> u64 {
+        let condition = self.condition.unwrap_or_default().encode_to_vec();
+        let metadata = self.metadata.map(Message::encode_to_vec).unwrap_or_default();
+        let Some(source) = self.source else {
+            return request_digest(&[b"put", &condition, &metadata]);
+        };
+        request_digest(&[
+            b"copy",
+            &condition,
+            // To a copy, no metadata means "the source's", which differs from empty metadata.
+            &[u8::from(self.metadata.is_some())],
+            &metadata,
+            source.bucket.as_bytes(),
+            source.name.as_bytes(),
+            &source.condition.unwrap_or_default().encode_to_vec(),
+        ])
+    }
+}
+
+/// Short, because it is only compared with other requests that had the same key.
+pub(crate) fn request_digest(parts: &[&[u8]]) -> u64 {
+    digest(parts.iter().copied()) as u64
+}
+
+fn digest<'a>(parts: impl Iterator<Item = &'a [u8]>) -> u128 {
+    let mut context = Context::new(&SHA256);
+    for part in parts {
+        context.update(&(part.len() as u64).to_be_bytes());
+        context.update(part);
+    }
+    let hash = context.finish();
+    u128::from_be_bytes(std::array::from_fn(|index| hash.as_ref()[index]))
+}

@@ -1,0 +1,44 @@
+//! One call's deadline, its pauses between attempts, and whether its outcome is in doubt.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Error, Result};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Retry {
+    pub(crate) deadline: Instant,
+    pause: Duration,
+    /// Some command of this call may have been applied, or may yet be.
+    pub(crate) in_doubt: bool,
+}
+
+impl Retry {
+    pub(crate) fn until(deadline: Instant) -> Self {
+        Self { deadline, pause: FIRST_PAUSE, in_doubt: false }
+    }
+
+    /// Pauses before another attempt, or gives up for `reason`.
+    pub(crate) async fn pause(&mut self, reason: impl ToString) -> Result<()> {
+        let wake = Instant::now() + self.pause.mul_f64(rand::random());
+        self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+        if wake >= self.deadline {
+            return Err(self.failure(Error::Unavailable(reason.to_string())));
+        }
+        sleep_until(wake).await;
+        Ok(())
+    }
+
+    /// What to report for `error`. Only a receipt can settle a doubt, so once there is one, every
+    /// failure leaves the outcome unknown (O-12).
+    pub(crate) fn failure(&self, error: Error) -> Error {
+        match error {
+            Error::Unavailable(reason) if self.in_doubt => Error::Unknown(reason),
+            error if self.in_doubt && !error.is_unknown() => Error::Unknown(error.to_string()),
+            error => error,
+        }
+    }
+}

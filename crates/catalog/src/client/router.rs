@@ -1,0 +1,242 @@
+//! Sends reads and commands to the shard that owns their range.
+//!
+//! Each checks the range's guard. So a stale map costs a retry, and never gives a wrong answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use super::map::Maps;
+use super::retry::Retry;
+use super::routes::Range;
+use super::{Options, moves};
+use crate::engine::{Answer, Cluster, Query, Span};
+use crate::evaluate::Clock;
+use crate::format::commands::{Action, Command};
+use crate::format::guard::{Departure, Guard};
+use crate::format::keys::{self, Position, Space};
+use crate::format::replies::Reply;
+use crate::{Error, Result, format};
+
+/// How long a caller waits for a range's mover, before it takes that one for dead. Each further
+/// freeze of one move gets this much more, so that a slow mover gets through in the end.
+const MOVER_ALLOWANCE: Duration = Duration::from_millis(500);
+const LONGEST_FREEZE: Duration = Duration::from_secs(4);
+
+/// Where a read or a command is to go.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Place<'a> {
+    /// The root shard's own records, which never move.
+    Root,
+    /// The range that holds this position.
+    At(&'a [u8]),
+}
+
+/// The positions to scan.
+#[derive(Clone, Copy)]
+pub(crate) struct Bounds<'a> {
+    pub(crate) space: Space,
+    pub(crate) from: &'a [u8],
+    pub(crate) until: Option<&'a [u8]>,
+    pub(crate) limit: usize,
+}
+
+/// Part of a run of positions, all in one range. It may have few rows, or none, and not be the last.
+pub(crate) struct Scan {
+    /// Positions and values.
+    pub(crate) rows: Vec<(Bytes, Bytes)>,
+    /// Where to go on, unless this was the end.
+    pub(crate) next: Option<Vec<u8>>,
+    /// The bucket that was asked about is closed in this range.
+    pub(crate) closed: bool,
+    pub(crate) range: Arc<Range>,
+    /// These two are as of the rows.
+    pub(crate) guard: Guard,
+    pub(crate) clock: Clock,
+}
+
+impl Scan {
+    /// At least this much time has passed since one of the rows was given `stamp_ms`.
+    pub(crate) fn age(&self, stamp_ms: u64) -> Duration {
+        self.guard.age(self.clock, stamp_ms)
+    }
+}
+
+pub(crate) struct Router {
+    pub(crate) maps: Arc<Maps>,
+    /// Of all the callers that find a move stranded, one finishes it.
+    handing_over: Mutex<()>,
+}
+
+impl Router {
+    pub(crate) fn new(cluster: Arc<dyn Cluster>, options: Options) -> Self {
+        Self { maps: Arc::new(Maps::new(cluster, options)), handing_over: Mutex::default() }
+    }
+
+    /// Starts a call's time.
+    pub(crate) fn retry(&self) -> Retry {
+        self.maps.retry()
+    }
+
+    pub(crate) async fn position(
+        &self,
+        bucket_id: u64,
+        name: &str,
+        retry: &mut Retry,
+    ) -> Result<Position> {
+        Ok(Position::new(self.maps.routes(retry).await?.stripes, bucket_id, name))
+    }
+
+    /// Has the owner of `place` run a command.
+    pub(crate) async fn execute(
+        &self,
+        place: Place<'_>,
+        action: Action,
+        retry: &mut Retry,
+    ) -> Result<Reply> {
+        let mut range = self.locate(place, retry).await?;
+        let (mut command, mut wait) = (range.command(action), MoveWait::default());
+        loop {
+            match range.shard.try_execute(&command, retry).await? {
+                Some(Reply::NotHere(())) => self.relocate(&range, &mut wait, retry).await?,
+                Some(Reply::Frozen(departure)) => wait.for_thaw(&range, departure, retry).await?,
+                Some(reply) => return Ok(reply),
+                None => {}
+            }
+            range = self.locate(place, retry).await?;
+            command = Command { range: range.start.clone(), epoch: range.epoch, ..command };
+        }
+    }
+
+    /// Runs a command that rests on a scan of `range`. Fails with [`Error::Conflict`] if that has
+    /// since been split, moved or restored from a backup.
+    pub(crate) async fn execute_in(&self, range: &Range, action: Action) -> Result<Reply> {
+        let (command, retry) = (range.command(action), &mut self.retry());
+        let mut wait = MoveWait::default();
+        loop {
+            match range.shard.execute(&command, retry).await? {
+                Reply::NotHere(()) => return Err(retry.failure(Error::Conflict)),
+                Reply::Frozen(departure) => wait.for_thaw(range, departure, retry).await?,
+                reply => return Ok(reply),
+            }
+        }
+    }
+
+    /// Reads from the owner of `place`, and also gives the range's guard as of that read.
+    pub(crate) async fn read(
+        &self,
+        place: Place<'_>,
+        retry: &mut Retry,
+        query: impl Fn(&Range) -> Query,
+    ) -> Result<(Arc<Range>, Guard, Answer)> {
+        let mut wait = MoveWait::default();
+        loop {
+            let range = self.locate(place, retry).await?;
+            let mut query = query(&range);
+            query.keys.push(range.guard_key.clone());
+            let Some(mut answer) = range.shard.try_read(query, retry).await? else { continue };
+            let guard: Guard =
+                format::decode_value(&answer.values.pop().flatten())?.unwrap_or_default();
+            if guard.epoch == range.epoch {
+                return Ok((range, guard, answer));
+            }
+            self.relocate(&range, &mut wait, retry).await?;
+        }
+    }
+
+    /// Reads from the start of `bounds`, stopping at the end of the range that holds it.
+    pub(crate) async fn scan(
+        &self,
+        bounds: Bounds<'_>,
+        bucket_id: Option<u64>,
+        retry: &mut Retry,
+    ) -> Result<Scan> {
+        let Bounds { space, from, until, limit } = bounds;
+        let cut = |range: &Range| range.end.clone().filter(|end| until.is_none_or(|u| **end < *u));
+        let query = |range: &Range| {
+            let end = cut(range).as_deref().or(until).map_or(space.end(), |end| space.key(end));
+            Query {
+                keys: bucket_id.map(|id| keys::closure(&range.start, id)).into_iter().collect(),
+                span: Some(Span { start: space.key(from), end, limit }),
+            }
+        };
+        let place = if Space::BY_POSITION.contains(&space) { Place::At(from) } else { Place::Root };
+        let (range, guard, answer) = self.read(place, retry, query).await?;
+        let Answer { values, rows, more, clock } = answer;
+        let rows: Vec<_> = rows.into_iter().map(|(key, value)| (key.slice(1..), value)).collect();
+        let next = match rows.last() {
+            Some((last, _)) if more => Some(keys::just_after(last)),
+            _ => cut(&range),
+        };
+        let next = next.filter(|next| until.is_none_or(|until| **next < *until));
+        Ok(Scan { rows, next, closed: values.iter().any(Option::is_some), range, guard, clock })
+    }
+
+    /// The first rows of `bounds`. There are fewer than its limit only if there are no more.
+    pub(crate) async fn first_rows(&self, bounds: Bounds<'_>) -> Result<Vec<(Bytes, Bytes)>> {
+        let (mut rows, mut next) = (Vec::new(), Some(bounds.from.to_vec()));
+        while let Some(from) = next.filter(|_| rows.len() < bounds.limit) {
+            let rest = Bounds { from: &from, limit: bounds.limit - rows.len(), ..bounds };
+            let scan = self.scan(rest, None, &mut self.retry()).await?;
+            rows.extend(scan.rows);
+            next = scan.next;
+        }
+        Ok(rows)
+    }
+
+    async fn locate(&self, place: Place<'_>, retry: &mut Retry) -> Result<Arc<Range>> {
+        Ok(match place {
+            Place::Root => self.maps.root.clone(),
+            Place::At(position) => self.maps.routes(retry).await?.range_at(position).clone(),
+        })
+    }
+
+    /// For a caller whom `range`'s guard has refused. The map is stale, or else a mover has given
+    /// the range up and has yet to change the map. No request may depend on that mover's living.
+    async fn relocate(&self, range: &Range, wait: &mut MoveWait, retry: &mut Retry) -> Result<()> {
+        retry.pause("a key range is not where the cluster map says").await?;
+        self.maps.load(retry).await?;
+        if wait.refused_since.get_or_insert_with(Instant::now).elapsed() >= MOVER_ALLOWANCE
+            && let Ok(_permit) = self.handing_over.try_lock()
+        {
+            let hand_over = Box::pin(moves::finish_hand_over(&self.maps, range));
+            let _ = timeout_at(retry.deadline, hand_over).await;
+        }
+        Ok(())
+    }
+}
+
+/// How long one call has been held up by a move.
+#[derive(Default)]
+struct MoveWait {
+    refused_since: Option<Instant>,
+    /// The latest freeze, and when the call first met it.
+    freeze: Option<(Departure, Instant)>,
+}
+
+impl MoveWait {
+    /// Pauses, or lifts a freeze that has gone on too long: its mover may be dead, or the
+    /// destination down.
+    async fn for_thaw(
+        &mut self,
+        range: &Range,
+        frozen: Departure,
+        retry: &mut Retry,
+    ) -> Result<()> {
+        self.freeze.take_if(|(seen, _)| *seen != frozen);
+        let (_, since) = self.freeze.get_or_insert_with(|| (frozen.clone(), Instant::now()));
+        if since.elapsed() >= MOVER_ALLOWANCE.saturating_mul(frozen.freezes).min(LONGEST_FREEZE) {
+            // A doubt about the thaw is no doubt about the caller's write.
+            let own = &mut Retry::until(retry.deadline);
+            let thaw = range.command(Action::Thaw(frozen));
+            if let Ok(Some(Reply::Done(()))) = Box::pin(range.shard.try_execute(&thaw, own)).await {
+                tracing::warn!("lifted the freeze of a range move that was taking too long");
+                return Ok(());
+            }
+        }
+        retry.pause("a key range is moving").await
+    }
+}

@@ -1,0 +1,69 @@
+//! Which shard owns which position, by one cluster map.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_model::cluster::{ClusterMap, KeyRange};
+
+use super::shard::{self, Shard};
+use crate::format::commands::{Action, Command};
+use crate::format::keys;
+use crate::{Error, Result};
+
+pub(crate) struct Routes {
+    pub(crate) stripes: u32,
+    /// In order. The first starts at the empty position.
+    pub(crate) ranges: Vec<Arc<Range>>,
+    shards: Vec<(u32, Shard)>,
+}
+
+impl Routes {
+    /// Checks `map`. `shards` are its shards, by id.
+    pub(crate) fn new(map: &ClusterMap, shards: Vec<(u32, Shard)>) -> Result<Self> {
+        let invalid = |what| Error::Invalid(format!("a cluster map must have {what}"));
+        if !(1..=256).contains(&map.stripes) {
+            return Err(invalid("1 to 256 stripes"));
+        }
+        if map.ranges.first().is_none_or(|first| !first.start.is_empty())
+            || !map.ranges.is_sorted_by(|a, b| a.start < b.start)
+        {
+            return Err(invalid("key ranges in order, from the empty key"));
+        }
+        let range = |(index, range): (usize, &KeyRange)| {
+            let owner = shards.iter().find(|(id, _)| *id == range.shard && range.epoch > 0);
+            let (_, shard) = owner.ok_or_else(|| invalid("a shard and an epoch for each range"))?;
+            let end = map.ranges.get(index + 1).map(|next| next.start.clone());
+            Ok(Arc::new(Range::new(shard.clone(), range.start.clone().into(), end, range.epoch)))
+        };
+        let ranges = map.ranges.iter().enumerate().map(range).collect::<Result<_>>()?;
+        Ok(Self { stripes: map.stripes, ranges, shards })
+    }
+
+    pub(crate) fn range_at(&self, position: &[u8]) -> &Arc<Range> {
+        &self.ranges[self.ranges.partition_point(|range| *range.start <= *position) - 1]
+    }
+
+    pub(crate) fn shard(&self, id: u32) -> Option<&Shard> {
+        self.shards.iter().find(|(known, _)| *known == id).map(|(_, shard)| shard)
+    }
+}
+
+/// A run of positions, and the shard that the map says owns it. The guard says whether it does.
+#[derive(Debug)]
+pub(crate) struct Range {
+    pub(crate) shard: Shard,
+    pub(crate) start: Bytes,
+    pub(crate) end: Option<Vec<u8>>,
+    pub(crate) epoch: u64,
+    pub(crate) guard_key: Bytes,
+}
+
+impl Range {
+    pub(crate) fn new(shard: Shard, start: Bytes, end: Option<Vec<u8>>, epoch: u64) -> Self {
+        Self { guard_key: keys::guard(&start, epoch), shard, start, end, epoch }
+    }
+
+    pub(crate) fn command(&self, action: Action) -> Command {
+        shard::command(self.start.clone(), self.epoch, action)
+    }
+}

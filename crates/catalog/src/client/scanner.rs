@@ -1,0 +1,175 @@
+//! Goes through all the records of one kind, a page at a time.
+//!
+//! Each `age` here is by the range's own clock. At least that much time has really passed, whatever
+//! any wall clock says.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::chunk::{Layout, Owner, UploadId};
+
+use super::router::{Bounds, Router, Scan};
+use super::routes::Range;
+use crate::format::decode;
+use crate::format::keys::{self, Space};
+use crate::format::records::{Discard, Multipart, Progress};
+use crate::{Object, Part, Result};
+
+/// A pass waits a round trip for each page. The shard bounds a page's bytes.
+const PAGE_ROWS: usize = 1024;
+
+/// What is left of a scan. The default is all of the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cursor {
+    from: Vec<u8>,
+    until: Option<Vec<u8>>,
+}
+
+/// Part of a scan. It may be empty without being the last.
+#[derive(Clone, Debug)]
+pub struct Page<T> {
+    /// What was found.
+    pub items: Vec<T>,
+    /// Where to go on, unless this was the end.
+    pub next: Option<Cursor>,
+}
+
+/// Chunks that are probably no longer needed.
+#[derive(Clone, Debug)]
+pub struct Garbage {
+    /// The name that they were written for.
+    pub owner: Owner,
+    /// How long ago the note was made.
+    pub age: Duration,
+    /// The candidates.
+    pub layout: Layout,
+    /// The replaced or deleted version that they belong to, which downloads may still be reading.
+    pub version: Option<u64>,
+    /// It was made by [`Collector::suspect`](crate::Collector::suspect), so its upload may be alive.
+    pub is_suspect: bool,
+    pub(super) result: Option<u64>,
+    pub(super) brief: bool,
+    pub(super) key: Bytes,
+    /// Where it was found.
+    pub(super) range: Arc<Range>,
+}
+
+/// An upload that has a checkpoint.
+#[derive(Clone, Debug)]
+pub struct Unfinished {
+    /// The name that it is for.
+    pub owner: Owner,
+    /// How long ago it last made progress, or was resumed.
+    pub age: Duration,
+    /// What it has saved.
+    pub layout: Layout,
+    /// The name's position, and then the digest of the idempotency key.
+    pub(super) position: Bytes,
+    pub(super) holder: UploadId,
+    pub(super) stamp_ms: u64,
+}
+
+/// Where a multipart upload stands.
+#[derive(Clone, Debug)]
+pub struct Standing {
+    /// The name that it is for.
+    pub owner: Owner,
+    /// Its id.
+    pub id: UploadId,
+    /// How long ago a part last made progress.
+    pub age: Duration,
+    /// It stands in for a put, and so should last no longer than a checkpoint.
+    pub for_put: bool,
+    /// It has been completed or aborted, and has only to be cleared.
+    pub has_ended: bool,
+    pub(super) stamp_ms: u64,
+}
+
+/// Scans the catalog for the keeper. Get it from [`Catalog::scanner`](crate::Catalog::scanner).
+#[derive(Clone, Copy)]
+pub struct Scanner<'a>(pub(super) &'a Router);
+
+impl Scanner<'_> {
+    /// Divides a scan by key ranges, so that the shards can work on it side by side.
+    pub async fn cursors(self) -> Result<Vec<Cursor>> {
+        let routes = self.0.maps.routes(&mut self.0.retry()).await?;
+        let ranges = routes.ranges.iter();
+        Ok(ranges.map(|it| Cursor { from: it.start.to_vec(), until: it.end.clone() }).collect())
+    }
+
+    /// The live objects of all buckets.
+    pub async fn objects(self, cursor: &Cursor) -> Result<Page<(Owner, Object)>> {
+        self.page(Space::Object, cursor, |_, owner, _, value| Ok((owner, Object::decode(value)?)))
+            .await
+    }
+
+    /// The parts of all multipart uploads.
+    pub async fn parts(self, cursor: &Cursor) -> Result<Page<(Owner, Part)>> {
+        self.page(Space::Part, cursor, |_, owner, _, value| Ok((owner, Part::decode(value)?))).await
+    }
+
+    /// The garbage notes.
+    pub async fn garbage(self, cursor: &Cursor) -> Result<Page<Garbage>> {
+        let parse = |scan: &Scan, owner, position: &Bytes, value: &Bytes| {
+            let Discard { stamp_ms, layout, info, result, brief, suspect } = decode(value)?;
+            Ok(Garbage {
+                owner,
+                age: scan.age(stamp_ms),
+                layout,
+                version: info.map(|info| info.version),
+                is_suspect: suspect,
+                result,
+                brief,
+                key: Space::Garbage.key(position),
+                range: scan.range.clone(),
+            })
+        };
+        self.page(Space::Garbage, cursor, parse).await
+    }
+
+    /// The checkpoints.
+    pub async fn checkpoints(self, cursor: &Cursor) -> Result<Page<Unfinished>> {
+        let parse = |scan: &Scan, owner, position: &Bytes, value: &Bytes| {
+            let Progress { stamp_ms, layout, holder, .. } = decode(value)?;
+            let (age, position) = (scan.age(stamp_ms), position.clone());
+            Ok(Unfinished { owner, age, layout, position, holder, stamp_ms })
+        };
+        self.page(Space::Checkpoint, cursor, parse).await
+    }
+
+    /// The multipart uploads.
+    pub async fn multiparts(self, cursor: &Cursor) -> Result<Page<Standing>> {
+        let parse = |scan: &Scan, owner, _: &Bytes, value: &Bytes| {
+            let Multipart { id, stamp_ms, for_put, used, .. } = decode(value)?;
+            let (age, has_ended) = (scan.age(stamp_ms), used.is_some());
+            Ok(Standing { owner, id, age, for_put, has_ended, stamp_ms })
+        };
+        self.page(Space::Multipart, cursor, parse).await
+    }
+
+    async fn page<T>(
+        self,
+        space: Space,
+        cursor: &Cursor,
+        parse: impl Fn(&Scan, Owner, &Bytes, &Bytes) -> Result<T>,
+    ) -> Result<Page<T>> {
+        let (scan, next) = self.rows(space, cursor).await?;
+        let items =
+            scan.rows.iter().map(|(at, value)| parse(&scan, keys::owner_at(at)?, at, value));
+        Ok(Page { items: items.collect::<Result<_>>()?, next })
+    }
+
+    /// A page of rows, and where to go on.
+    pub(super) async fn rows(
+        self,
+        space: Space,
+        cursor: &Cursor,
+    ) -> Result<(Scan, Option<Cursor>)> {
+        let Cursor { from, until } = cursor;
+        let bounds = Bounds { space, from, until: until.as_deref(), limit: PAGE_ROWS };
+        let mut scan = self.0.scan(bounds, None, &mut self.0.retry()).await?;
+        let next = scan.next.take().map(|from| Cursor { from, until: until.clone() });
+        Ok((scan, next))
+    }
+}

@@ -1,0 +1,115 @@
+//! One shard, read and written with no regard to who owns which range.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_model::now_ms;
+use prost::Message;
+use tokio::time::Instant;
+
+use super::retry::Retry;
+use crate::engine::{Answer, Engine, Export, Fault, Query};
+use crate::format::commands::{Action, Command, KeySpan, Swap};
+use crate::format::replies::Reply;
+use crate::{Error, Result, format};
+
+/// The methods whose names begin with `try` make one attempt. If that gets no answer they pause,
+/// and give `None`, so that the caller can look at the map before the next.
+#[derive(Clone)]
+pub(crate) struct Shard(pub(crate) Arc<dyn Engine>);
+
+impl Shard {
+    pub(crate) async fn try_read(&self, query: Query, retry: &mut Retry) -> Result<Option<Answer>> {
+        match self.0.read(query, retry.deadline).await {
+            Ok(answer) => Ok(Some(answer)),
+            Err(fault) => retry.pause(fault).await.map(|()| None),
+        }
+    }
+
+    pub(crate) async fn read(&self, query: Query, retry: &mut Retry) -> Result<Answer> {
+        loop {
+            if let Some(answer) = self.try_read(query.clone(), retry).await? {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// The values of `keys`, at one instant.
+    pub(crate) async fn values<const N: usize>(
+        &self,
+        keys: [Bytes; N],
+        retry: &mut Retry,
+    ) -> Result<[Option<Bytes>; N]> {
+        let mut values = self.read(Query::keys(keys), retry).await?.values.into_iter();
+        Ok(std::array::from_fn(|_| values.next().flatten()))
+    }
+
+    pub(crate) async fn get<T: Message + Default>(
+        &self,
+        key: Bytes,
+        retry: &mut Retry,
+    ) -> Result<Option<T>> {
+        let [value] = self.values([key], retry).await?;
+        format::decode_value(&value)
+    }
+
+    pub(crate) async fn export(&self, span: KeySpan, retry: &mut Retry) -> Result<Export> {
+        loop {
+            match self.0.export(span.start.clone(), span.end.clone(), retry.deadline).await {
+                Ok(export) => return Ok(export),
+                Err(fault) => retry.pause(fault).await?,
+            }
+        }
+    }
+
+    /// A reply that says that the command failed comes as an error.
+    pub(crate) async fn try_execute(
+        &self,
+        command: &Command,
+        retry: &mut Retry,
+    ) -> Result<Option<Reply>> {
+        if Instant::now() >= retry.deadline {
+            return Err(retry.failure(Error::Unavailable("no time was left to commit".into())));
+        }
+        let answer = match self.0.execute(format::encode(command), retry.deadline).await {
+            Ok(answer) => answer,
+            Err(fault) => {
+                retry.in_doubt |= matches!(fault, Fault::Unknown(_));
+                return retry.pause(fault).await.map(|()| None);
+            }
+        };
+        match Reply::from_bytes(&answer) {
+            Ok(Reply::Failed(failure)) => Err(retry.failure(failure.into())),
+            Ok(reply) => Ok(Some(reply)),
+            Err(error) => {
+                retry.in_doubt = true;
+                Err(retry.failure(error))
+            }
+        }
+    }
+
+    pub(crate) async fn execute(&self, command: &Command, retry: &mut Retry) -> Result<Reply> {
+        loop {
+            if let Some(reply) = self.try_execute(command, retry).await? {
+                return Ok(reply);
+            }
+        }
+    }
+
+    /// Says whether the checks held. They may have failed because an earlier attempt of this very
+    /// call was applied, so a caller that reads again must be able to recognise its own work.
+    pub(crate) async fn swap(&self, swap: Swap, retry: &mut Retry) -> Result<bool> {
+        self.execute(&command(Bytes::new(), 0, Action::Swap(swap)), retry).await?.is_done()
+    }
+}
+
+impl std::fmt::Debug for Shard {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Shard")
+    }
+}
+
+/// A command for the range that starts at `range`.
+pub(crate) fn command(range: Bytes, epoch: u64, action: Action) -> Command {
+    Command { range, epoch, sent_ms: now_ms(), action: Some(action) }
+}

@@ -1,0 +1,269 @@
+//! One attempt at a put, a copy, a part or a completion, as a gateway drives it.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::{Layout, Owner, UploadId};
+use keelhaul_model::object::{Metadata, Tag, Written};
+use keelhaul_model::{PartSet, now_ms};
+use prost::Message;
+use tokio::time::Instant;
+
+use super::buckets::Known;
+use super::request::request_digest;
+use super::retry::Retry;
+use crate::format::commands::{self, Action, Completion, Content, Intent, PartNumber, WriteStep};
+use crate::format::records::{Multipart, Outcome, Progress, Receipt};
+use crate::format::replies::Reply;
+use crate::{Assembly, Catalog, Error, Result, WriteRequest};
+
+/// How often an attempt that was overtaken looks for its successor's result.
+const SUCCESSOR_POLL: Duration = Duration::from_millis(50);
+
+/// What a put or a copy stores. Its chunks must be durable already.
+#[derive(Clone, Debug, Default)]
+pub struct Body {
+    /// Of all the bytes.
+    pub sum: BodySum,
+    /// Where they are.
+    pub layout: Layout,
+    /// What to keep beside them.
+    pub metadata: Option<Metadata>,
+    /// What their writer says about them.
+    pub tag: Option<Tag>,
+}
+
+/// A durable prefix of a body, from which any gateway can go on.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Checkpoint {
+    /// Of the prefix.
+    pub sum: BodySum,
+    /// What the block checksums are bound to.
+    pub salt: u64,
+    /// Where the prefix is. Every later layout of the upload must name all of these bytes.
+    pub layout: Layout,
+}
+
+/// What earlier attempts with the same key achieved.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Resume {
+    /// Nothing.
+    Afresh,
+    /// A prefix, which is now this attempt's.
+    From(Checkpoint),
+    /// Everything. [`Write::commit`], given an empty layout, checks that the body is the same.
+    Committed(Written),
+}
+
+/// Why a copy cannot be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// There is no such source.
+    SourceNotFound,
+    /// The source's condition is false.
+    ConditionFailed,
+}
+
+/// One attempt at a put or a copy. Dropping it changes nothing in the catalog.
+#[derive(Clone, Debug)]
+pub struct Write(Arc<Attempt>);
+
+#[derive(Debug)]
+struct Attempt {
+    catalog: Catalog,
+    bucket: Known,
+    name: String,
+    upload: UploadId,
+    intent: Intent,
+    /// Whether a replay must bring the same bytes. A copy's source may have changed since.
+    same_body: bool,
+    /// An earlier call to commit may yet take effect.
+    in_doubt: AtomicBool,
+    /// The key's, if a step has seen it. A slow replay can outlast the receipt.
+    result: OnceLock<Receipt>,
+}
+
+impl Write {
+    /// With `part`, the body is to be that part of a multipart upload.
+    pub(super) async fn begin(
+        catalog: &Catalog,
+        request: WriteRequest<'_>,
+        part: Option<PartNumber>,
+    ) -> Result<Self> {
+        let WriteRequest { bucket, name, key, condition, based_on, upload, .. } = request;
+        let retry = &mut catalog.0.router.retry();
+        let (bucket, position) = catalog.buckets().locate(bucket, name, retry).await?;
+        let same_body = request.source.is_none();
+        let request = match part {
+            Some(part) => request_digest(&[b"part", &part.encode_to_vec()]),
+            None => request.digest(),
+        };
+        Ok(Self(Arc::new(Attempt {
+            catalog: catalog.clone(),
+            bucket,
+            name: name.to_owned(),
+            upload,
+            intent: Intent {
+                position,
+                key,
+                request,
+                condition,
+                based_on,
+                upload: Some(upload),
+                part,
+            },
+            same_body,
+            in_doubt: AtomicBool::default(),
+            result: OnceLock::new(),
+        })))
+    }
+
+    /// What this attempt's chunks must be sealed with.
+    pub fn owner(&self) -> Owner {
+        Owner { bucket_id: self.0.bucket.id, name: self.0.name.clone() }
+    }
+
+    /// The result that the key has, if any. A put's body is not compared until its commit.
+    pub async fn lookup(&self) -> Result<Option<Written>> {
+        match self.step(WriteStep::Lookup(())).await? {
+            Reply::Decided(receipt) => self.written(receipt).map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// Goes on from what earlier attempts achieved, and fences the one that held the checkpoint.
+    pub async fn resume(&self) -> Result<Resume> {
+        match self.step(WriteStep::Resume(())).await? {
+            Reply::Done(()) => Ok(Resume::Afresh),
+            Reply::Resumed(Progress { size, checksum, salt, layout, .. }) => {
+                Ok(Resume::From(Checkpoint { sum: BodySum { size, checksum }, salt, layout }))
+            }
+            Reply::Decided(receipt) => self.written(receipt).map(Resume::Committed),
+            _ => Err(Error::Superseded),
+        }
+    }
+
+    /// Throws away what earlier attempts achieved, so that this one can make checkpoints of its own.
+    pub async fn start_over(&self) -> Result<()> {
+        self.step(WriteStep::StartOver(())).await.map(drop)
+    }
+
+    /// How long ago a library made the key. An application's key has no age.
+    pub fn key_age(&self) -> Duration {
+        let key = self.0.intent.key;
+        let age_ms = if key.is_dated() { now_ms().saturating_sub(key.issued_ms) } else { 0 };
+        Duration::from_millis(age_ms)
+    }
+
+    /// Keeps the key from expiring, for a slow upload that has nothing to make a checkpoint of.
+    pub async fn reserve(&self) -> Result<()> {
+        self.step(WriteStep::Reserve(())).await.map(drop)
+    }
+
+    /// Makes a prefix durable. False means that another attempt holds the key's checkpoint, or
+    /// has committed: carry on, and the commit will report whichever wins.
+    ///
+    /// Repeating a checkpoint renews its stamp, which tells the keeper that the upload is alive.
+    pub async fn checkpoint(&self, checkpoint: Checkpoint) -> Result<bool> {
+        let Checkpoint { sum: BodySum { size, checksum }, salt, layout } = checkpoint;
+        let holder = self.0.upload;
+        let next = Progress { holder, size, checksum, salt, layout, ..Progress::default() };
+        Ok(self.step(WriteStep::Checkpoint(next)).await? == Reply::DONE)
+    }
+
+    /// The commit point: stores `body`, or replays the result that the key had.
+    ///
+    /// If a later attempt took over from this one, it waits for that one's result for as long as
+    /// that one makes progress. Chunks that lose are noted as garbage; the caller never deletes any.
+    pub async fn commit(&self, body: Body) -> Result<Written> {
+        self.store(body, None).await
+    }
+
+    /// The commit point of a multipart upload: stores the `used` parts, which `layout` joins, and
+    /// ends the upload. Or it replays the result that the key had.
+    pub async fn complete(
+        &self,
+        parts: Assembly,
+        used: PartSet,
+        (sum, layout): (BodySum, Layout),
+        tag: Option<Tag>,
+    ) -> Result<Written> {
+        let Multipart { id, replacements, metadata, .. } = parts.upload;
+        let completion = Completion { id, replacements, used: used.0 };
+        self.store(Body { sum, layout, metadata, tag }, Some(completion)).await
+    }
+
+    /// Makes `refusal` the key's result, and returns it; or the result that the key already had.
+    pub async fn refuse(&self, refusal: Refusal) -> Result<Written> {
+        let outcome = match refusal {
+            Refusal::SourceNotFound => Outcome::SourceNotFound,
+            Refusal::ConditionFailed => Outcome::ConditionFailed,
+        };
+        self.written(self.finish(WriteStep::Refuse(outcome.into())).await?)
+    }
+
+    async fn store(&self, body: Body, completes: Option<Completion>) -> Result<Written> {
+        let Body { sum: BodySum { size, checksum }, layout, metadata, tag } = body;
+        let content = Content { size, checksum, layout, metadata, tag, completes };
+        let receipt = self.finish(WriteStep::Store(content)).await?;
+        if self.0.same_body && (receipt.size, receipt.checksum) != (size, checksum) {
+            return Err(Error::KeyReused);
+        }
+        self.written(receipt)
+    }
+
+    /// Gives the key a result, unless it has one.
+    async fn finish(&self, step: WriteStep) -> Result<Receipt> {
+        let router = &self.0.catalog.0.router;
+        let (retry, mut successor) = (&mut router.retry(), None);
+        // Set while we wait, in case this call is dropped.
+        retry.in_doubt = self.0.in_doubt.swap(true, Ordering::Relaxed);
+        let result = loop {
+            match self.execute(&step, retry).await {
+                Ok(Reply::Decided(receipt)) => break Ok(receipt),
+                Ok(Reply::Overtaken(size)) => {
+                    if successor.replace(size) != Some(size) {
+                        retry.deadline = router.retry().deadline;
+                    } else if Instant::now() + 4 * SUCCESSOR_POLL >= retry.deadline {
+                        break Err(Error::Superseded);
+                    }
+                    tokio::time::sleep(SUCCESSOR_POLL).await;
+                }
+                Ok(other) => break Err(other.unexpected()),
+                Err(error) => break self.0.result.get().copied().ok_or(error),
+            }
+        };
+        self.0.in_doubt.store(retry.in_doubt, Ordering::Relaxed);
+        result.map_err(|error| retry.failure(error))
+    }
+
+    /// Takes a step that comes before the commit point. Whatever became of that step, the write
+    /// has had no effect, so its outcome is never unknown.
+    async fn step(&self, step: WriteStep) -> Result<Reply> {
+        if let Some(&receipt) = self.0.result.get() {
+            return Ok(Reply::Decided(receipt));
+        }
+        match self.execute(&step, &mut self.0.catalog.0.router.retry()).await {
+            Ok(Reply::Decided(receipt)) => {
+                Ok(Reply::Decided(*self.0.result.get_or_init(|| receipt)))
+            }
+            Err(Error::Unknown(reason)) => Err(Error::Unavailable(reason)),
+            reply => reply,
+        }
+    }
+
+    async fn execute(&self, step: &WriteStep, retry: &mut Retry) -> Result<Reply> {
+        let Attempt { catalog, bucket, intent, .. } = &*self.0;
+        let action =
+            || Action::Write(commands::Write { intent: intent.clone(), step: Some(step.clone()) });
+        catalog.buckets().execute_when_open(bucket, &intent.position, action, retry).await
+    }
+
+    fn written(&self, receipt: Receipt) -> Result<Written> {
+        let Receipt { version, size, checksum, modified_ms, .. } =
+            receipt.answer(self.0.intent.request)?;
+        Ok(Written { version, size, checksum, modified_ms })
+    }
+}

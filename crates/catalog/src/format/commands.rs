@@ -1,0 +1,417 @@
+//! What a client can ask a shard to change. Each has a rule in [`crate::rules`].
+
+use bytes::Bytes;
+use keelhaul_model::chunk::{Chunk, Layout, UploadId};
+use keelhaul_model::object::{Condition, Metadata, Tag};
+use prost::{Message, Oneof};
+
+use super::guard::Departure;
+use super::keys::Position;
+use super::records::{Bucket, Outcome, Progress};
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Command {
+    /// The first position of the range that the command is for.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) range: Bytes,
+    /// That range's, by the sender's map. It is 0 for the records that belong to no range.
+    #[prost(uint64, tag = "2")]
+    pub(crate) epoch: u64,
+    /// The sender's wall clock. It is only shown to people, as the time of a change.
+    #[prost(uint64, tag = "3")]
+    pub(crate) sent_ms: u64,
+    #[prost(
+        oneof = "Action",
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23"
+    )]
+    pub(crate) action: Option<Action>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub(crate) enum Action {
+    #[prost(message, tag = "4")]
+    Write(Write),
+    #[prost(message, tag = "5")]
+    Swap(Swap),
+
+    #[prost(message, tag = "6")]
+    CreateMultipart(CreateMultipart),
+    #[prost(message, tag = "7")]
+    AbortMultipart(AbortMultipart),
+
+    #[prost(message, tag = "8")]
+    CreateBucket(BucketRequest),
+    #[prost(message, tag = "9")]
+    BeginBucketDelete(BeginBucketDelete),
+    #[prost(message, tag = "10")]
+    DecideBucketDelete(DecideBucketDelete),
+    /// Stops writes to a bucket in this range, for the delete that has marked this record.
+    #[prost(message, tag = "11")]
+    CloseBucket(Bucket),
+    /// Lifts the closure of any delete that this unmarked record shows to be over.
+    #[prost(message, tag = "12")]
+    ReopenBucket(Bucket),
+
+    #[prost(message, tag = "13")]
+    Suspect(Suspect),
+    #[prost(message, tag = "14")]
+    Collect(Collect),
+    #[prost(message, tag = "15")]
+    ExpireCheckpoint(ExpireCheckpoint),
+    #[prost(message, tag = "16")]
+    ExpireMultipart(ExpireMultipart),
+    #[prost(message, tag = "17")]
+    ClearParts(ClearParts),
+    #[prost(message, tag = "18")]
+    Purge(Purge),
+
+    /// Starts to log the changes to the positions that are to move.
+    #[prost(message, tag = "19")]
+    BeginMove(Departure),
+    /// Makes writers wait for the move with this epoch.
+    #[prost(uint64, tag = "20")]
+    Freeze(u64),
+    /// Ends this freeze.
+    #[prost(message, tag = "21")]
+    Thaw(Departure),
+    #[prost(message, tag = "22")]
+    Release(Release),
+    /// Gives up the move with this epoch, for good.
+    #[prost(uint64, tag = "23")]
+    CallOff(u64),
+}
+
+/// An idempotency key, together with whose it is.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct WriteKey {
+    #[prost(fixed64, tag = "1")]
+    digest_high: u64,
+    #[prost(fixed64, tag = "2")]
+    digest_low: u64,
+    /// 0 if the application chose the key.
+    #[prost(uint64, tag = "3")]
+    pub(crate) issued_ms: u64,
+}
+
+impl WriteKey {
+    pub(crate) fn from_digest(digest: u128, issued_ms: u64) -> Self {
+        Self { digest_high: (digest >> 64) as u64, digest_low: digest as u64, issued_ms }
+    }
+
+    pub(crate) fn digest(&self) -> [u8; 16] {
+        (u128::from(self.digest_high) << 64 | u128::from(self.digest_low)).to_be_bytes()
+    }
+
+    /// Whether a library made it, and so gave it a date.
+    pub(crate) fn is_dated(&self) -> bool {
+        self.issued_ms != 0
+    }
+}
+
+/// One step of a put, a copy, a delete, a part or a completion.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Write {
+    #[prost(message, required, tag = "1")]
+    pub(crate) intent: Intent,
+    #[prost(oneof = "WriteStep", tags = "2, 3, 4, 5, 6, 7, 8, 9")]
+    pub(crate) step: Option<WriteStep>,
+}
+
+/// What all the steps of one attempt at a write have in common.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Intent {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    #[prost(message, required, tag = "2")]
+    pub(crate) key: WriteKey,
+    /// The digest of the operation, its conditions and its metadata.
+    #[prost(fixed64, tag = "3")]
+    pub(crate) request: u64,
+    #[prost(message, optional, tag = "4")]
+    pub(crate) condition: Option<Condition>,
+    /// See [`WriteRequest::based_on`](crate::WriteRequest::based_on).
+    #[prost(uint64, optional, tag = "5")]
+    pub(crate) based_on: Option<u64>,
+    /// None for a delete.
+    #[prost(message, optional, tag = "6")]
+    pub(crate) upload: Option<UploadId>,
+    /// Set if the body is a part of a multipart upload.
+    #[prost(message, optional, tag = "7")]
+    pub(crate) part: Option<PartNumber>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct PartNumber {
+    #[prost(message, required, tag = "1")]
+    pub(crate) multipart: UploadId,
+    #[prost(uint32, tag = "2")]
+    pub(crate) number: u32,
+}
+
+/// The first three give the key its result. [`crate::Write`] describes each.
+#[derive(Clone, PartialEq, Oneof)]
+pub(crate) enum WriteStep {
+    #[prost(message, tag = "2")]
+    Store(Content),
+    #[prost(message, tag = "3")]
+    Delete(()),
+    #[prost(enumeration = "Outcome", tag = "4")]
+    Refuse(i32),
+    #[prost(message, tag = "5")]
+    Lookup(()),
+    #[prost(message, tag = "6")]
+    Reserve(()),
+    #[prost(message, tag = "7")]
+    Resume(()),
+    #[prost(message, tag = "8")]
+    StartOver(()),
+    #[prost(message, tag = "9")]
+    Checkpoint(Progress),
+}
+
+/// What an object or a part is to hold.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Content {
+    #[prost(uint64, tag = "1")]
+    pub(crate) size: u64,
+    #[prost(fixed64, tag = "2")]
+    pub(crate) checksum: u64,
+    #[prost(message, required, tag = "3")]
+    pub(crate) layout: Layout,
+    #[prost(message, optional, tag = "4")]
+    pub(crate) metadata: Option<Metadata>,
+    #[prost(message, optional, tag = "5")]
+    pub(crate) tag: Option<Tag>,
+    /// Set if the layout joins the parts of a multipart upload, which then ends.
+    #[prost(message, optional, tag = "6")]
+    pub(crate) completes: Option<Completion>,
+}
+
+/// What a completion knows of its multipart upload.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Completion {
+    #[prost(message, required, tag = "1")]
+    pub(crate) id: UploadId,
+    /// The upload's count, as of before the parts were read.
+    #[prost(uint64, tag = "2")]
+    pub(crate) replacements: u64,
+    /// The parts that become the object, as a bitmap.
+    #[prost(bytes = "vec", tag = "3")]
+    pub(crate) used: Vec<u8>,
+}
+
+/// A compare-and-swap, for rare work. It pays no heed to who owns its keys.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Swap {
+    /// Nothing happens unless each of these keys has its value.
+    #[prost(message, repeated, tag = "1")]
+    pub(crate) checks: Vec<Entry>,
+    #[prost(message, repeated, tag = "2")]
+    pub(crate) writes: Vec<Entry>,
+    /// Files to ingest, which another shard exported.
+    #[prost(bytes = "bytes", repeated, tag = "3")]
+    pub(crate) files: Vec<Bytes>,
+    /// Runs of keys to remove.
+    #[prost(message, repeated, tag = "4")]
+    pub(crate) removals: Vec<KeySpan>,
+}
+
+/// A key, and its value or absence.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Entry {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) key: Bytes,
+    #[prost(bytes = "bytes", optional, tag = "2")]
+    pub(crate) value: Option<Bytes>,
+}
+
+impl Entry {
+    pub(crate) fn new(key: Bytes, record: Option<&impl Message>) -> Self {
+        Self { key, value: record.map(super::encode) }
+    }
+
+    pub(crate) fn absent(key: Bytes) -> Self {
+        Self { key, value: None }
+    }
+}
+
+/// The keys from `start` up to, but not including, `end`.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct KeySpan {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) start: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub(crate) end: Bytes,
+}
+
+/// One entry of a move's log: what one command did to the keys that are moving.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Changes {
+    #[prost(message, repeated, tag = "1")]
+    pub(crate) writes: Vec<Entry>,
+}
+
+/// Begins a multipart upload, or finds the one that `key` began.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct CreateMultipart {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    /// The key of this creation.
+    #[prost(message, required, tag = "2")]
+    pub(crate) key: WriteKey,
+    /// If the upload stands in for a put, that put's key, which the completion will use.
+    #[prost(message, optional, tag = "3")]
+    pub(crate) put_key: Option<WriteKey>,
+    /// The digest of the metadata and the tag.
+    #[prost(fixed64, tag = "4")]
+    pub(crate) request: u64,
+    /// The id for the upload, if it is new.
+    #[prost(message, required, tag = "5")]
+    pub(crate) fresh: UploadId,
+    #[prost(message, optional, tag = "6")]
+    pub(crate) metadata: Option<Metadata>,
+    #[prost(message, optional, tag = "7")]
+    pub(crate) tag: Option<Tag>,
+}
+
+/// Ends a multipart upload with no object.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct AbortMultipart {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    #[prost(message, required, tag = "2")]
+    pub(crate) key: WriteKey,
+    #[prost(message, required, tag = "3")]
+    pub(crate) id: UploadId,
+}
+
+/// A request to make or to delete a bucket.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct BucketRequest {
+    /// The tenant and the bucket's name, as a [tuple](super::keys::tuple).
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) name: Bytes,
+    #[prost(message, required, tag = "2")]
+    pub(crate) key: WriteKey,
+}
+
+/// Marks a bucket as being deleted, or gives the delete its result at once.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct BeginBucketDelete {
+    #[prost(message, required, tag = "1")]
+    pub(crate) request: BucketRequest,
+    /// The id of the bucket that the sender has listed, if it has.
+    #[prost(uint64, optional, tag = "2")]
+    pub(crate) examined: Option<u64>,
+    #[prost(bool, tag = "3")]
+    pub(crate) was_empty: bool,
+}
+
+/// Removes or unmarks a bucket that has been closed in every range, and then listed.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct DecideBucketDelete {
+    /// As in [`BucketRequest`].
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) name: Bytes,
+    #[prost(message, required, tag = "2")]
+    pub(crate) marked: Bucket,
+    #[prost(bool, tag = "3")]
+    pub(crate) was_empty: bool,
+}
+
+/// Gives a chunk that seems to be an orphan a garbage note, unless it has one.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Suspect {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    #[prost(message, required, tag = "2")]
+    pub(crate) chunk: Chunk,
+}
+
+/// Fences uploads of one name, and removes garbage notes. It reads nothing.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Collect {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    #[prost(message, repeated, tag = "2")]
+    pub(crate) uploads: Vec<UploadId>,
+    /// See [`Fence::brief`](super::records::Fence::brief).
+    #[prost(bool, tag = "3")]
+    pub(crate) brief: bool,
+    /// The notes' keys. They may be of any name in the range.
+    #[prost(bytes = "bytes", repeated, tag = "4")]
+    pub(crate) notes: Vec<Bytes>,
+}
+
+/// Turns a checkpoint into a garbage note, if it still has this holder and this stamp.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ExpireCheckpoint {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    /// Of the idempotency key.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub(crate) digest: Bytes,
+    #[prost(message, required, tag = "3")]
+    pub(crate) holder: UploadId,
+    #[prost(uint64, tag = "4")]
+    pub(crate) stamp_ms: u64,
+}
+
+/// Ends a multipart upload, if it still has this stamp.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ExpireMultipart {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    #[prost(message, required, tag = "2")]
+    pub(crate) id: UploadId,
+    #[prost(uint64, tag = "3")]
+    pub(crate) stamp_ms: u64,
+}
+
+/// Removes some parts of an upload that has ended, and notes the unused ones as garbage.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ClearParts {
+    #[prost(message, required, tag = "1")]
+    pub(crate) position: Position,
+    #[prost(message, required, tag = "2")]
+    pub(crate) id: UploadId,
+    #[prost(uint32, repeated, tag = "3")]
+    pub(crate) numbers: Vec<u32>,
+    /// There are no others, so the upload's record goes too.
+    #[prost(bool, tag = "4")]
+    pub(crate) is_last: bool,
+}
+
+/// Removes those of some receipts, tombstones and fences that are due.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Purge {
+    #[prost(message, required, tag = "1")]
+    pub(crate) limits: PurgeLimits,
+    /// A record that can never change comes with its value, which spares the shard a read.
+    #[prost(message, repeated, tag = "2")]
+    pub(crate) rows: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct PurgeLimits {
+    /// See [`Retention::brief`](crate::Retention::brief).
+    #[prost(uint64, tag = "1")]
+    pub(crate) brief_ms: u64,
+    /// See [`Retention::lasting`](crate::Retention::lasting).
+    #[prost(uint64, tag = "2")]
+    pub(crate) lasting_ms: u64,
+    /// The date of the oldest upload in the range that holds a checkpoint.
+    #[prost(uint64, optional, tag = "3")]
+    pub(crate) oldest_upload_ms: Option<u64>,
+}
+
+/// Gives the departing positions up, if the destination has every entry of the move's log.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Release {
+    /// The move's.
+    #[prost(uint64, tag = "1")]
+    pub(crate) epoch: u64,
+    /// How many entries the destination has.
+    #[prost(uint64, tag = "2")]
+    pub(crate) delivered: u64,
+}

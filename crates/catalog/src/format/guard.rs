@@ -1,0 +1,186 @@
+//! A range's guard: the record that every read and command in the range checks.
+//!
+//! Two kinds of time appear in the catalog. A *stamp* is a reading of the range's own time, which
+//! follows its shard's logical [`Clock`]; every wait is measured in stamps. A *date* is what some
+//! gateway's wall clock said when it made an idempotency key or began an upload. Dates may be wrong
+//! by any amount, so they serve only to recognise keys and uploads that must be refused.
+
+use std::time::Duration;
+
+use prost::Message;
+
+use super::records::Receipt;
+use crate::evaluate::Clock;
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Guard {
+    /// Equals the map's epoch for the range only while this shard owns it. A shard that gives a
+    /// range away must change its guard, not remove it: a slow creator would write it again.
+    #[prost(uint64, tag = "1")]
+    pub(crate) epoch: u64,
+    /// The range's time, less its shard's clock. It lets the range keep its time through a move.
+    #[prost(sint64, tag = "2")]
+    pub(crate) offset_ms: i64,
+    /// No purged tombstone had a higher version.
+    #[prost(uint64, tag = "3")]
+    pub(crate) floor: u64,
+    /// Set while part of the range is on its way to another shard.
+    #[prost(message, optional, tag = "4")]
+    pub(crate) departure: Option<Departure>,
+    /// Keys of these dates may have lost their receipts, so they are refused.
+    #[prost(message, required, tag = "5")]
+    pub(crate) expired_keys: Dates,
+    /// Uploads of these dates may have lost their fences or receipts, so they count as fenced.
+    #[prost(message, required, tag = "6")]
+    pub(crate) expired_uploads: Dates,
+    /// Brief receipts that were stamped before this have been kept for long enough.
+    #[prost(uint64, tag = "7")]
+    pub(crate) brief_before_ms: u64,
+    /// The same for the receipts that are not brief.
+    #[prost(uint64, tag = "8")]
+    pub(crate) lasting_before_ms: u64,
+}
+
+impl Guard {
+    /// The range's time.
+    pub(crate) fn now_ms(&self, clock: Clock) -> u64 {
+        clock.now_ms.saturating_add_signed(self.offset_ms)
+    }
+
+    /// The stamp for a record that is being written.
+    pub(crate) fn stamp_ms(&self, clock: Clock) -> u64 {
+        clock.stamp_ms().saturating_add_signed(self.offset_ms)
+    }
+
+    /// At least this much real time has passed since a record was given `stamp_ms`.
+    pub(crate) fn age(&self, clock: Clock, stamp_ms: u64) -> Duration {
+        Duration::from_millis(self.now_ms(clock).saturating_sub(stamp_ms))
+    }
+
+    /// Whether a receipt is old enough to go, and all that it would stop is refused without it.
+    pub(crate) fn covers(&self, receipt: &Receipt) -> bool {
+        let before_ms = if receipt.brief { self.brief_before_ms } else { self.lasting_before_ms };
+        receipt.stamp_ms < before_ms
+            && receipt.key_date().is_none_or(|date| self.expired_keys.contains(date))
+            && receipt.upload_date().is_none_or(|date| self.expired_uploads.contains(date))
+    }
+}
+
+/// A move of the end of a range, or all of it, as its source shard sees it.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Departure {
+    /// The move's, which tells it from every other.
+    #[prost(uint64, tag = "1")]
+    pub(crate) epoch: u64,
+    /// Changes from this position on are logged.
+    #[prost(bytes = "vec", tag = "2")]
+    pub(crate) start: Vec<u8>,
+    /// Commands that would change the range must wait.
+    #[prost(bool, tag = "3")]
+    pub(crate) frozen: bool,
+    /// Tells one freeze from the next.
+    #[prost(uint32, tag = "4")]
+    pub(crate) freezes: u32,
+}
+
+/// A set of dates that only ever grows, kept as a few spans.
+///
+/// A single horizon, with every earlier date refused, would be simpler. But if the clocks were ever
+/// a year ahead, it would refuse all writes for a year after they had been put right. Here such
+/// dates get a span of their own, and the true time stays in the gap below it.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Dates {
+    /// In order, with gaps between them.
+    #[prost(message, repeated, tag = "1")]
+    spans: Vec<DateSpan>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+struct DateSpan {
+    #[prost(fixed64, tag = "1")]
+    first_ms: u64,
+    #[prost(fixed64, tag = "2")]
+    last_ms: u64,
+}
+
+impl Dates {
+    /// A date takes this much of the time before it along, so that a busy range has one span.
+    const REACH_MS: u64 = 120_000;
+    const MAX_SPANS: usize = 8;
+
+    pub(crate) fn up_to(last_ms: u64) -> Self {
+        Self { spans: vec![DateSpan { first_ms: 0, last_ms }] }
+    }
+
+    pub(crate) fn contains(&self, date_ms: u64) -> bool {
+        self.spans.iter().any(|span| (span.first_ms..=span.last_ms).contains(&date_ms))
+    }
+
+    /// Adds `date_ms`, and some earlier dates.
+    ///
+    /// If that makes too many spans, it fills the gap that is smallest in proportion to how long
+    /// before `wall_ms` it ended. So a wrong clock must have been wrong for a good part of its
+    /// error before the gap that holds the true time can be chosen.
+    pub(crate) fn insert(&mut self, date_ms: u64, wall_ms: u64) {
+        if self.contains(date_ms) {
+            return;
+        }
+        let first_ms = date_ms.saturating_sub(Self::REACH_MS);
+        let index = self.spans.partition_point(|span| span.first_ms < first_ms);
+        self.spans.insert(index, DateSpan { first_ms, last_ms: date_ms });
+        self.spans.dedup_by(|next, span| {
+            let overlaps = next.first_ms <= span.last_ms;
+            if overlaps {
+                span.last_ms = span.last_ms.max(next.last_ms);
+            }
+            overlaps
+        });
+
+        let proportion = |&index: &usize| {
+            let (start_ms, end_ms) = (self.spans[index - 1].last_ms, self.spans[index].first_ms);
+            end_ms.saturating_sub(start_ms) as f64 / wall_ms.saturating_sub(end_ms).max(1) as f64
+        };
+        let smallest = (1..self.spans.len()).min_by(|a, b| proportion(a).total_cmp(&proportion(b)));
+        if let Some(index) = smallest.filter(|_| self.spans.len() > Self::MAX_SPANS) {
+            self.spans[index - 1].last_ms = self.spans.remove(index).last_ms;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const HOUR: u64 = 3_600_000;
+    const TODAY: u64 = 500_000 * HOUR;
+
+    proptest! {
+        #[test]
+        fn p3_g_no_date_leaves_the_set_and_no_later_one_enters(
+            steps in prop::collection::vec((0..100 * Dates::REACH_MS, 0..TODAY), 1..60),
+        ) {
+            let mut dates = Dates::default();
+            for (count, &(date_ms, wall_ms)) in steps.iter().enumerate() {
+                dates.insert(date_ms, wall_ms);
+                let so_far = || steps[..=count].iter().map(|step| step.0);
+                prop_assert!(so_far().all(|date| dates.contains(date)));
+                prop_assert!(!dates.contains(so_far().max().unwrap() + 1));
+                prop_assert!(dates.spans.len() <= Dates::MAX_SPANS);
+            }
+        }
+    }
+
+    #[test]
+    fn a_day_of_clocks_that_are_a_month_ahead_leaves_the_true_time_free() {
+        let mut dates = Dates::default();
+        let quarterly = (1..=20).rev().map(|quarters| TODAY - quarters * 2200 * HOUR);
+        let wrong = (0..24).map(|hours| TODAY + (720 + hours) * HOUR);
+        let put_right = (24..100).map(|hours| TODAY + hours * HOUR);
+        for date_ms in quarterly.chain(wrong).chain(put_right) {
+            assert!(!dates.contains(date_ms));
+            dates.insert(date_ms, date_ms + HOUR / 4);
+        }
+    }
+}

@@ -1,0 +1,365 @@
+//! Where each record is kept.
+//!
+//! A key is one byte that names its [`Space`], then a *position*. Shards own ranges of positions,
+//! across all spaces, so everything about one name is on one shard and can move together. An
+//! object's position is
+//!
+//! ```text
+//! stripe (1 byte) | bucket id (8) | name, escaped | 0x00
+//! ```
+//!
+//! and records that a name has several of add a suffix. No position begins with another, so a
+//! suffix never disturbs the order of names.
+//!
+//! That leaves room for keeping several versions of a name. The space of objects will go on holding
+//! only the current ones, so that gets and lists cost what they do now. The letter `v` is set aside
+//! for the others, with the version for a suffix.
+
+use bytes::{BufMut, Bytes};
+use keelhaul_model::checksum::crc32c;
+use keelhaul_model::chunk::{ChunkId, Owner, UploadId};
+use prost::Message;
+
+use super::commands::KeySpan;
+use crate::{Error, Result};
+
+/// The bytes of a position that come before the name.
+const NAME_OFFSET: usize = 9;
+
+// The root shard's records that there is one of. Their letter is `M`.
+pub(crate) const MAP: Bytes = Bytes::from_static(b"Mmap");
+/// The map's epoch, so that a poll which finds no change moves a few bytes.
+pub(crate) const MAP_EPOCH: Bytes = Bytes::from_static(b"Mepoch");
+/// The first map, while its guards are being written.
+pub(crate) const DRAFT_MAP: Bytes = Bytes::from_static(b"Mdraft");
+/// Stands in the way of a first map, while a backup is being restored.
+pub(crate) const RESTORING: Bytes = Bytes::from_static(b"Mrestoring");
+pub(crate) const LAST_BUCKET_ID: Bytes = Bytes::from_static(b"Mlast bucket id");
+/// The guard of the records that belong to no range.
+pub(crate) const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
+
+/// A kind of record. The letters are part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Space {
+    // These are keyed by position: see `BY_POSITION`.
+    /// Live objects, and nothing else, so that a list never wades through the dead.
+    Object = b'o',
+    Tombstone = b't',
+    /// Suffix: the digest of the idempotency key.
+    Receipt = b'r',
+    /// Suffix: the digest of the idempotency key.
+    Checkpoint = b'c',
+    /// Suffix: the multipart upload's id.
+    Multipart = b'm',
+    /// Suffix: the multipart upload's id, and the part's number.
+    Part = b'p',
+    /// Suffix: the upload id.
+    Fence = b'f',
+    /// Suffix: see [`Note`].
+    Garbage = b'g',
+
+    /// By the start of its range.
+    Guard = b'e',
+    /// By the start of its range, and bucket id. With the suffix `g`, the bucket's generation.
+    Closure = b'x',
+
+    // These belong to one shard, and never move.
+    /// What has changed in a range that is departing: see [`MoveKeys`].
+    Log = b'+',
+    /// How far each move has come, by its epoch.
+    Move = b'-',
+
+    // The rest are in the root shard only.
+    /// By tenant and name.
+    Bucket = b'B',
+    /// By tenant and name: the record of a bucket that was deleted.
+    FormerBucket = b'F',
+    /// By tenant, name and the digest of the idempotency key.
+    BucketReceipt = b'R',
+    /// By name.
+    Office = b'L',
+    /// The latest changes to the cluster map.
+    MapDelta = b'D',
+}
+
+impl Space {
+    /// The spaces that are keyed by position, and so move with their range, in the order of keys.
+    pub(crate) const BY_POSITION: [Self; 8] = {
+        use Space::{Checkpoint, Fence, Garbage, Multipart, Object, Part, Receipt, Tombstone};
+        [Checkpoint, Fence, Garbage, Multipart, Object, Part, Receipt, Tombstone]
+    };
+
+    pub(crate) fn key(self, position: &[u8]) -> Bytes {
+        self.suffixed(position, &[])
+    }
+
+    pub(crate) fn suffixed(self, position: &[u8], suffix: &[u8]) -> Bytes {
+        [&[self as u8], position, suffix].concat().into()
+    }
+
+    /// The first key after this space.
+    pub(crate) fn end(self) -> Bytes {
+        vec![self as u8 + 1].into()
+    }
+}
+
+/// The key of a range's guard. Epoch 0 stands for the records that belong to no range.
+pub(crate) fn guard(range_start: &[u8], epoch: u64) -> Bytes {
+    if epoch == 0 { ROOT_GUARD } else { Space::Guard.key(range_start) }
+}
+
+/// What the keys of a range's closures and generations begin with.
+pub(crate) fn closures(range_start: &[u8]) -> Vec<u8> {
+    let mut prefix = Vec::with_capacity(range_start.len() + 16);
+    prefix.push(Space::Closure as u8);
+    escape(range_start, &mut prefix);
+    prefix.push(0);
+    prefix
+}
+
+pub(crate) fn closure(range_start: &[u8], bucket_id: u64) -> Bytes {
+    let mut key = closures(range_start);
+    key.put_u64(bucket_id);
+    key.into()
+}
+
+/// It lies beside the closure's key, so that a move carries both.
+pub(crate) fn generation(range_start: &[u8], bucket_id: u64) -> Bytes {
+    [&closure(range_start, bucket_id)[..], b"g"].concat().into()
+}
+
+/// The keys of the move that has this epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct MoveKeys(pub(crate) u64);
+
+impl MoveKeys {
+    /// On the destination: the epoch of the last move that began to arrive there.
+    pub(crate) const LATEST: Bytes = Bytes::from_static(b"-latest");
+
+    /// On the destination: how far the move has come.
+    pub(crate) fn arrival(self) -> Bytes {
+        Space::Move.suffixed(b"arrival", &self.0.to_be_bytes())
+    }
+
+    /// On the source, from the release until its stale copy of the range has been removed.
+    pub(crate) fn leftovers(self) -> Bytes {
+        Space::Move.suffixed(b"leftovers", &self.0.to_be_bytes())
+    }
+
+    /// On the source, for ever, if the move was given up.
+    pub(crate) fn called_off(self) -> Bytes {
+        Space::Move.suffixed(b"called off", &self.0.to_be_bytes())
+    }
+
+    /// On the source: how many entries the log has.
+    pub(crate) fn log_length(self) -> Bytes {
+        Space::Log.key(&self.0.to_be_bytes())
+    }
+
+    /// On the source. The first has the number 0.
+    pub(crate) fn log_entry(self, number: u64) -> Bytes {
+        Space::Log.suffixed(&self.0.to_be_bytes(), &number.to_be_bytes())
+    }
+
+    /// The log's length and all its entries.
+    pub(crate) fn log(self) -> KeySpan {
+        KeySpan { start: self.log_length(), end: self.log_entry(u64::MAX) }
+    }
+}
+
+/// Why some chunks may be garbage.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Note {
+    /// This version was replaced or deleted.
+    Version(u64),
+    /// This attempt gave up, or lost to another.
+    Attempt(UploadId),
+    /// The checkpoint that this attempt held was removed.
+    Checkpoint(UploadId),
+    /// A sweep found nothing that names this chunk.
+    Suspect(ChunkId),
+}
+
+/// The position of one object name.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub(crate) struct Position(#[prost(bytes = "bytes", tag = "1")] Bytes);
+
+impl Position {
+    pub(crate) fn new(stripes: u32, bucket_id: u64, name: &str) -> Self {
+        let mut position = name_prefix(stripe_of(name, stripes), bucket_id, name.as_bytes());
+        position.push(0);
+        Self(position.into())
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// A malformed position gets 0, which no bucket has.
+    pub(crate) fn bucket_id(&self) -> u64 {
+        bucket_id_at(&self.0).unwrap_or(0)
+    }
+
+    pub(crate) fn object(&self) -> Bytes {
+        Space::Object.key(&self.0)
+    }
+
+    pub(crate) fn tombstone(&self) -> Bytes {
+        Space::Tombstone.key(&self.0)
+    }
+
+    pub(crate) fn receipt(&self, digest: &[u8]) -> Bytes {
+        Space::Receipt.suffixed(&self.0, digest)
+    }
+
+    pub(crate) fn checkpoint(&self, digest: &[u8]) -> Bytes {
+        Space::Checkpoint.suffixed(&self.0, digest)
+    }
+
+    pub(crate) fn fence(&self, upload: UploadId) -> Bytes {
+        Space::Fence.suffixed(&self.0, &upload_bytes(upload))
+    }
+
+    pub(crate) fn multipart(&self, id: UploadId) -> Bytes {
+        Space::Multipart.suffixed(&self.0, &upload_bytes(id))
+    }
+
+    pub(crate) fn part(&self, id: UploadId, number: u32) -> Bytes {
+        Space::Part.suffixed(&self.0, &[&upload_bytes(id)[..], &number.to_be_bytes()].concat())
+    }
+
+    pub(crate) fn garbage(&self, note: Note) -> Bytes {
+        let suffix = match note {
+            Note::Version(version) => [&b"v"[..], &version.to_be_bytes()].concat(),
+            Note::Attempt(upload) => [&b"a"[..], &upload_bytes(upload)].concat(),
+            Note::Checkpoint(upload) => [&b"c"[..], &upload_bytes(upload)].concat(),
+            Note::Suspect(ChunkId { upload, sequence }) => {
+                let upload = upload_bytes(upload.unwrap_or_default());
+                [&b"s"[..], &upload, &sequence.to_be_bytes()].concat()
+            }
+        };
+        Space::Garbage.suffixed(&self.0, &suffix)
+    }
+}
+
+fn bucket_id_at(position: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(position.get(1..NAME_OFFSET)?.try_into().ok()?))
+}
+
+/// The name that a stored position belongs to.
+pub(crate) fn owner_at(position: &[u8]) -> Result<Owner> {
+    let parse = || {
+        let bucket_id = bucket_id_at(position)?;
+        Some(Owner { bucket_id, name: unescape(&position[NAME_OFFSET..])? })
+    };
+    parse().ok_or_else(|| Error::Corrupt(format!("key {}", position.escape_ascii())))
+}
+
+/// What the positions of a stripe's names that begin with `prefix` begin with. It is also a lower
+/// bound for exactly those names that are not less than `prefix`.
+pub(crate) fn name_prefix(stripe: u8, bucket_id: u64, prefix: &[u8]) -> Vec<u8> {
+    let mut position = Vec::with_capacity(NAME_OFFSET + prefix.len() + 1);
+    position.push(stripe);
+    position.put_u64(bucket_id);
+    escape(prefix, &mut position);
+    position
+}
+
+/// A CRC is linear, so similar names could share its low bits. The multiplication mixes them.
+fn stripe_of(name: &str, stripes: u32) -> u8 {
+    let hash = u64::from(crc32c(name.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    ((hash * u64::from(stripes)) >> 32) as u8
+}
+
+/// `parts`, each escaped and ended with a zero: they sort as the tuple does.
+pub(crate) fn tuple(parts: &[&[u8]]) -> Vec<u8> {
+    let mut out = Vec::new();
+    for part in parts {
+        escape(part, &mut out);
+        out.push(0);
+    }
+    out
+}
+
+/// Frees the zero byte to end a name with, keeping order and prefixes.
+fn escape(bytes: &[u8], out: &mut Vec<u8>) {
+    for &byte in bytes {
+        match byte {
+            0 | 1 => out.extend([1, byte + 1]),
+            _ => out.push(byte),
+        }
+    }
+}
+
+/// The escaped name that `bytes` begin with.
+pub(crate) fn unescape(bytes: &[u8]) -> Option<String> {
+    let mut name = Vec::with_capacity(bytes.len());
+    let mut bytes = bytes.iter();
+    loop {
+        match *bytes.next()? {
+            0 => return String::from_utf8(name).ok(),
+            1 => name.push(bytes.next()?.checked_sub(1)?),
+            byte => name.push(byte),
+        }
+    }
+}
+
+/// The least byte string after all that begin with `prefix`, if there is one.
+pub(crate) fn successor(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|&byte| byte != u8::MAX)?;
+    let mut next = prefix[..=last].to_vec();
+    next[last] += 1;
+    Some(next)
+}
+
+/// The least byte string after `bytes`.
+pub(crate) fn just_after(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &[0]].concat()
+}
+
+pub(crate) fn upload_bytes(upload: UploadId) -> [u8; 16] {
+    (u128::from(upload.started_ms) << 64 | u128::from(upload.random)).to_be_bytes()
+}
+
+pub(crate) fn upload_from(bytes: &[u8]) -> Option<UploadId> {
+    let id = u128::from_be_bytes(bytes.try_into().ok()?);
+    Some(UploadId { started_ms: (id >> 64) as u64, random: id as u64 })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const AWKWARD: &str = "[\\x00-\\x02a/\u{10ffff}]{0,5}";
+
+    proptest! {
+        #[test]
+        fn positions_keep_order_prefixes_and_names(a in AWKWARD, b in AWKWARD) {
+            let (at_a, at_b) = (Position::new(1, 255, &a), Position::new(1, 255, &b));
+            prop_assert_eq!(at_a.0.cmp(&at_b.0), a.cmp(&b));
+            prop_assert_eq!(at_a.0.starts_with(&at_b.0), a == b);
+            // A suffix, such as a version, keeps the order of names.
+            prop_assert_eq!(at_a.receipt(&[u8::MAX; 8]) < at_b.receipt(&[]), a < b);
+
+            let bound = name_prefix(0, 255, b.as_bytes());
+            prop_assert_eq!(at_a.0 >= bound, a >= b);
+            let within = at_a.0 >= bound && at_a.0 < successor(&bound).unwrap();
+            prop_assert_eq!(within, a.starts_with(&b));
+
+            let owner = owner_at(&at_a.receipt(&[0, 1, 2])[1..]).unwrap();
+            prop_assert_eq!(owner, Owner { bucket_id: 255, name: a });
+        }
+    }
+
+    #[test]
+    fn names_that_count_upwards_spread_over_the_stripes() {
+        let mut counts = [0; 16];
+        for n in 0..16_000 {
+            counts[usize::from(stripe_of(&format!("job/7/segment-{n:06}.ts"), 16))] += 1;
+        }
+        assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
+    }
+}

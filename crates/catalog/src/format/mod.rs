@@ -1,0 +1,54 @@
+//! The formats that the rules and the client share: keys, stored records, commands and replies.
+//!
+//! A record, a command or a reply is one byte that gives its format, and then protobuf.
+
+pub(crate) mod commands;
+pub(crate) mod guard;
+pub(crate) mod keys;
+pub(crate) mod records;
+pub(crate) mod replies;
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::{Error, Result};
+
+/// Raise it for a change that an older program could not safely ignore.
+const FORMAT: u8 = 1;
+
+pub(crate) fn encode(message: &impl Message) -> Bytes {
+    let mut bytes = Vec::with_capacity(1 + message.encoded_len());
+    bytes.push(FORMAT);
+    message.encode_raw(&mut bytes);
+    bytes.into()
+}
+
+/// Fields of the type `Bytes` share the memory of `bytes`.
+pub(crate) fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
+    match bytes.first() {
+        Some(&FORMAT) => T::decode(bytes.slice(1..)).map_err(|it| Error::Corrupt(it.to_string())),
+        Some(&format) if format > FORMAT => {
+            Err(Error::Corrupt(format!("it has format {format}, which is newer than this program")))
+        }
+        _ => Err(Error::Corrupt("it has no format".into())),
+    }
+}
+
+/// Decodes the value of a key that may be absent.
+pub(crate) fn decode_value<T: Message + Default>(value: &Option<Bytes>) -> Result<Option<T>> {
+    value.as_ref().map(decode).transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::records::Counter;
+    use super::*;
+
+    #[test]
+    fn a_record_of_a_newer_format_is_refused() {
+        let mut stored = encode(&Counter { value: 7 }).to_vec();
+        stored[0] = FORMAT + 1;
+        let error = decode::<Counter>(&stored.into()).unwrap_err().to_string();
+        assert!(error.contains("format 2, which is newer"), "{error}");
+    }
+}

@@ -1,0 +1,328 @@
+//! The stored records. [`super::guard`] explains their two kinds of time, stamps and dates.
+
+use bytes::Bytes;
+use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::object::{Metadata, ObjectInfo, PartInfo, Tag};
+use prost::{Enumeration, Message};
+
+use super::commands::WriteKey;
+use crate::{Error, Result};
+
+// What the receipts of buckets have in place of a request's digest.
+pub(crate) const CREATE_BUCKET: u64 = 1;
+pub(crate) const DELETE_BUCKET: u64 = 2;
+
+/// How far a move has come, on its destination. It stays for ever, to stop movers that wake late.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Arrival {
+    /// The source's key from which to go on copying.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) next: Bytes,
+    /// Only the log is still to come.
+    #[prost(bool, tag = "2")]
+    pub(crate) copied: bool,
+    /// How many entries of the log have been applied.
+    #[prost(uint64, tag = "3")]
+    pub(crate) delivered: u64,
+    /// The range is this shard's.
+    #[prost(bool, tag = "4")]
+    pub(crate) active: bool,
+}
+
+/// A live object, with what its write's [`Receipt`] needs beyond `info`.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Record {
+    #[prost(message, required, tag = "1")]
+    pub(crate) info: ObjectInfo,
+    #[prost(message, required, tag = "2")]
+    pub(crate) layout: Layout,
+    /// The digest of the idempotency key.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub(crate) key: Bytes,
+    #[prost(fixed64, tag = "4")]
+    pub(crate) request: u64,
+    /// Of the commit.
+    #[prost(uint64, tag = "5")]
+    pub(crate) stamp_ms: u64,
+    #[prost(bool, tag = "6")]
+    brief: bool,
+    /// The receipt's one date, less `info.modified_ms`, which takes fewer bytes than the date does.
+    #[prost(sint64, tag = "7")]
+    date_offset_ms: i64,
+}
+
+impl Record {
+    pub(crate) fn new(
+        key: &WriteKey,
+        receipt: &Receipt,
+        layout: Layout,
+        metadata: Option<Metadata>,
+        tag: Option<Tag>,
+    ) -> Self {
+        let Receipt { version, size, checksum, modified_ms, request, stamp_ms, brief, .. } =
+            *receipt;
+        let date_ms = receipt.started_ms.unwrap_or(receipt.issued_ms);
+        Self {
+            info: ObjectInfo { version, size, checksum, modified_ms, metadata, tag },
+            layout,
+            key: Bytes::copy_from_slice(&key.digest()),
+            request,
+            stamp_ms,
+            brief,
+            date_offset_ms: date_ms.wrapping_sub(modified_ms).cast_signed(),
+        }
+    }
+
+    pub(crate) fn receipt(&self) -> Receipt {
+        let ObjectInfo { version, size, checksum, modified_ms, .. } = self.info;
+        let date_ms = modified_ms.wrapping_add_signed(self.date_offset_ms);
+        Receipt {
+            stamp_ms: self.stamp_ms,
+            request: self.request,
+            outcome: Outcome::Done.into(),
+            version,
+            size,
+            checksum,
+            modified_ms,
+            brief: self.brief,
+            issued_ms: if self.brief { date_ms } else { 0 },
+            started_ms: (!self.brief).then_some(date_ms),
+            multipart: None,
+        }
+    }
+}
+
+/// What became of the write that had some idempotency key.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Receipt {
+    /// Of the commit.
+    #[prost(uint64, tag = "1")]
+    pub(crate) stamp_ms: u64,
+    /// The digest of the operation, its conditions and its metadata.
+    #[prost(fixed64, tag = "2")]
+    pub(crate) request: u64,
+    #[prost(enumeration = "Outcome", tag = "3")]
+    pub(crate) outcome: i32,
+    /// The version written or deleted; 0 for none.
+    #[prost(uint64, tag = "4")]
+    pub(crate) version: u64,
+    #[prost(uint64, tag = "5")]
+    pub(crate) size: u64,
+    #[prost(fixed64, tag = "6")]
+    pub(crate) checksum: u64,
+    #[prost(uint64, tag = "7")]
+    pub(crate) modified_ms: u64,
+    /// Its key is dated, and so can be refused once this is gone. That may then be soon.
+    #[prost(bool, tag = "8")]
+    pub(crate) brief: bool,
+    /// The key's date, or 0 if it has none.
+    #[prost(uint64, tag = "9")]
+    pub(crate) issued_ms: u64,
+    /// The date of the upload that committed, if only this receipt stops it from doing so again.
+    #[prost(uint64, optional, tag = "10")]
+    pub(crate) started_ms: Option<u64>,
+    /// The multipart upload that the key began.
+    #[prost(message, optional, tag = "11")]
+    pub(crate) multipart: Option<UploadId>,
+}
+
+impl Receipt {
+    /// A success that is kept for the whole retention, even if its key is dated.
+    pub(crate) fn lasting(key: &WriteKey, stamp_ms: u64) -> Self {
+        Self { stamp_ms, issued_ms: key.issued_ms, ..Self::default() }
+    }
+
+    pub(crate) fn key_date(&self) -> Option<u64> {
+        Some(self.issued_ms).filter(|&date_ms| date_ms != 0)
+    }
+
+    pub(crate) fn upload_date(&self) -> Option<u64> {
+        self.started_ms
+    }
+
+    /// Holds the place of a key's receipt, and so proves that none has been purged. A write that
+    /// takes long needs that proof, as other keys of its date may expire meanwhile.
+    pub(crate) fn reservation(stamp_ms: u64) -> Self {
+        Self { stamp_ms, outcome: Outcome::Reserved.into(), ..Self::default() }
+    }
+
+    pub(crate) fn is_reservation(&self) -> bool {
+        self.outcome() == Outcome::Reserved
+    }
+
+    /// The answer that a request with this digest gets, the first time and ever after.
+    pub(crate) fn answer(self, request: u64) -> Result<Self> {
+        if self.request != request {
+            return Err(Error::KeyReused);
+        }
+        match Outcome::try_from(self.outcome) {
+            Ok(Outcome::Done) => Ok(self),
+            Ok(Outcome::ConditionFailed) => Err(Error::ConditionFailed),
+            Ok(Outcome::SourceNotFound) => Err(Error::SourceNotFound),
+            Ok(Outcome::BucketExists) => Err(Error::BucketExists),
+            Ok(Outcome::BucketNotFound) => Err(Error::BucketNotFound),
+            Ok(Outcome::BucketNotEmpty) => Err(Error::BucketNotEmpty),
+            Ok(Outcome::Reserved) | Err(_) => Err(Error::Corrupt("a receipt's outcome".into())),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+#[repr(i32)]
+pub(crate) enum Outcome {
+    Done = 0,
+    ConditionFailed = 1,
+    SourceNotFound = 2,
+    BucketExists = 3,
+    BucketNotFound = 4,
+    BucketNotEmpty = 5,
+    /// None yet.
+    Reserved = 6,
+}
+
+/// Keeps a deleted object's version from being used again.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Tombstone {
+    #[prost(uint64, tag = "1")]
+    pub(crate) stamp_ms: u64,
+    #[prost(uint64, tag = "2")]
+    pub(crate) version: u64,
+}
+
+/// Its upload may never again cause a chunk to be named.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Fence {
+    #[prost(uint64, tag = "1")]
+    pub(crate) stamp_ms: u64,
+    /// The upload's date.
+    #[prost(uint64, tag = "3")]
+    pub(crate) started_ms: u64,
+    /// The upload could not commit anyway, and this only lets repair see that.
+    #[prost(bool, tag = "2")]
+    pub(crate) brief: bool,
+}
+
+/// The durable prefix of an unfinished upload: its checkpoint.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Progress {
+    #[prost(message, required, tag = "1")]
+    pub(crate) holder: UploadId,
+    /// Of its last sign of life.
+    #[prost(uint64, tag = "2")]
+    pub(crate) stamp_ms: u64,
+    #[prost(uint64, tag = "3")]
+    pub(crate) size: u64,
+    #[prost(fixed64, tag = "4")]
+    pub(crate) checksum: u64,
+    #[prost(fixed64, tag = "5")]
+    pub(crate) salt: u64,
+    #[prost(message, required, tag = "6")]
+    pub(crate) layout: Layout,
+    /// The [generation](Bucket::generation) of the bucket in which it was saved.
+    #[prost(uint64, tag = "8")]
+    pub(crate) generation: u64,
+}
+
+/// A multipart upload. Once it has ended, the record stays only until its parts are cleared.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Multipart {
+    #[prost(message, required, tag = "1")]
+    pub(crate) id: UploadId,
+    /// Of the last sign of life of any part.
+    #[prost(uint64, tag = "2")]
+    pub(crate) stamp_ms: u64,
+    /// How many times a part has been replaced.
+    #[prost(uint64, tag = "3")]
+    pub(crate) replacements: u64,
+    #[prost(bool, tag = "4")]
+    pub(crate) for_put: bool,
+    #[prost(message, optional, tag = "5")]
+    pub(crate) metadata: Option<Metadata>,
+    #[prost(message, optional, tag = "6")]
+    pub(crate) tag: Option<Tag>,
+    /// Set when it ends: the parts that became an object, as a bitmap.
+    #[prost(bytes = "vec", optional, tag = "7")]
+    pub(crate) used: Option<Vec<u8>>,
+    /// The [generation](Bucket::generation) of the bucket in which it began.
+    #[prost(uint64, tag = "9")]
+    pub(crate) generation: u64,
+}
+
+impl Multipart {
+    /// An upload also ends with its bucket (O-69), though its record stays until it expires.
+    pub(crate) fn is_open(&self, generation: u64) -> bool {
+        self.used.is_none() && self.generation == generation
+    }
+}
+
+/// One part of a multipart upload.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct StoredPart {
+    #[prost(message, required, tag = "1")]
+    pub(crate) info: PartInfo,
+    #[prost(message, required, tag = "2")]
+    pub(crate) layout: Layout,
+    /// The attempt that committed it.
+    #[prost(message, required, tag = "3")]
+    pub(crate) writer: UploadId,
+}
+
+/// Chunks that are probably no longer needed.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Discard {
+    #[prost(uint64, tag = "1")]
+    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "2")]
+    pub(crate) layout: Layout,
+    /// Set for a replaced or deleted version, which can be read for as long as this note lasts.
+    #[prost(message, optional, tag = "3")]
+    pub(crate) info: Option<ObjectInfo>,
+    /// For an attempt at a put whose key has a result: the version that it made, or 0. No other
+    /// replaced version has the attempt's chunks.
+    #[prost(uint64, optional, tag = "5")]
+    pub(crate) result: Option<u64>,
+    /// That key is dated, so the attempt can never commit, and its fence need not last.
+    #[prost(bool, tag = "6")]
+    pub(crate) brief: bool,
+    /// One chunk that nothing named when a sweep looked. Its upload may be alive.
+    #[prost(bool, tag = "7")]
+    pub(crate) suspect: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Bucket {
+    #[prost(uint64, tag = "1")]
+    pub(crate) id: u64,
+    #[prost(uint64, tag = "2")]
+    pub(crate) created_ms: u64,
+    /// How many deletes have begun.
+    #[prost(uint64, tag = "3")]
+    pub(crate) closings: u64,
+    /// The key of the latest of them, while that is undecided. The record is then *marked*.
+    #[prost(message, optional, tag = "4")]
+    pub(crate) deleter: Option<WriteKey>,
+    /// How many deletes have succeeded. It tells a bucket from earlier ones of its name and id.
+    #[prost(uint64, tag = "5")]
+    pub(crate) generation: u64,
+}
+
+/// A record that is one number, such as the last bucket id or the epoch of the cluster map.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Counter {
+    #[prost(uint64, tag = "1")]
+    pub(crate) value: u64,
+}
+
+/// Who holds an office.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Tenure {
+    /// For people.
+    #[prost(string, tag = "1")]
+    pub(crate) holder: String,
+    /// Tells apart two runs of one holder.
+    #[prost(fixed64, tag = "2")]
+    pub(crate) token: u64,
+    /// Changes with each renewal.
+    #[prost(uint64, tag = "3")]
+    pub(crate) beat: u64,
+}

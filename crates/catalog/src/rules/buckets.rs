@@ -1,0 +1,120 @@
+//! Buckets' records in the root shard, and their closures in each range.
+//!
+//! [`crate::Buckets`] says how these steps make up a delete.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use super::view::View;
+use crate::Result;
+use crate::format::commands::{BeginBucketDelete, BucketRequest, DecideBucketDelete, WriteKey};
+use crate::format::keys::{LAST_BUCKET_ID, Space};
+use crate::format::records::{Bucket, CREATE_BUCKET, Counter, DELETE_BUCKET, Outcome, Receipt};
+use crate::format::replies::Reply;
+
+pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Reply> {
+    if let Break(reply) = admit(view, request)? {
+        return Ok(reply);
+    }
+    let BucketRequest { name, key } = request;
+    if view.has(&Space::Bucket.key(name)) {
+        return Ok(decide(view, name, key, CREATE_BUCKET, Outcome::BucketExists));
+    }
+    view.need_room()?;
+    let record = match view.get(&Space::FormerBucket.key(name))? {
+        Some(former) => former,
+        None => {
+            let id = view.count(&LAST_BUCKET_ID)?.saturating_add(1);
+            view.put(LAST_BUCKET_ID, &Counter { value: id });
+            Bucket { id, ..Bucket::default() }
+        }
+    };
+    view.put(Space::Bucket.key(name), &Bucket { created_ms: view.sent_ms, ..record });
+    Ok(decide(view, name, key, CREATE_BUCKET, Outcome::Done))
+}
+
+/// Gives the delete's result, or else the bucket's record. If no delete has marked that, the sender
+/// has yet to examine the bucket. One that did not look empty is refused without being closed, so a
+/// mistaken delete does not disturb its writers.
+pub(super) fn begin_delete(view: &mut View<'_>, command: &BeginBucketDelete) -> Result<Reply> {
+    if let Break(reply) = admit(view, &command.request)? {
+        return Ok(reply);
+    }
+    let BucketRequest { name, key } = &command.request;
+    let Some(mut record) = view.get::<Bucket>(&Space::Bucket.key(name))? else {
+        return Ok(decide(view, name, key, DELETE_BUCKET, Outcome::BucketNotFound));
+    };
+    if record.deleter.is_none() && command.examined == Some(record.id) {
+        if !command.was_empty {
+            return Ok(decide(view, name, key, DELETE_BUCKET, Outcome::BucketNotEmpty));
+        }
+        (record.closings, record.deleter) = (record.closings.saturating_add(1), Some(*key));
+        view.put(Space::Bucket.key(name), &record);
+    }
+    Ok(Reply::Bucket(record))
+}
+
+/// Gives the bucket's record afterwards, if it has one.
+pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) -> Result<Reply> {
+    let DecideBucketDelete { name, marked, was_empty } = command;
+    let record = view.get::<Bucket>(&Space::Bucket.key(&name))?;
+    // Closures are lifted only after the mark, so if it is still there they all held.
+    let Some(key) = marked.deleter.filter(|_| record == Some(marked)) else {
+        return Ok(record.map_or(Reply::DONE, Reply::Bucket));
+    };
+    let unmarked = Bucket { deleter: None, ..marked };
+    if !was_empty {
+        decide(view, &name, &key, DELETE_BUCKET, Outcome::BucketNotEmpty);
+        view.put(Space::Bucket.key(&name), &unmarked);
+        return Ok(Reply::Bucket(unmarked));
+    }
+    decide(view, &name, &key, DELETE_BUCKET, Outcome::Done);
+    view.remove(Space::Bucket.key(&name));
+    let generation = marked.generation.saturating_add(1);
+    view.put(Space::FormerBucket.key(&name), &Bucket { generation, ..unmarked });
+    Ok(Reply::DONE)
+}
+
+/// A closure holds the number of the delete that made it: see [`Bucket::closings`].
+pub(super) fn close(view: &mut View<'_>, marked: &Bucket) -> Result<Reply> {
+    let key = view.closure_key(marked.id);
+    if view.count(&key)? < marked.closings {
+        view.put(key, &Counter { value: marked.closings });
+    }
+    Ok(Reply::DONE)
+}
+
+pub(super) fn reopen(view: &mut View<'_>, open: &Bucket) -> Result<Reply> {
+    let key = view.closure_key(open.id);
+    if view.get::<Counter>(&key)?.is_some_and(|closure| closure.value <= open.closings) {
+        view.remove(key);
+        // A closure that a paused deleter put late is lifted with an old record.
+        let key = view.generation_key(open.id);
+        if view.count(&key)? < open.generation {
+            view.put(key, &Counter { value: open.generation });
+        }
+    }
+    Ok(Reply::DONE)
+}
+
+/// Stops a request whose key has a result, or may have had one.
+fn admit(view: &mut View<'_>, request: &BucketRequest) -> Result<ControlFlow<Reply>> {
+    match view.get(&Space::BucketReceipt.suffixed(&request.name, &request.key.digest()))? {
+        Some(receipt) => Ok(Break(Reply::Decided(receipt))),
+        None => view.check_unexpired(&request.key).map(Continue),
+    }
+}
+
+/// Gives `key` its result.
+fn decide(
+    view: &mut View<'_>,
+    name: &[u8],
+    key: &WriteKey,
+    request: u64,
+    outcome: Outcome,
+) -> Reply {
+    let (outcome, modified_ms) = (outcome.into(), view.sent_ms);
+    let receipt =
+        Receipt { request, outcome, modified_ms, ..Receipt::lasting(key, view.stamp_ms()) };
+    view.put(Space::BucketReceipt.suffixed(name, &key.digest()), &receipt);
+    Reply::Decided(receipt)
+}

@@ -1,0 +1,95 @@
+//! The steps of a long upload that come before its commit.
+//!
+//! A checkpoint has one holder. Whoever removes it or takes it over fences that holder in the same
+//! command, so an attempt that is not fenced still has all the chunks that it inherited.
+
+use super::view::View;
+use super::write::{State, check_layout};
+use super::{collect, multipart};
+use crate::format::commands::{ExpireCheckpoint, Intent};
+use crate::format::keys::{Note, Position};
+use crate::format::records::{Progress, Receipt};
+use crate::format::replies::Reply;
+use crate::{Error, Result};
+
+/// Keeps a dated key from expiring.
+pub(super) fn reserve(view: &mut View<'_>, intent: &Intent, state: &State) -> Reply {
+    if intent.key.is_dated() && !state.is_reserved {
+        let reservation = Receipt::reservation(view.stamp_ms());
+        view.put(intent.position.receipt(&intent.key.digest()), &reservation);
+    }
+    Reply::DONE
+}
+
+/// Makes this attempt the holder of the key's checkpoint, if there is one.
+pub(super) fn resume(view: &mut View<'_>, intent: &Intent, state: State) -> Result<Reply> {
+    let (position, digest) = (&intent.position, intent.key.digest());
+    let upload = intent.upload.ok_or_else(|| Error::Invalid("a delete cannot resume".into()))?;
+    let Some(mut progress) = state.progress else { return Ok(Reply::DONE) };
+    if progress.generation != view.generation(position)? {
+        give_up(view, position, &digest, progress);
+        return Ok(Reply::DONE);
+    }
+    if progress.holder != upload {
+        collect::fence(view, position, progress.holder);
+        (progress.holder, progress.stamp_ms) = (upload, view.stamp_ms());
+        view.put(position.checkpoint(&digest), &progress);
+    }
+    Ok(Reply::Resumed(progress))
+}
+
+/// Throws away the key's checkpoint, if another attempt holds one.
+pub(super) fn start_over(view: &mut View<'_>, intent: &Intent, state: State) -> Reply {
+    if let Some(progress) = state.progress.filter(|old| Some(old.holder) != intent.upload) {
+        give_up(view, &intent.position, &intent.key.digest(), progress);
+    }
+    Reply::DONE
+}
+
+/// Records a checkpoint, unless another attempt holds the key's.
+pub(super) fn save(
+    view: &mut View<'_>,
+    intent: &Intent,
+    state: State,
+    next: Progress,
+) -> Result<Reply> {
+    let position = &intent.position;
+    check_layout(&next.layout, next.size)?;
+    // A long copy that can no longer commit stops here, and not at its end.
+    state.check_basis(intent)?;
+    if let Some(part) = intent.part {
+        multipart::keep_alive(view, position, part.multipart)?;
+    }
+    match state.progress {
+        Some(old) if old.holder != next.holder => return Ok(Reply::DECLINED),
+        Some(old) if old.size > next.size => return Ok(Reply::DONE),
+        Some(_) => {}
+        None => view.need_room()?,
+    }
+    let (stamp_ms, generation) = (view.stamp_ms(), view.generation(position)?);
+    view.put(position.checkpoint(&intent.key.digest()), &Progress { stamp_ms, generation, ..next });
+    Ok(Reply::DONE)
+}
+
+pub(super) fn expire(view: &mut View<'_>, seen: &ExpireCheckpoint) -> Result<Reply> {
+    match view.get::<Progress>(&seen.position.checkpoint(&seen.digest))? {
+        Some(now) if (now.holder, now.stamp_ms) == (seen.holder, seen.stamp_ms) => {
+            give_up(view, &seen.position, &seen.digest, now);
+            Ok(Reply::DONE)
+        }
+        _ => Ok(Reply::DECLINED),
+    }
+}
+
+/// Removes the checkpoint of a key that has no result, and keeps the key usable.
+fn give_up(view: &mut View<'_>, at: &Position, digest: &[u8], progress: Progress) {
+    view.remove(at.checkpoint(digest));
+    view.put(at.receipt(digest), &Receipt::reservation(view.stamp_ms()));
+    evict(view, at, progress);
+}
+
+/// Must go with removing a checkpoint from under its holder.
+pub(super) fn evict(view: &mut View<'_>, at: &Position, progress: Progress) {
+    collect::fence(view, at, progress.holder);
+    collect::discard(view, at, Note::Checkpoint(progress.holder), progress.layout);
+}

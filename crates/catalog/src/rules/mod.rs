@@ -1,0 +1,78 @@
+//! The rules: what each command does to a shard's keys.
+//!
+//! They run on the shard's leader, one command after another, so no two ever race. Each is a pure
+//! function of the command, the keys that it reads and the [`Context`]. A command may arrive twice,
+//! or long after it was sent, so every rule must be safe whenever it runs.
+
+mod buckets;
+mod checkpoints;
+mod collect;
+mod moves;
+mod multipart;
+pub(crate) mod purge;
+mod swap;
+mod view;
+mod write;
+
+use bytes::Bytes;
+
+use self::view::View;
+pub use self::write::holds;
+use crate::evaluate::{Context, Effect, Keys};
+use crate::format::commands::{Action, Command};
+use crate::format::replies::Reply;
+use crate::format::{self, keys};
+use crate::{Error, Result};
+
+/// Runs a command. One that fails has no effects, whatever its rule had done by then.
+pub(crate) fn run(
+    command: &Bytes,
+    keys: &mut dyn Keys,
+    context: &Context,
+) -> Result<(Reply, Vec<Effect>)> {
+    let malformed = |error| Error::Invalid(format!("a malformed command: {error}"));
+    let Command { range, epoch, sent_ms, action } = format::decode(command).map_err(malformed)?;
+    let action = action.ok_or_else(|| Error::Invalid("a command of an unknown kind".into()))?;
+    let mut view = View::open(keys, context, keys::guard(&range, epoch), sent_ms)?;
+    if view.guard.epoch != epoch {
+        return Ok((Reply::NotHere(()), Vec::new()));
+    }
+
+    let is_of_move = moves::is_step(&action);
+    let reply = apply(&mut view, action)?;
+    if !is_of_move
+        && !view.effects.is_empty()
+        && let Some(departure) = view.guard.departure.clone()
+    {
+        if departure.frozen {
+            return Ok((Reply::Frozen(departure), Vec::new()));
+        }
+        moves::log(&mut view, &departure)?;
+    }
+    Ok((reply, view.effects))
+}
+
+fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
+    match action {
+        Action::Write(write) => write::step(view, write),
+        Action::Swap(swap) => swap::swap(view, swap),
+        Action::CreateMultipart(create) => multipart::create(view, create),
+        Action::AbortMultipart(abort) => multipart::abort(view, &abort),
+        Action::CreateBucket(request) => buckets::create(view, &request),
+        Action::BeginBucketDelete(begin) => buckets::begin_delete(view, &begin),
+        Action::DecideBucketDelete(decide) => buckets::decide_delete(view, decide),
+        Action::CloseBucket(marked) => buckets::close(view, &marked),
+        Action::ReopenBucket(open) => buckets::reopen(view, &open),
+        Action::Suspect(suspect) => Ok(collect::suspect(view, &suspect)),
+        Action::Collect(collect) => Ok(collect::collect(view, collect)),
+        Action::ExpireCheckpoint(expire) => checkpoints::expire(view, &expire),
+        Action::ExpireMultipart(expire) => multipart::expire(view, &expire),
+        Action::ClearParts(clear) => multipart::clear_parts(view, &clear),
+        Action::Purge(purge) => purge::purge(view, purge),
+        Action::BeginMove(departure) => Ok(moves::begin(view, departure)),
+        Action::Freeze(epoch) => Ok(moves::freeze(view, epoch)),
+        Action::Thaw(frozen) => Ok(moves::thaw(view, &frozen)),
+        Action::Release(release) => moves::release(view, release),
+        Action::CallOff(epoch) => Ok(moves::call_off(view, epoch)),
+    }
+}

@@ -1,0 +1,177 @@
+//! Multipart uploads: one record for the upload, and one for each part, beside the name's others.
+//!
+//! A part is an ordinary write, with a key, checkpoints, a fence and a receipt, whose body goes to
+//! a part's record. A completion is an ordinary write whose layout names the parts' chunks.
+//!
+//! One command cannot check 10,000 parts, and need not. What a completion has read of them stays
+//! true until one is *replaced* or the upload ends, and both change the upload's record.
+
+use keelhaul_model::PartSet;
+use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::object::PartInfo;
+
+use super::collect;
+use super::view::View;
+use crate::format::commands::{
+    AbortMultipart, ClearParts, Completion, Content, CreateMultipart, ExpireMultipart, Intent,
+    PartNumber,
+};
+use crate::format::keys::{Note, Position};
+use crate::format::records::{Multipart, Receipt, Record, StoredPart};
+use crate::format::replies::Reply;
+use crate::{Error, Result};
+
+/// It is declined if the upload was to stand in for a put that has a result or a checkpoint.
+pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Reply> {
+    let CreateMultipart { position, key, put_key, request, fresh, metadata, tag } = command;
+    let (at, for_put) = (&position, put_key.is_some());
+    if view.is_closed(at) {
+        return Ok(Reply::CLOSED);
+    }
+    let mut is_reserved = false;
+    if let Some(digest) = put_key.map(|key| key.digest()) {
+        let receipt = view.get::<Receipt>(&at.receipt(&digest))?;
+        is_reserved = receipt.is_some_and(|receipt| receipt.is_reservation());
+        if receipt.is_some() && !is_reserved
+            || view.has(&at.checkpoint(&digest))
+            || view.get::<Record>(&at.object())?.is_some_and(|record| *record.key == digest)
+        {
+            return Ok(Reply::DECLINED);
+        }
+    }
+    if let Some(receipt) = view.get::<Receipt>(&at.receipt(&key.digest()))? {
+        let id = receipt.answer(request)?.multipart.unwrap_or_default();
+        match keep_alive(view, at, id) {
+            Err(Error::UploadNotFound) if for_put => {}
+            Ok(()) | Err(Error::UploadNotFound) => return Ok(Reply::Created(id)),
+            Err(error) => return Err(error),
+        }
+    }
+    if !is_reserved {
+        view.check_unexpired(&key)?;
+    }
+    // An upload that ends leaves a fence, so no id is ever open twice.
+    if collect::is_fenced(view, at, fresh) {
+        return Err(Error::Superseded);
+    }
+    view.need_room()?;
+
+    let (id, stamp_ms, generation) = (fresh, view.stamp_ms(), view.generation(at)?);
+    let record =
+        Multipart { id, stamp_ms, generation, for_put, metadata, tag, ..Default::default() };
+    view.put(at.multipart(id), &record);
+    let receipt = Receipt { request, multipart: Some(id), ..Receipt::lasting(&key, stamp_ms) };
+    view.put(at.receipt(&key.digest()), &receipt);
+    if let Some(put_key) = put_key.filter(|key| key.is_dated()) {
+        // The parts may take hours, and the completion still needs the key.
+        view.put(at.receipt(&put_key.digest()), &Receipt::reservation(stamp_ms));
+    }
+    Ok(Reply::Created(id))
+}
+
+pub(super) fn abort(view: &mut View<'_>, command: &AbortMultipart) -> Result<Reply> {
+    let AbortMultipart { position: at, key, id } = command;
+    if view.is_closed(at) {
+        return Ok(Reply::CLOSED);
+    }
+    if !view.has(&at.receipt(&key.digest())) {
+        let record = open(view, at, *id)?;
+        end(view, at, record, Vec::new());
+        view.put(at.receipt(&key.digest()), &Receipt::lasting(key, view.stamp_ms()));
+    }
+    Ok(Reply::DONE)
+}
+
+/// Tells the keeper that somebody is still working on the upload.
+pub(super) fn keep_alive(view: &mut View<'_>, at: &Position, id: UploadId) -> Result<()> {
+    renew(view, at, id, 0)
+}
+
+fn renew(view: &mut View<'_>, at: &Position, id: UploadId, replaced: u64) -> Result<()> {
+    let (record, stamp_ms) = (open(view, at, id)?, view.stamp_ms());
+    if record.stamp_ms != stamp_ms || replaced > 0 {
+        let replacements = record.replacements.wrapping_add(replaced);
+        view.put(at.multipart(id), &Multipart { stamp_ms, replacements, ..record });
+    }
+    Ok(())
+}
+
+/// Makes `content` a part, in place of any that has its number.
+pub(super) fn store_part(
+    view: &mut View<'_>,
+    intent: &Intent,
+    PartNumber { multipart, number }: PartNumber,
+    Content { size, checksum, layout, tag, .. }: Content,
+) -> Result<()> {
+    let (at, key) = (&intent.position, intent.position.part(multipart, number));
+    let writer = intent.upload.ok_or_else(|| Error::Invalid("a part needs an upload".into()))?;
+    let old = view.get::<StoredPart>(&key)?;
+    renew(view, at, multipart, u64::from(old.is_some()))?;
+    if let Some(old) = old {
+        collect::discard(view, at, Note::Attempt(old.writer), old.layout);
+    }
+    let info = PartInfo { number, size, checksum, modified_ms: view.sent_ms, tag };
+    view.put(key, &StoredPart { info, layout, writer });
+    Ok(())
+}
+
+/// Ends an upload whose parts become an object in this command, if they are still the same.
+pub(super) fn complete(view: &mut View<'_>, at: &Position, completion: Completion) -> Result<()> {
+    let record = open(view, at, completion.id)?;
+    if record.replacements != completion.replacements {
+        return Err(Error::PartReplaced);
+    }
+    end(view, at, record, completion.used);
+    Ok(())
+}
+
+/// It is done if the upload has ended, now or earlier, and still has its record.
+pub(super) fn expire(view: &mut View<'_>, seen: &ExpireMultipart) -> Result<Reply> {
+    match view.get::<Multipart>(&seen.position.multipart(seen.id))? {
+        Some(record) if record.used.is_some() => Ok(Reply::DONE),
+        Some(record) if record.stamp_ms == seen.stamp_ms => {
+            end(view, &seen.position, record, Vec::new());
+            Ok(Reply::DONE)
+        }
+        _ => Ok(Reply::DECLINED),
+    }
+}
+
+pub(super) fn clear_parts(view: &mut View<'_>, command: &ClearParts) -> Result<Reply> {
+    let ClearParts { position: at, id, numbers, is_last } = command;
+    let record = view.get::<Multipart>(&at.multipart(*id))?;
+    let Some(used) = record.and_then(|record| record.used).map(PartSet) else {
+        return Ok(Reply::DECLINED);
+    };
+    let (mut garbage, mut first_writer) = (Layout::default(), None);
+    for &number in numbers {
+        let key = at.part(*id, number);
+        if !used.contains(number)
+            && let Some(part) = view.get::<StoredPart>(&key)?
+        {
+            first_writer.get_or_insert(part.writer);
+            garbage.extents.extend(part.layout.extents);
+        }
+        view.remove(key);
+    }
+    if let Some(writer) = first_writer {
+        collect::discard(view, at, Note::Attempt(writer), garbage);
+    }
+    if *is_last {
+        view.remove(at.multipart(*id));
+    }
+    Ok(Reply::DONE)
+}
+
+/// The upload's record, unless it has ended.
+fn open(view: &mut View<'_>, at: &Position, id: UploadId) -> Result<Multipart> {
+    let generation = view.generation(at)?;
+    let record = view.get::<Multipart>(&at.multipart(id))?;
+    record.filter(|record| record.is_open(generation)).ok_or(Error::UploadNotFound)
+}
+
+fn end(view: &mut View<'_>, at: &Position, record: Multipart, used: Vec<u8>) {
+    collect::fence(view, at, record.id);
+    let ended = Multipart { used: Some(used), metadata: None, ..record };
+    view.put(at.multipart(ended.id), &ended);
+}

@@ -1,0 +1,117 @@
+//! When a receipt, a tombstone or a fence may go, and what takes its place.
+//!
+//! Each stays for its whole time by the range's own clock, which no wall clock can hurry. The
+//! command that removes it also changes the range's guard, so that what it used to prevent is still
+//! refused.
+//!
+//! The guard refuses keys and uploads by their dates, and so refuses innocent ones of the same
+//! dates too. Therefore a record also stays until the wall clocks of both the keeper and the shard's
+//! leader say that its date is old. Wall clocks can only delay a purge.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::view::View;
+use crate::evaluate::Clock;
+use crate::format::commands::{Entry, Purge, PurgeLimits};
+use crate::format::decode;
+use crate::format::guard::Guard;
+use crate::format::keys::Space;
+use crate::format::records::{Fence, Receipt, Tombstone};
+use crate::format::replies::Reply;
+use crate::{Error, Result};
+
+/// A record of one of the kinds that are purged.
+#[derive(Clone, Copy)]
+pub(crate) enum Purgeable {
+    Receipt(Receipt),
+    Tombstone(Tombstone),
+    Fence(Fence),
+}
+
+impl Purgeable {
+    pub(crate) fn decode(key: &[u8], value: &Bytes) -> Result<Self> {
+        let is_in = |space| key.first() == Some(&(space as u8));
+        if is_in(Space::Receipt) || is_in(Space::BucketReceipt) {
+            decode(value).map(Self::Receipt)
+        } else if is_in(Space::Tombstone) {
+            decode(value).map(Self::Tombstone)
+        } else if is_in(Space::Fence) {
+            decode(value).map(Self::Fence)
+        } else {
+            Err(Error::Invalid(format!("{} cannot be purged", key.escape_ascii())))
+        }
+    }
+
+    pub(crate) fn age(&self, guard: &Guard, clock: Clock) -> Duration {
+        let (Self::Receipt(Receipt { stamp_ms, .. })
+        | Self::Tombstone(Tombstone { stamp_ms, .. })
+        | Self::Fence(Fence { stamp_ms, .. })) = *self;
+        guard.age(clock, stamp_ms)
+    }
+
+    /// Whether its going can end nothing but the retries of a dated key.
+    pub(crate) fn is_brief(&self) -> bool {
+        match self {
+            Self::Receipt(Receipt { brief, .. }) | Self::Fence(Fence { brief, .. }) => *brief,
+            Self::Tombstone(_) => true,
+        }
+    }
+
+    pub(crate) fn is_due(&self, limits: &PurgeLimits, age: Duration, wall_ms: u64) -> bool {
+        let (is_soon, date_ms) = match self {
+            Self::Receipt(it) => (it.brief, it.key_date().max(it.upload_date())),
+            // Earlier uploads are refused with it. One that has no checkpoint can bear that, since
+            // its client still has every byte, and sends it again.
+            Self::Fence(it) if !it.brief => {
+                let is_oldest = limits.oldest_upload_ms.is_none_or(|oldest| it.started_ms < oldest);
+                (is_oldest, Some(it.started_ms))
+            }
+            Self::Fence(_) | Self::Tombstone(_) => (true, None),
+        };
+        let wait_ms = if is_soon { limits.brief_ms } else { limits.lasting_ms };
+        age >= Duration::from_millis(wait_ms)
+            && date_ms.is_none_or(|date_ms| date_ms.saturating_add(wait_ms) <= wall_ms)
+    }
+
+    /// Makes `guard` refuse whatever this record did.
+    fn hand_over(&self, guard: &mut Guard, wall_ms: u64) {
+        match self {
+            Self::Receipt(receipt) => {
+                if let Some(date_ms) = receipt.key_date() {
+                    guard.expired_keys.insert(date_ms, wall_ms);
+                }
+                if let Some(date_ms) = receipt.upload_date() {
+                    guard.expired_uploads.insert(date_ms, wall_ms);
+                }
+                let before_ms = match receipt.brief {
+                    true => &mut guard.brief_before_ms,
+                    false => &mut guard.lasting_before_ms,
+                };
+                *before_ms = receipt.stamp_ms.saturating_add(1).max(*before_ms);
+            }
+            Self::Tombstone(tombstone) => guard.floor = guard.floor.max(tombstone.version),
+            Self::Fence(fence) if fence.brief => {}
+            Self::Fence(fence) => guard.expired_uploads.insert(fence.started_ms, wall_ms),
+        }
+    }
+}
+
+pub(super) fn purge(view: &mut View<'_>, Purge { limits, rows }: Purge) -> Result<Reply> {
+    let (clock, wall_ms) = (view.context.clock, view.context.wall_ms.min(view.sent_ms));
+    let mut removed = 0;
+    for Entry { key, value } in rows {
+        let Some(value) = value.or_else(|| view.bytes(&key)) else { continue };
+        let record = Purgeable::decode(&key, &value)?;
+        if record.is_due(&limits, record.age(&view.guard, clock), wall_ms) {
+            record.hand_over(&mut view.guard, wall_ms);
+            view.remove(key);
+            removed += 1;
+        }
+    }
+    if removed > 0 {
+        view.save_guard();
+    }
+    Ok(Reply::Removed(removed))
+}

@@ -1,0 +1,103 @@
+//! One range of a shard, as a rule sees it.
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::evaluate::{Context, Effect, Keys};
+use crate::format::commands::WriteKey;
+use crate::format::guard::Guard;
+use crate::format::keys::{self, Position};
+use crate::format::records::Counter;
+use crate::{Error, Result, format};
+
+/// Reads keys as they were before the command, and gathers the command's effects.
+pub(super) struct View<'a> {
+    keys: &'a mut dyn Keys,
+    guard_key: Bytes,
+    pub(super) context: &'a Context,
+    /// A rule that changes it must call [`Self::save_guard`].
+    pub(super) guard: Guard,
+    /// The sender's wall clock.
+    pub(super) sent_ms: u64,
+    pub(super) effects: Vec<Effect>,
+}
+
+impl<'a> View<'a> {
+    /// A guard that is absent reads as epoch 0, so the root works before there is a map.
+    pub(super) fn open(
+        keys: &'a mut dyn Keys,
+        context: &'a Context,
+        guard_key: Bytes,
+        sent_ms: u64,
+    ) -> Result<Self> {
+        let guard = format::decode_value(&keys.get(&guard_key))?.unwrap_or_default();
+        Ok(Self { keys, guard_key, context, guard, sent_ms, effects: Vec::new() })
+    }
+
+    pub(super) fn bytes(&mut self, key: &[u8]) -> Option<Bytes> {
+        self.keys.get(key)
+    }
+
+    pub(super) fn get<T: Message + Default>(&mut self, key: &[u8]) -> Result<Option<T>> {
+        format::decode_value(&self.bytes(key))
+    }
+
+    pub(super) fn has(&mut self, key: &[u8]) -> bool {
+        self.bytes(key).is_some()
+    }
+
+    /// The value of a [`Counter`], which starts at 0.
+    pub(super) fn count(&mut self, key: &[u8]) -> Result<u64> {
+        Ok(self.get::<Counter>(key)?.unwrap_or_default().value)
+    }
+
+    pub(super) fn put(&mut self, key: Bytes, record: &impl Message) {
+        self.effects.push(Effect::Put(key, format::encode(record)));
+    }
+
+    pub(super) fn remove(&mut self, key: Bytes) {
+        self.effects.push(Effect::Delete(key));
+    }
+
+    pub(super) fn save_guard(&mut self) {
+        self.effects.push(Effect::Put(self.guard_key.clone(), format::encode(&self.guard)));
+    }
+
+    /// The stamp for the records that this command writes.
+    pub(super) fn stamp_ms(&self) -> u64 {
+        self.guard.stamp_ms(self.context.clock)
+    }
+
+    /// Fails if the shard is too full to take more records.
+    pub(super) fn need_room(&self) -> Result<()> {
+        if self.context.is_full { Err(Error::Full) } else { Ok(()) }
+    }
+
+    /// Fails if a receipt for `key` could have been purged.
+    pub(super) fn check_unexpired(&self, key: &WriteKey) -> Result<()> {
+        let is_expired = key.is_dated() && self.guard.expired_keys.contains(key.issued_ms);
+        if is_expired { Err(Error::KeyExpired) } else { Ok(()) }
+    }
+
+    pub(super) fn closure_key(&self, bucket_id: u64) -> Bytes {
+        keys::closure(self.range_start(), bucket_id)
+    }
+
+    pub(super) fn generation_key(&self, bucket_id: u64) -> Bytes {
+        keys::generation(self.range_start(), bucket_id)
+    }
+
+    /// Whether a delete of the name's bucket has stopped its writes.
+    pub(super) fn is_closed(&mut self, at: &Position) -> bool {
+        self.has(&self.closure_key(at.bucket_id()))
+    }
+
+    /// The [generation](format::records::Bucket::generation) of the name's bucket, if that is open.
+    pub(super) fn generation(&mut self, at: &Position) -> Result<u64> {
+        self.count(&self.generation_key(at.bucket_id()))
+    }
+
+    fn range_start(&self) -> &[u8] {
+        &self.guard_key[1..]
+    }
+}

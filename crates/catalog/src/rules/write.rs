@@ -1,0 +1,242 @@
+//! Puts, copies, deletes, parts and completions: the tests that every step of a write must pass,
+//! and the commit that gives its idempotency key a result.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use keelhaul_model::chunk::Layout;
+use keelhaul_model::defect::Defect;
+use keelhaul_model::etag_digest;
+use keelhaul_model::object::condition::Test;
+use keelhaul_model::object::{Condition, ObjectInfo};
+
+use super::view::View;
+use super::{checkpoints, collect, multipart};
+use crate::format::commands::{Content, Intent, Write, WriteStep};
+use crate::format::keys::{Note, Position};
+use crate::format::records::{Discard, Outcome, Progress, Receipt, Record, Tombstone};
+use crate::format::replies::Reply;
+use crate::{Error, Result};
+
+/// Whether `condition` is true of `object`, or with `None`, of there being none.
+pub fn holds(condition: Option<&Condition>, object: Option<&ObjectInfo>) -> bool {
+    let version = object.map(|object| object.version);
+    match condition.and_then(|condition| condition.test) {
+        None => true,
+        Some(Test::Absent(_)) => version.is_none(),
+        Some(Test::Present(_)) => version.is_some(),
+        Some(Test::Version(wanted)) => version == Some(wanted),
+        Some(Test::NotVersion(unwanted)) => version != Some(unwanted),
+        Some(Test::Etag(wanted)) => object.is_some_and(|it| etag_digest(&it.etag()) == wanted),
+    }
+}
+
+/// What an attempt that may go on has to work with.
+pub(super) struct State {
+    pub(super) record: Option<Record>,
+    /// The key's checkpoint, whoever holds it.
+    pub(super) progress: Option<Progress>,
+    /// A reservation holds the place of the key's receipt.
+    pub(super) is_reserved: bool,
+}
+
+impl State {
+    /// Bytes that were read from this name may replace only the version that they were read from.
+    /// Otherwise they would undo the put or the delete that came in between (O-44).
+    pub(super) fn check_basis(&self, intent: &Intent) -> Result<()> {
+        let current = self.record.as_ref().map(|record| record.info.version);
+        match intent.based_on {
+            Some(version) if current != Some(version) => Err(Error::SourceChanged),
+            _ => Ok(()),
+        }
+    }
+
+    fn meets(&self, intent: &Intent) -> bool {
+        holds(intent.condition.as_ref(), self.record.as_ref().map(|record| &record.info))
+    }
+}
+
+pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result<Reply> {
+    let step = step.ok_or_else(|| Error::Invalid("a write of an unknown kind".into()))?;
+    let mut state = match admit(view, &intent)? {
+        Continue(state) => state,
+        Break(reply) => {
+            if let (Reply::Decided(receipt), WriteStep::Store(content)) = (&reply, step) {
+                note_loser(view, &intent, content, receipt);
+            }
+            return Ok(reply);
+        }
+    };
+    let receipt = match step {
+        WriteStep::Lookup(()) => return Ok(Reply::DONE),
+        WriteStep::Reserve(()) => return Ok(checkpoints::reserve(view, &intent, &state)),
+        WriteStep::Resume(()) => return checkpoints::resume(view, &intent, state),
+        WriteStep::StartOver(()) => return Ok(checkpoints::start_over(view, &intent, state)),
+        WriteStep::Checkpoint(next) => return checkpoints::save(view, &intent, state, next),
+        WriteStep::Store(content) => store(view, &intent, &mut state, content)?,
+        WriteStep::Delete(()) => delete(view, &intent, &mut state),
+        WriteStep::Refuse(outcome) => {
+            keep(view, &intent, Receipt { outcome, ..new_receipt(view, &intent) })
+        }
+    };
+    if let Some(progress) = state.progress {
+        view.remove(intent.position.checkpoint(&intent.key.digest()));
+        if Some(progress.holder) != intent.upload {
+            checkpoints::evict(view, &intent.position, progress);
+        }
+    }
+    Ok(Reply::Decided(receipt))
+}
+
+/// The tests that every step of a write must pass.
+fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, State>> {
+    let (position, digest) = (&intent.position, intent.key.digest());
+    let record = view.get::<Record>(&position.object())?;
+    let receipt = match &record {
+        Some(record) if *record.key == digest => Some(record.receipt()),
+        _ => view.get(&position.receipt(&digest))?,
+    };
+    let is_reserved = receipt.is_some_and(|receipt| receipt.is_reservation());
+    if let Some(receipt) = receipt.filter(|_| !is_reserved && !Defect::NoReceipt.is_planted()) {
+        return Ok(Break(Reply::Decided(receipt)));
+    }
+    if view.is_closed(position) {
+        return Ok(Break(Reply::CLOSED));
+    }
+
+    let progress = view.get::<Progress>(&position.checkpoint(&digest))?;
+    // A checkpoint and a receipt never coexist, so a checkpoint proves that none was purged.
+    if progress.is_none() && !is_reserved {
+        view.check_unexpired(&intent.key)?;
+    }
+    if let Some(upload) = intent.upload
+        && collect::is_fenced(view, position, upload)
+    {
+        let successor = progress.filter(|progress| progress.holder != upload);
+        return successor.map(|it| Break(Reply::Overtaken(it.size))).ok_or(Error::Superseded);
+    }
+    if let Some(progress) = &progress
+        && Some(progress.holder) == intent.upload
+        && progress.generation != view.generation(position)?
+    {
+        return Err(Error::Superseded);
+    }
+    Ok(Continue(State { record, progress, is_reserved }))
+}
+
+/// Makes `content` the object or the part, if the write's condition holds.
+fn store(
+    view: &mut View<'_>,
+    intent: &Intent,
+    state: &mut State,
+    content: Content,
+) -> Result<Receipt> {
+    check_layout(&content.layout, content.size)?;
+    let (size, checksum) = (content.size, content.checksum);
+    let mut receipt = Receipt { size, checksum, ..new_receipt(view, intent) };
+    if intent.part.is_none() && !state.meets(intent) {
+        receipt.set_outcome(Outcome::ConditionFailed);
+        note_loser(view, intent, content, &receipt);
+        return Ok(keep(view, intent, receipt));
+    }
+    view.need_room()?;
+    receipt.modified_ms = view.sent_ms;
+    if let Some(part) = intent.part {
+        multipart::store_part(view, intent, part, content)?;
+        return Ok(keep(view, intent, receipt));
+    }
+
+    let position = &intent.position;
+    state.check_basis(intent)?;
+    if let Some(completion) = content.completes {
+        multipart::complete(view, position, completion)?;
+    }
+    let last_version = match state.record.take() {
+        Some(old) => retire(view, position, old),
+        None => remove_tombstone(view, position)?.unwrap_or(view.guard.floor),
+    };
+    receipt.version = last_version.saturating_add(1);
+    // The receipt lives in the object's record, so a fresh upload writes one key.
+    let Content { layout, metadata, tag, .. } = content;
+    view.put(position.object(), &Record::new(&intent.key, &receipt, layout, metadata, tag));
+    if state.is_reserved {
+        view.remove(position.receipt(&intent.key.digest()));
+    }
+    Ok(receipt)
+}
+
+fn delete(view: &mut View<'_>, intent: &Intent, state: &mut State) -> Receipt {
+    let (position, mut receipt) = (&intent.position, new_receipt(view, intent));
+    if !state.meets(intent) {
+        receipt.set_outcome(Outcome::ConditionFailed);
+    } else if let Some(old) = state.record.take() {
+        receipt.version = retire(view, position, old);
+        view.remove(position.object());
+        let tombstone = Tombstone { stamp_ms: receipt.stamp_ms, version: receipt.version };
+        view.put(position.tombstone(), &tombstone);
+    }
+    keep(view, intent, receipt)
+}
+
+fn new_receipt(view: &View<'_>, intent: &Intent) -> Receipt {
+    let brief = intent.key.is_dated();
+    // Once a dated key is refused, so is every attempt that has it.
+    let started_ms = intent.upload.filter(|_| !brief).map(|upload| upload.started_ms);
+    let (stamp_ms, request, issued_ms) = (view.stamp_ms(), intent.request, intent.key.issued_ms);
+    Receipt { stamp_ms, request, brief, issued_ms, started_ms, ..Receipt::default() }
+}
+
+/// Gives a receipt a record of its own.
+fn keep(view: &mut View<'_>, intent: &Intent, receipt: Receipt) -> Receipt {
+    view.put(intent.position.receipt(&intent.key.digest()), &receipt);
+    receipt
+}
+
+/// Gives the version that the name had when it was deleted, if that is still known.
+fn remove_tombstone(view: &mut View<'_>, position: &Position) -> Result<Option<u64>> {
+    let key = position.tombstone();
+    let Some(Tombstone { version, .. }) = view.get(&key)? else { return Ok(None) };
+    view.remove(key);
+    Ok(Some(version))
+}
+
+/// Gives a version that is being replaced or deleted a garbage note, and its receipt a new home.
+/// Returns its number.
+fn retire(view: &mut View<'_>, position: &Position, old: Record) -> u64 {
+    let receipt = old.receipt();
+    if !view.guard.covers(&receipt) {
+        view.put(position.receipt(&old.key), &receipt);
+    }
+    let (layout, info, stamp_ms) = (old.layout, Some(old.info), view.stamp_ms());
+    let note = Discard { stamp_ms, layout, info, ..Discard::default() };
+    view.put(position.garbage(Note::Version(receipt.version)), &note);
+    receipt.version
+}
+
+/// Notes the chunks of an attempt whose key has `receipt` for its result. That may be the result of
+/// this very attempt, whose answer was lost, and that is why a note is only a candidate.
+fn note_loser(view: &mut View<'_>, intent: &Intent, content: Content, receipt: &Receipt) {
+    let Some(upload) = intent.upload.filter(|_| !content.layout.extents.is_empty()) else { return };
+    // Parts' chunks go on to belong to a write with another key.
+    let is_put = intent.part.is_none() && content.completes.is_none();
+    let is_known = is_put && receipt.request == intent.request;
+    let note = Discard {
+        stamp_ms: view.stamp_ms(),
+        layout: content.layout,
+        result: is_known.then_some(receipt.version),
+        brief: is_known && intent.key.is_dated(),
+        ..Discard::default()
+    };
+    view.put(intent.position.garbage(Note::Attempt(upload)), &note);
+}
+
+/// The last line of defence against a partial object.
+pub(super) fn check_layout(layout: &Layout, size: u64) -> Result<()> {
+    let spans = layout.extents.iter().map(|extent| match &extent.chunk {
+        Some(chunk) if extent.depth == 0 => u64::from(chunk.size),
+        _ => extent.span,
+    });
+    match spans.fold(0, u64::saturating_add) {
+        held if held == size => Ok(()),
+        held => Err(Error::Invalid(format!("the chunks hold {held} of {size} bytes"))),
+    }
+}

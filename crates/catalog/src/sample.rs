@@ -1,0 +1,78 @@
+//! Rows for filling a shard's store directly, which is much quicker than committing each object.
+
+use bytes::Bytes;
+use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::now_ms;
+
+use crate::client::map;
+use crate::format::commands::Entry;
+use crate::format::guard::Guard;
+use crate::format::keys::{self, LAST_BUCKET_ID, Position, Space};
+use crate::format::records::{Bucket, Counter, Receipt, Record};
+use crate::{BucketName, WriteKey, format};
+
+const BUCKET_ID: u64 = 1;
+const OBJECT_BYTES: std::ops::Range<u32> = 4_000..256_000;
+const GROUPS: u32 = 256;
+const DAY_MS: u64 = 86_400_000;
+
+/// A catalog of one shard and one bucket, for benchmarks. Its objects' chunks do not exist.
+#[derive(Debug)]
+pub struct Sample {
+    map: ClusterMap,
+    bucket: Bytes,
+    made_ms: u64,
+}
+
+impl Sample {
+    /// `map` must list one shard. Its stripes and its range are filled in, if they are missing.
+    pub fn new(map: ClusterMap, bucket: BucketName<'_>) -> Self {
+        Self { map: map::complete(map), bucket: bucket.tuple(), made_ms: now_ms() }
+    }
+
+    /// The rows that the shard needs beside its objects: the map, the range's guard and the bucket.
+    pub fn base_rows(&self) -> Vec<(Bytes, Bytes)> {
+        let bucket = Bucket { id: BUCKET_ID, created_ms: self.made_ms, ..Bucket::default() };
+        let mut entries = Vec::from(map::entries(&self.map));
+        entries.push(Entry::new(Space::Bucket.key(&self.bucket), Some(&bucket)));
+        entries.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: BUCKET_ID })));
+        for range in &self.map.ranges {
+            let guard = Guard { epoch: range.epoch, ..Guard::default() };
+            entries.push(Entry::new(keys::guard(&range.start, range.epoch), Some(&guard)));
+        }
+        entries.into_iter().filter_map(|entry| Some((entry.key, entry.value?))).collect()
+    }
+
+    /// The row that a library's put of a small object would have left, some time in the last day.
+    /// Its ids and checksums are random, so it compresses no better than a real one.
+    ///
+    /// A key's second byte is the name's stripe. Within a stripe, keys are in the order of names.
+    pub fn object_row(&self, name: &str) -> (Bytes, Bytes) {
+        let age_ms = rand::random_range(0..DAY_MS);
+        let (modified_ms, size) = (self.made_ms - age_ms, rand::random_range(OBJECT_BYTES));
+        let upload = UploadId { started_ms: modified_ms - 10, random: rand::random() };
+        let chunk = Chunk {
+            id: Some(ChunkId { upload: Some(upload), sequence: 0 }),
+            group: rand::random_range(0..GROUPS),
+            size,
+            checksum: rand::random(),
+            salt: rand::random(),
+            origin: 0,
+        };
+        let extents = vec![Extent { chunk: Some(chunk), ..Extent::default() }];
+        let key = WriteKey::from_digest(rand::random(), upload.started_ms);
+        let receipt = Receipt {
+            request: rand::random(),
+            version: 1,
+            size: size.into(),
+            checksum: rand::random(),
+            modified_ms,
+            brief: true,
+            ..Receipt::lasting(&key, DAY_MS - age_ms)
+        };
+        let record =
+            Record::new(&key, &receipt, Layout { extents, ..Layout::default() }, None, None);
+        (Position::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
+    }
+}
