@@ -106,7 +106,7 @@ $(RUFF):
 	$(TARGET)/ruff/bin/pip install --quiet ruff==0.17.8
 
 lint: setup $(RUFF)
-	scripts/setup rustfmt clippy c++
+	scripts/setup rustfmt clippy
 	scripts/check-layout
 	$(RUFF) format --check
 	$(RUFF) check

@@ -101,8 +101,8 @@ impl Catalog {
     /// The catalog of a cluster whose root shard has these members (`host:port`).
     ///
     /// It connects when first used. Must be called inside a tokio runtime.
-    pub fn etcd(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
-        Self::new(Arc::new(engine::Etcd::new(root_endpoints, tls)), Options::default())
+    pub fn connect(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
+        Self::new(Arc::new(engine::Remote::new(root_endpoints, tls)), Options::default())
     }
 
     /// A catalog in one local file, which is made if it is missing.

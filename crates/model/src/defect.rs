@@ -3,7 +3,7 @@
 //! A debug build plants the one that `KEELHAUL_DEFECT` names. A release build has none: there
 //! [`Defect::is_planted`] is constant, and `scripts/check-no-defects` looks for what might be left.
 
-/// A planted bug. `keelhaul-catalog` has one more, `old-disk-votes`.
+/// A planted bug.
 #[derive(Clone, Copy, Debug)]
 pub enum Defect {
     /// `no-sync`: a storage node says that a chunk is saved without having synced it.
@@ -16,6 +16,8 @@ pub enum Defect {
     NoChecksum,
     /// `no-fence`: the collector deletes an upload's chunks, and lets it go on to commit.
     NoFence,
+    /// `old-disk-votes`: a catalog member that has started trusts its disk, and votes at once.
+    OldDiskVotes,
 }
 
 impl Defect {
@@ -32,6 +34,7 @@ impl Defect {
             Self::NoReceipt => "no-receipt",
             Self::NoChecksum => "no-checksum",
             Self::NoFence => "no-fence",
+            Self::OldDiskVotes => "old-disk-votes",
         };
         *PLANTED == name
     }

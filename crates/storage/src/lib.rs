@@ -66,7 +66,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         return Err(Error::NoCatalog);
     }
     let storage = Storage::start(config).await?;
-    let catalog = Catalog::etcd(endpoints, &storage.node.client_tls());
+    let catalog = Catalog::connect(endpoints, &storage.node.client_tls());
     storage.serve_while_disk_lasts(&catalog, shutdown).await
 }
 

@@ -3,16 +3,16 @@
 //! Keys, values, commands and their answers are opaque bytes here.
 
 mod embedded;
-mod etcd;
+pub mod remote;
 mod timed;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 pub use embedded::Embedded;
-pub use etcd::Etcd;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
+pub use remote::Remote;
 pub(crate) use timed::{Timed, Timings};
 use tokio::time::Instant;
 

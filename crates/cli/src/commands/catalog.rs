@@ -67,5 +67,5 @@ fn connect(config: &Config) -> anyhow::Result<Catalog> {
     let tls = tls::client_config(&tls::Trust::from_pem(ca.as_bytes())?, Some(&identity))?;
     // Long enough for members that have only just been started.
     let options = Options { patience: Duration::from_secs(60), ..Options::default() };
-    Ok(Catalog::new(Arc::new(engine::Etcd::new(endpoints, &tls)), options))
+    Ok(Catalog::new(Arc::new(engine::Remote::new(endpoints, &tls)), options))
 }

@@ -68,7 +68,7 @@ async fn start(
     role: Role,
 ) -> anyhow::Result<(Node, Catalog)> {
     let node = start_node(node, catalog, role).await?;
-    let catalog = Catalog::etcd(catalog.endpoints.clone(), &node.client_tls());
+    let catalog = Catalog::connect(catalog.endpoints.clone(), &node.client_tls());
     Ok((node, catalog))
 }
 

@@ -52,7 +52,7 @@ async fn in_place_of_the_gateway(lab: &Lab) -> (Node, Replicas) {
     let config: keelhaul_gateway::Config =
         keelhaul_node::config::load(&path, &[]).expect("a config");
     let node = Node::start(&config.node, Role::Gateway).await.expect("a node");
-    let maps = Catalog::etcd(config.catalog.endpoints, &node.client_tls()).watch_map().await;
+    let maps = Catalog::connect(config.catalog.endpoints, &node.client_tls()).watch_map().await;
     let replicas =
         Replicas::new(node.client_tls(), node.budget().clone(), maps, Default::default());
     (node, replicas)

@@ -56,7 +56,7 @@ async fn is_admitted(
     let address = cluster.node(name).address;
     if role == Role::Catalog {
         let members = cluster.nodes().into_iter().filter(|node| node.role == "catalog");
-        let shard = engine::Etcd::new(members.map(|node| node.address).collect(), tls);
+        let shard = engine::Remote::new(members.map(|node| node.address).collect(), tls);
         let options = Options { patience: Duration::from_secs(3), ..Options::default() };
         return Catalog::new(Arc::new(shard), options).refresh_map().await.is_ok();
     }

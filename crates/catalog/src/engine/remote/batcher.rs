@@ -1,0 +1,153 @@
+//! Sends operations to a shard in batches. There is one rule: what has queued while the earlier
+//! batches were under way goes together. Nothing ever waits for company.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use keelhaul_turns::{Line, Turn};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::members::{Members, Route};
+use super::protocol::Request;
+use crate::engine::Fault;
+
+/// A batch is closed once it has this many bytes.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// One kind of operation, and how a batch of them is sent.
+pub(super) trait Kind: Send + Sync + 'static {
+    type Input: prost::Message + 'static;
+    type Output: Send + 'static;
+
+    /// Gives an output for each input. `request` lacks only its operation.
+    fn send(
+        &self,
+        route: Route,
+        inputs: Vec<Self::Input>,
+        request: Request,
+    ) -> impl Future<Output = Result<Vec<Self::Output>, Fault>> + Send;
+}
+
+/// How much of one kind a process sends to one shard at a time.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    /// With more, an operation waits less. With fewer, batches are larger and cost less.
+    pub(super) batches: usize,
+    /// In one batch.
+    pub(super) operations: usize,
+}
+
+pub(super) struct Batcher<K: Kind> {
+    kind: K,
+    members: Arc<Members>,
+    limits: Limits,
+    /// Admits what the batches in flight and the next one can hold. The rest wait there, where
+    /// tenants take turns.
+    admission: Line,
+    state: Mutex<State<K>>,
+}
+
+struct State<K: Kind> {
+    queue: VecDeque<Operation<K>>,
+    /// How many tasks are sending batches.
+    senders: usize,
+    last_id: u64,
+}
+
+struct Operation<K: Kind> {
+    id: u64,
+    input: K::Input,
+    deadline: Instant,
+    reply: oneshot::Sender<Result<K::Output, Fault>>,
+    /// Lasts until the shard has answered, even if the caller has gone.
+    permit: Turn,
+}
+
+impl<K: Kind> Batcher<K> {
+    pub(super) fn new(kind: K, members: Arc<Members>, limits: Limits) -> Arc<Self> {
+        let admission = Line::new(((limits.batches + 1) * limits.operations) as u32);
+        let state = Mutex::new(State { queue: VecDeque::new(), senders: 0, last_id: 0 });
+        Arc::new(Self { kind, members, limits, admission, state })
+    }
+
+    pub(super) async fn call(
+        self: &Arc<Self>,
+        input: K::Input,
+        deadline: Instant,
+    ) -> Result<K::Output, Fault> {
+        let unsent = || Fault::Unavailable("a shard did not take the request in time".into());
+        let permit = timeout_at(deadline, self.admission.turn()).await.map_err(|_| unsent())?;
+        let (reply, answer) = oneshot::channel();
+        let id = {
+            let mut state = self.state.lock();
+            state.last_id += 1;
+            let id = state.last_id;
+            state.queue.push_back(Operation { id, input, deadline, reply, permit });
+            if state.senders < self.limits.batches {
+                state.senders += 1;
+                tokio::spawn(self.clone().send_batches());
+            }
+            id
+        };
+        if let Ok(Ok(result)) = timeout_at(deadline, answer).await {
+            return result;
+        }
+        let mut state = self.state.lock();
+        let place = state.queue.iter().position(|operation| operation.id == id);
+        match place.and_then(|place| state.queue.remove(place)) {
+            Some(_) => Err(unsent()),
+            None => Err(Fault::Unknown("a shard did not answer in time".into())),
+        }
+    }
+
+    /// A batch is closed before it is sent, so no read shares a request that left before it began.
+    async fn send_batches(self: Arc<Self>) {
+        loop {
+            let route = self.members.route().await;
+            let batch = self.next_batch();
+            let Some(deadline) = batch.iter().map(|operation| operation.deadline).max() else {
+                return;
+            };
+            let split = |it: Operation<K>| (it.input, (it.reply, it.permit));
+            let (inputs, replies): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
+            let outputs = match route {
+                Ok(route) => self.send(route, inputs, deadline).await,
+                Err(fault) => Err(fault),
+            };
+            let mut outputs = outputs.map(Vec::into_iter);
+            for (reply, _permit) in replies {
+                let missing = || Fault::Unknown("a member's response is too short".into());
+                let output = outputs.as_mut().map_err(|fault| fault.clone());
+                let _ = reply.send(output.and_then(|outputs| outputs.next().ok_or_else(missing)));
+            }
+        }
+    }
+
+    async fn send(
+        &self,
+        route: Route,
+        inputs: Vec<K::Input>,
+        deadline: Instant,
+    ) -> Result<Vec<K::Output>, Fault> {
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
+        let request = Request { time_left_ms, relay: route.is_relay, operation: None };
+        self.members.supervise(route, deadline, self.kind.send(route, inputs, request)).await
+    }
+
+    /// If it is empty, the task that asked must end.
+    fn next_batch(&self) -> Vec<Operation<K>> {
+        let (mut state, mut batch, mut bytes) = (self.state.lock(), Vec::new(), 0);
+        while batch.len() < self.limits.operations && bytes < BATCH_BYTES {
+            let Some(operation) = state.queue.pop_front() else { break };
+            if !operation.reply.is_closed() {
+                bytes += prost::Message::encoded_len(&operation.input);
+                batch.push(operation);
+            }
+        }
+        state.senders -= usize::from(batch.is_empty());
+        batch
+    }
+}

@@ -1,0 +1,203 @@
+//! Which member of a shard to talk to.
+//!
+//! A wrong choice gets a refusal and never a wrong answer, so this is only about speed. The members
+//! are *probed* for their status when a request fails or is slow, and a healthy shard sees no probes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_mux::{Connection, Dialer};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::protocol::{Request, Response, Status};
+use crate::engine::Fault;
+
+/// Every member's certificate has this name, whatever its address.
+const SERVER_NAME: &str = "catalog.keelhaul";
+/// A request that is unanswered for this long causes probes. It is not sent again, which would only
+/// add to the load of a shard that is busy. Shorter finds a new leader sooner, with more probes.
+pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
+/// A member that leaves a probe unanswered for this long is passed over, even if it leads.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
+/// The least time between two probes of one member.
+const PROBE_SPACING: Duration = Duration::from_millis(20);
+
+pub(super) struct Members {
+    dialer: Dialer,
+    pub(super) all: Vec<Member>,
+    route: watch::Sender<Option<Route>>,
+}
+
+pub(super) struct Member {
+    pub(super) address: String,
+    connection: Mutex<Option<Connection>>,
+    /// What it said last, unless it has failed to answer since.
+    status: Mutex<Option<Status>>,
+    is_probing: AtomicBool,
+}
+
+/// Where requests go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Route {
+    /// An index into [`Members::all`].
+    pub(super) member: usize,
+    term: u64,
+    /// The leader does not answer us, so this is a follower that passes requests on.
+    pub(super) is_relay: bool,
+}
+
+impl Member {
+    pub(super) fn is_reachable(&self) -> bool {
+        self.status.lock().is_some()
+    }
+
+    fn connection(&self) -> Option<Connection> {
+        self.connection.lock().clone().filter(Connection::is_usable)
+    }
+
+    fn describe(&self, why: &str) -> String {
+        format!("{}: {why}", self.address)
+    }
+}
+
+impl Members {
+    pub(super) fn new(addresses: &[String], dialer: Dialer) -> Arc<Self> {
+        let member = |address: &String| Member {
+            address: address.clone(),
+            connection: Mutex::default(),
+            status: Mutex::default(),
+            is_probing: AtomicBool::default(),
+        };
+        let all = addresses.iter().map(member).collect();
+        Arc::new(Self { dialer, all, route: watch::Sender::default() })
+    }
+
+    /// How many members the shard has, by the word of one. The list of addresses may have others.
+    pub(super) fn size(&self, index: usize) -> usize {
+        self.all[index].status.lock().as_ref().map_or(self.all.len(), |it| it.size as usize)
+    }
+
+    /// The best member to ask, as soon as there is one.
+    pub(super) async fn route(self: &Arc<Self>) -> Result<Route, Fault> {
+        let (mut routes, give_up) = (self.route.subscribe(), Instant::now() + SILENT_AFTER);
+        loop {
+            let route = *routes.borrow_and_update();
+            if route.is_none_or(|route| route.is_relay) {
+                self.probe_all();
+            }
+            match route {
+                Some(route) => return Ok(route),
+                None if Instant::now() >= give_up => {
+                    return Err(Fault::Unavailable("a shard has no leader that answers".into()));
+                }
+                None => drop(timeout(PROBE_SPACING, routes.changed()).await),
+            }
+        }
+    }
+
+    /// Waits for `work` that was sent along `route`, until `deadline` or until the route is of no
+    /// further use.
+    pub(super) async fn supervise<T>(
+        self: &Arc<Self>,
+        route: Route,
+        deadline: Instant,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let watch = async {
+            sleep(SUSPECT_AFTER).await;
+            loop {
+                self.probe_all();
+                sleep(PROBE_SPACING).await;
+                let has_moved = |now: Route| now.member != route.member && now.term > route.term;
+                if self.route.borrow().is_some_and(has_moved) {
+                    return "the leader changed";
+                } else if !self.all[route.member].is_reachable() {
+                    return "the member does not answer";
+                }
+            }
+        };
+        let why = tokio::select! {
+            biased;
+            result = work => return result.inspect_err(|_| self.probe_all()),
+            why = timeout_at(deadline, watch) => why.unwrap_or("no answer in time"),
+        };
+        Err(Fault::Unknown(format!("{}: {why}", self.all[route.member].address)))
+    }
+
+    /// One request to one member. Only probes dial, since a caller may not stay for a slow dial.
+    pub(super) async fn send(&self, index: usize, request: &Request) -> Result<Response, Fault> {
+        let member = &self.all[index];
+        let result = match member.connection() {
+            Some(connection) => request.send(&connection).await,
+            None => Err(Fault::Unavailable("there is no connection".into())),
+        };
+        self.learn(index, result.as_ref().ok().map(|response| &response.status));
+        match result.and_then(|mut it| it.failure.take().map_or(Ok(it), |it| Err(it.into()))) {
+            Ok(response) => Ok(response),
+            Err(Fault::Unavailable(why)) => Err(Fault::Unavailable(member.describe(&why))),
+            Err(Fault::Unknown(why)) => Err(Fault::Unknown(member.describe(&why))),
+        }
+    }
+
+    /// A member's status, through a new connection if need be.
+    pub(super) async fn probe(&self, index: usize) -> Result<Status, Fault> {
+        let member = &self.all[index];
+        let mut probe = std::pin::pin!(async {
+            if member.connection().is_none() {
+                let dialled = self.dialer.dial(&member.address, SERVER_NAME, Bytes::new()).await;
+                let (connection, _) = dialled.map_err(|error| {
+                    self.learn(index, None);
+                    Fault::Unavailable(member.describe(&error.to_string()))
+                })?;
+                *member.connection.lock() = Some(connection);
+            }
+            self.send(index, &Request::default()).await.map(|response| response.status)
+        });
+        if let Ok(result) = timeout(SILENT_AFTER, &mut probe).await {
+            return result;
+        }
+        self.learn(index, None);
+        // The transport ends the wait, and the connection, if the member stays silent.
+        probe.await
+    }
+
+    pub(super) fn probe_all(self: &Arc<Self>) {
+        for (index, member) in self.all.iter().enumerate() {
+            if !member.is_probing.swap(true, Ordering::Relaxed) {
+                let members = self.clone();
+                tokio::spawn(async move {
+                    let _ = members.probe(index).await;
+                    sleep(PROBE_SPACING).await;
+                    members.all[index].is_probing.store(false, Ordering::Relaxed);
+                });
+            }
+        }
+    }
+
+    fn learn(&self, index: usize, status: Option<&Status>) {
+        let view = |status: &Status| (status.term, status.leader);
+        let mut known = self.all[index].status.lock();
+        if known.as_ref().map(view) == status.map(view) {
+            return;
+        }
+        *known = status.cloned();
+        drop(known);
+        self.route.send_if_modified(|route| {
+            let best = self.choose();
+            std::mem::replace(route, best) != best
+        });
+    }
+
+    /// The leader of the latest term that has one, or else one of its followers.
+    fn choose(&self) -> Option<Route> {
+        let routes = self.all.iter().enumerate().filter_map(|(member, it)| {
+            let status = it.status.lock().clone().filter(|status| status.leader != 0)?;
+            Some(Route { member, term: status.term, is_relay: !status.leads() })
+        });
+        routes.max_by_key(|route| (route.term, !route.is_relay))
+    }
+}

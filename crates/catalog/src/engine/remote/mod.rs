@@ -1,0 +1,242 @@
+//! The engine whose shards are `keelhaul catalog` members, reached over the network.
+
+mod batcher;
+mod members;
+pub mod protocol;
+mod read;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use keelhaul_model::cluster;
+use keelhaul_mux::{Budget, Dialer};
+use parking_lot::{Mutex, RwLock};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use self::batcher::{Batcher, Kind, Limits};
+use self::members::{Members, Route};
+use self::protocol::{Execute, Found, Operation, Request};
+use self::read::Reader;
+use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Role};
+use crate::evaluate::Clock;
+
+const READS: Limits = Limits { batches: 2, operations: 256 };
+/// Spans are apart from single keys, which should not wait for a list.
+const SCANS: Limits = Limits { batches: 8, operations: 8 };
+const COMMANDS: Limits = Limits { batches: 4, operations: 128 };
+
+/// The most that a process's connections to the catalog may hold. It is apart from the budget for
+/// streams, so that streams which have used up theirs can still commit, and so free it.
+const BUDGET_BYTES: u64 = 64 << 20;
+
+/// A member that has not applied the others' entries after this long counts as behind.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const CATCH_UP_POLL: Duration = Duration::from_millis(50);
+
+/// The shards of one cluster.
+pub struct Remote {
+    dialer: Dialer,
+    configured: Vec<String>,
+    root: Arc<Root>,
+    others: Mutex<HashMap<u32, Arc<Shard>>>,
+}
+
+impl Remote {
+    /// Connects when first used.
+    ///
+    /// The root shard is sought at `root_endpoints`, and also wherever the map says. With the map
+    /// alone, a mistake in it could never be put right.
+    pub fn new(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
+        let (tls, budget) = (Arc::new(tls.clone()), Budget::new(BUDGET_BYTES));
+        let dialer = Dialer { tls, budget, config: protocol::transport() };
+        let root = Arc::new(Root(RwLock::new(Shard::new(root_endpoints.clone(), &dialer))));
+        Self { dialer, configured: root_endpoints, root, others: Mutex::default() }
+    }
+}
+
+impl Cluster for Remote {
+    fn root(&self) -> Arc<dyn Engine> {
+        self.root.clone()
+    }
+
+    fn shard(&self, shard: &cluster::Shard) -> Arc<dyn Engine> {
+        let mut others = self.others.lock();
+        if let Some(known) = others.get(&shard.id).filter(|it| it.endpoints == shard.endpoints) {
+            return known.clone();
+        }
+        let engine = Shard::new(shard.endpoints.clone(), &self.dialer);
+        others.insert(shard.id, engine.clone());
+        engine
+    }
+
+    fn follow_root(&self, root: &cluster::Shard) {
+        let mut endpoints = self.configured.clone();
+        endpoints.extend(root.endpoints.iter().filter(|it| !self.configured.contains(it)).cloned());
+        let mut current = self.root.0.write();
+        if current.endpoints != endpoints {
+            *current = Shard::new(endpoints, &self.dialer);
+        }
+    }
+}
+
+/// The root shard, wherever its members are now.
+struct Root(RwLock<Arc<Shard>>);
+
+impl Root {
+    fn current(&self) -> Arc<Shard> {
+        self.0.read().clone()
+    }
+}
+
+impl Engine for Root {
+    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
+        Box::pin(async move { self.current().read(query, deadline).await })
+    }
+
+    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(async move { self.current().execute(command, deadline).await })
+    }
+
+    fn export(
+        &self,
+        start: Bytes,
+        end: Bytes,
+        deadline: Instant,
+    ) -> BoxFuture<'_, Result<Export, Fault>> {
+        Box::pin(async move { self.current().export(start, end, deadline).await })
+    }
+
+    fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
+        Box::pin(async move { self.current().members().await })
+    }
+}
+
+struct Shard {
+    endpoints: Vec<String>,
+    members: Arc<Members>,
+    reads: Arc<Batcher<Reader>>,
+    scans: Arc<Batcher<Reader>>,
+    commands: Arc<Batcher<Executor>>,
+}
+
+impl Shard {
+    fn new(endpoints: Vec<String>, dialer: &Dialer) -> Arc<Self> {
+        let members = Members::new(&endpoints, dialer.clone());
+        let reader = |limits| Batcher::new(Reader::new(members.clone()), members.clone(), limits);
+        let commands = Batcher::new(Executor(members.clone()), members.clone(), COMMANDS);
+        let (reads, scans) = (reader(READS), reader(SCANS));
+        Arc::new(Self { endpoints, members, reads, scans, commands })
+    }
+
+    async fn find(&self, query: protocol::Query, deadline: Instant) -> Result<Found, Fault> {
+        let (batcher, keys) =
+            (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());
+        let found = batcher.call(query, deadline).await?;
+        let malformed = || Fault::Unknown("a member's response is malformed".into());
+        Some(found).filter(|found| found.values.len() == keys).ok_or_else(malformed)
+    }
+
+    /// A member's role, once it has applied the entry with this index.
+    async fn role(&self, member: usize, applied: u64) -> Result<Role, String> {
+        loop {
+            let status = self.members.probe(member).await.map_err(|fault| fault.to_string())?;
+            match status.waiting {
+                Some(reason) => return Err(reason),
+                None if status.leader == 0 => return Err("it knows no leader".into()),
+                None if status.applied < applied => sleep(CATCH_UP_POLL).await,
+                None => return Ok(if status.leads() { Role::Leader } else { Role::Follower }),
+            }
+        }
+    }
+}
+
+impl Engine for Shard {
+    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
+        let span = query.span.map(|span| protocol::Span {
+            start: span.start,
+            end: span.end,
+            limit: Some(u32::try_from(span.limit).unwrap_or(u32::MAX)),
+        });
+        Box::pin(async move {
+            let found = self.find(protocol::Query { keys: query.keys, span }, deadline).await?;
+            Ok(Answer {
+                values: found.values.into_iter().map(|value| value.bytes).collect(),
+                rows: found.rows.into_iter().map(|row| (row.key, row.value)).collect(),
+                more: found.next.is_some(),
+                clock: Clock { now_ms: found.clock_ms, period_ms: found.period_ms },
+            })
+        })
+    }
+
+    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(self.commands.call(command, deadline))
+    }
+
+    fn export(
+        &self,
+        start: Bytes,
+        end: Bytes,
+        deadline: Instant,
+    ) -> BoxFuture<'_, Result<Export, Fault>> {
+        let span = Some(protocol::Span { start, end, limit: None });
+        Box::pin(async move {
+            let found = self.find(protocol::Query { keys: Vec::new(), span }, deadline).await?;
+            Ok(Export { file: found.file, next: found.next })
+        })
+    }
+
+    fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
+        Box::pin(async move {
+            let (all, deadline) = (0..self.endpoints.len(), Instant::now() + CATCH_UP_TIMEOUT);
+            let first = all.clone().map(|it| timeout_at(deadline, self.members.probe(it)));
+            let first = join_all(first).await;
+            let latest = first.iter().flatten().flatten().map(|it| it.applied).max().unwrap_or(0);
+
+            let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+            let states = all.zip(first).map(async |(member, first)| {
+                let state = match first {
+                    Ok(Ok(_)) => timeout_at(deadline, self.role(member, latest)).await.ok(),
+                    Ok(Err(fault)) => Some(Err(fault.to_string())),
+                    Err(_) => Some(Err("it does not answer".into())),
+                };
+                let state = state.unwrap_or_else(|| Err("it is behind the others".into()));
+                MemberStatus { address: self.endpoints[member].clone(), state }
+            });
+            join_all(states).await
+        })
+    }
+}
+
+impl Kind for Reader {
+    type Input = protocol::Query;
+    type Output = Found;
+
+    async fn send(
+        &self,
+        route: Route,
+        queries: Vec<protocol::Query>,
+        request: Request,
+    ) -> Result<Vec<Found>, Fault> {
+        self.read(route, queries, request).await
+    }
+}
+
+struct Executor(Arc<Members>);
+
+impl Kind for Executor {
+    type Input = Bytes;
+    type Output = Bytes;
+
+    async fn send(
+        &self,
+        route: Route,
+        commands: Vec<Bytes>,
+        request: Request,
+    ) -> Result<Vec<Bytes>, Fault> {
+        let operation = Some(Operation::Execute(Execute { commands }));
+        Ok(self.0.send(route.member, &Request { operation, ..request }).await?.answers)
+    }
+}

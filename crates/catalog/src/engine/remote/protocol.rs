@@ -1,0 +1,304 @@
+//! What a shard's members are asked, and what they answer.
+//!
+//! Each request is one stream of the Keelhaul transport, under mutual TLS. A request or a response
+//! that fits in the stream's opening or closing message travels there. A longer one travels as the
+//! stream's body, and that message is then empty.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_mux::{
+    BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, Stream,
+};
+use prost::Message;
+
+use crate::engine::Fault;
+
+/// Several times the largest file or batch that is ever sent.
+const MAX_BODY_BYTES: usize = 64 << 20;
+
+/// The transport's settings at both ends.
+pub fn transport() -> keelhaul_mux::Config {
+    // Shorter would end connections that are only slow. Longer would keep a dead one in use, or
+    // leave one to TCP's long pauses after a partition has healed.
+    let patience = Duration::from_millis(2500);
+    keelhaul_mux::Config {
+        ping_after: Duration::from_millis(500),
+        dead_after: patience,
+        handshake_timeout: patience,
+        drain_timeout: Duration::from_millis(200),
+        ..keelhaul_mux::Config::default()
+    }
+}
+
+/// One request to a member.
+#[derive(Clone, PartialEq, Message)]
+pub struct Request {
+    /// After this long nobody wants the answer, and work that has not begun is dropped.
+    #[prost(uint32, required, tag = "1")]
+    pub time_left_ms: u32,
+    /// The caller cannot reach the leader, so a follower should pass the request on.
+    #[prost(bool, tag = "2")]
+    pub relay: bool,
+    /// With none, the member only gives its status.
+    #[prost(oneof = "Operation", tags = "3, 4, 5, 6")]
+    pub operation: Option<Operation>,
+}
+
+/// What a request asks for.
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum Operation {
+    /// Read keys, on the leader.
+    #[prost(message, tag = "3")]
+    Read(Read),
+    /// Run commands, on the leader.
+    #[prost(message, tag = "4")]
+    Execute(Execute),
+    /// Among members only: the body is an endless series of messages from the caller.
+    #[prost(message, tag = "5")]
+    Link(()),
+    /// Among members only: send the files of a store that has applied the entry with this index.
+    #[prost(uint64, tag = "6")]
+    CopyStore(u64),
+}
+
+/// A batch of queries.
+#[derive(Clone, PartialEq, Message)]
+pub struct Read {
+    /// Each is answered as of one instant.
+    #[prost(message, repeated, tag = "1")]
+    pub queries: Vec<Query>,
+    /// The leader is to prove that it still leads by committing an entry. Otherwise the caller
+    /// must prove it, by asking the other members.
+    #[prost(bool, tag = "2")]
+    pub through_log: bool,
+}
+
+/// A batch of commands.
+#[derive(Clone, PartialEq, Message)]
+pub struct Execute {
+    /// They are evaluated in this order.
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub commands: Vec<Bytes>,
+}
+
+/// Some keys, and perhaps a span of them.
+#[derive(Clone, PartialEq, Message)]
+pub struct Query {
+    /// Single keys.
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub keys: Vec<Bytes>,
+    /// A run of keys.
+    #[prost(message, optional, tag = "2")]
+    pub span: Option<Span>,
+}
+
+/// The keys from `start` up to, but not including, `end`.
+#[derive(Clone, PartialEq, Message)]
+pub struct Span {
+    /// The first key.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub start: Bytes,
+    /// The first key beyond it.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub end: Bytes,
+    /// The most rows to return. With none, they are returned as a file.
+    #[prost(uint32, optional, tag = "3")]
+    pub limit: Option<u32>,
+}
+
+/// A member's answer to a [`Request`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Response {
+    /// Of the member that was asked, at some time after the request reached it.
+    #[prost(message, required, tag = "1")]
+    pub status: Status,
+    /// Why the request was not carried out.
+    #[prost(message, optional, tag = "2")]
+    pub failure: Option<Failure>,
+    /// One for each query.
+    #[prost(message, repeated, tag = "3")]
+    pub found: Vec<Found>,
+    /// One for each command.
+    #[prost(bytes = "bytes", repeated, tag = "4")]
+    pub answers: Vec<Bytes>,
+}
+
+/// Why a request was not carried out.
+#[derive(Clone, PartialEq, Message)]
+pub struct Failure {
+    /// For people.
+    #[prost(string, tag = "1")]
+    pub reason: String,
+    /// If so, its commands had no effect, and never will.
+    #[prost(bool, tag = "2")]
+    pub is_definite: bool,
+}
+
+/// Who a member is, and what it knows of its shard.
+#[derive(Clone, PartialEq, Message)]
+pub struct Status {
+    /// The shard's number.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The member's number within the shard, from 1.
+    #[prost(uint64, tag = "2")]
+    pub member: u64,
+    /// How many members the shard has.
+    #[prost(uint32, tag = "3")]
+    pub size: u32,
+    /// It has voted in no later term than this. 0 if it cannot yet be sure.
+    #[prost(uint64, tag = "4")]
+    pub term: u64,
+    /// The number of that term's leader, or 0 if it knows none.
+    #[prost(uint64, tag = "5")]
+    pub leader: u64,
+    /// The index of the last entry that it has applied.
+    #[prost(uint64, tag = "6")]
+    pub applied: u64,
+    /// Why it has not caught up since it started.
+    #[prost(string, optional, tag = "7")]
+    pub waiting: Option<String>,
+}
+
+impl Status {
+    pub(super) fn leads(&self) -> bool {
+        self.leader == self.member
+    }
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Found {
+    /// One for each of its keys.
+    #[prost(message, repeated, tag = "1")]
+    pub values: Vec<Value>,
+    /// The first rows of its span.
+    #[prost(message, repeated, tag = "2")]
+    pub rows: Vec<Row>,
+    /// The same as a file, if the span had no limit and is not empty.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub file: Bytes,
+    /// The span's next key, if it has more.
+    #[prost(bytes = "bytes", optional, tag = "4")]
+    pub next: Option<Bytes>,
+    /// The shard's logical clock, at the read or just before.
+    #[prost(uint64, tag = "5")]
+    pub clock_ms: u64,
+    /// That clock's period.
+    #[prost(uint64, tag = "6")]
+    pub period_ms: u64,
+}
+
+/// A key's value, or its absence.
+#[derive(Clone, PartialEq, Message)]
+pub struct Value {
+    /// `None` if the key is absent.
+    #[prost(bytes = "bytes", optional, tag = "1")]
+    pub bytes: Option<Bytes>,
+}
+
+/// One row of a span.
+#[derive(Clone, PartialEq, Message)]
+pub struct Row {
+    /// Its key.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    /// Its value.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub value: Bytes,
+}
+
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        Self { is_definite: matches!(fault, Fault::Unavailable(_)), reason: fault.to_string() }
+    }
+}
+
+impl From<Failure> for Fault {
+    fn from(Failure { reason, is_definite }: Failure) -> Self {
+        if is_definite { Self::Unavailable(reason) } else { Self::Unknown(reason) }
+    }
+}
+
+impl Request {
+    /// Sends this request, and waits for its response.
+    pub async fn send(&self, connection: &Connection) -> Result<Response, Fault> {
+        let is_span = |query: &Query| query.span.is_some();
+        // Credit is memory, so it is given beforehand only where a long response is usual.
+        let credit = match &self.operation {
+            Some(Operation::Read(read)) if read.queries.iter().any(is_span) => Credit::Window,
+            _ => Credit::None,
+        };
+        let exchange = async {
+            let request = Bytes::from(self.encode_to_vec());
+            let stream = if request.len() <= MAX_MESSAGE {
+                connection
+                    .open(Open { credit, end: Some(Bytes::new()), ..Open::new(request) })
+                    .await?
+            } else {
+                let stream = connection.open(Open { credit, ..Open::new(Bytes::new()) }).await?;
+                send_body(&stream, &request).await?;
+                stream.end(Bytes::new());
+                stream
+            };
+            let body = receive_body(&stream).await?;
+            let answer = stream.answer().await?;
+            Ok::<_, keelhaul_mux::Error>(if answer.is_empty() { body } else { answer })
+        };
+        match exchange.await {
+            Ok(response) => Response::decode(response).map_err(|it| Fault::Unknown(it.to_string())),
+            Err(error) if error.outcome() == Fate::Refused => {
+                Err(Fault::Unavailable(error.to_string()))
+            }
+            Err(error) => Err(Fault::Unknown(error.to_string())),
+        }
+    }
+
+    /// Reads the request of a stream that was opened with `opening`.
+    pub async fn receive(opening: Bytes, stream: &Stream) -> io::Result<Self> {
+        let bytes = if opening.is_empty() { receive_body(stream).await? } else { opening };
+        Ok(Self::decode(bytes)?)
+    }
+}
+
+impl Response {
+    /// Answers the request of `stream`.
+    pub async fn send(&self, stream: &Stream) {
+        let response = Bytes::from(self.encode_to_vec());
+        if response.len() <= MAX_MESSAGE {
+            stream.finish(Code::OK, response);
+        } else if send_body(stream, &response).await.is_ok() {
+            stream.finish(Code::OK, Bytes::new());
+        }
+    }
+}
+
+/// Queues `bytes` as blocks, no faster than the peer takes them.
+pub async fn send_body(stream: &Stream, bytes: &[u8]) -> Result<(), keelhaul_mux::Error> {
+    let mut pieces = bytes.chunks(BLOCK_SIZE);
+    while pieces.len() > 0 {
+        let room = stream.ready(2).await?;
+        let mut lease = stream.account().lease(room.min(pieces.len() as u32)).await;
+        let filled =
+            std::iter::from_fn(|| lease.page()).zip(&mut pieces).map(|(mut page, piece)| {
+                page.extend(piece);
+                page.into_block(0)
+            });
+        stream.send_all(filled.collect())?;
+    }
+    Ok(())
+}
+
+async fn receive_body(stream: &Stream) -> Result<Bytes, keelhaul_mux::Error> {
+    let mut body = Vec::new();
+    while let Some(block) = stream.recv().await? {
+        if body.len() > MAX_BODY_BYTES {
+            stream.cancel();
+            return Err(keelhaul_mux::Error::Finished);
+        }
+        body.extend_from_slice(&block);
+    }
+    Ok(body.into())
+}

@@ -1,0 +1,117 @@
+//! Linearizable reads in one round trip, with no lease and no write.
+//!
+//! The leader of term T answers from its store, which holds every write that has been answered in
+//! T or before. That is stale only if a later term had a leader when the read began. Such a leader
+//! had the votes of a majority. So the reader asks other members, the *witnesses*, for their terms
+//! at the same time, and the answer counts if they and the leader are a majority that is still in T.
+//!
+//! Only the order of events matters. The timers here choose whom to ask, and decide nothing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::members::{Members, Route, SUSPECT_AFTER};
+use super::protocol::{Found, Operation, Query, Read, Request, Status};
+use crate::engine::Fault;
+
+/// How long after the leader the usual witnesses may answer, before the others are asked too.
+const ASK_OTHERS_AFTER: Duration = Duration::from_millis(1);
+
+pub(super) struct Reader {
+    members: Arc<Members>,
+    /// The members' indexes. Those that have vouched for a read most recently come first.
+    preferred: Mutex<Vec<usize>>,
+}
+
+impl Reader {
+    pub(super) fn new(members: Arc<Members>) -> Self {
+        Self { preferred: Mutex::new((0..members.all.len()).collect()), members }
+    }
+
+    /// `request` says how much time is left, and whether to relay.
+    pub(super) async fn read(
+        &self,
+        route: Route,
+        queries: Vec<Query>,
+        mut request: Request,
+    ) -> Result<Vec<Found>, Fault> {
+        request.operation = Some(Operation::Read(Read { queries, through_log: false }));
+        if !route.is_relay
+            && let Some(found) = self.with_witnesses(route.member, &request).await?
+        {
+            return Ok(found);
+        }
+        // This costs the shard a sync, but works when only one member can be reached.
+        self.members.probe_all();
+        if let Some(Operation::Read(read)) = &mut request.operation {
+            read.through_log = true;
+        }
+        Ok(self.members.send(route.member, &request).await?.found)
+    }
+
+    /// `None` if too few members vouch for the leader in time.
+    async fn with_witnesses(
+        &self,
+        leader: usize,
+        request: &Request,
+    ) -> Result<Option<Vec<Found>>, Fault> {
+        let (members, question) = (&*self.members, &Request::default());
+        let mut candidates = self.preferred.lock().clone();
+        candidates.retain(|&index| index != leader && members.all[index].is_reachable());
+        let usual = members.size(leader) / 2;
+        let Some((usual, others)) = candidates.split_at_checked(usual) else { return Ok(None) };
+
+        let ask = |&index: &usize| async move { (index, members.send(index, question).await) };
+        let mut asked: FuturesUnordered<_> = usual.iter().map(ask).collect();
+        let (mut read, mut heard) = (std::pin::pin!(members.send(leader, request)), Vec::new());
+        let response = loop {
+            tokio::select! {
+                biased;
+                response = &mut read => break response?,
+                Some((index, answer)) = asked.next() => heard.extend(answer.map(|it| (index, it.status))),
+            }
+        };
+
+        for (more, patience) in [(&[][..], ASK_OTHERS_AFTER), (others, SUSPECT_AFTER)] {
+            asked.extend(more.iter().map(ask));
+            let confirmed = async {
+                while !is_confirmed(&response.status, &heard) {
+                    let (index, answer) = asked.next().await?;
+                    heard.extend(answer.map(|it| (index, it.status)));
+                }
+                Some(())
+            };
+            if let Ok(Some(())) = timeout(patience, confirmed).await {
+                if !more.is_empty() {
+                    let vouched = |index: &usize| {
+                        heard
+                            .iter()
+                            .any(|(it, status)| it == index && vouches(status, &response.status))
+                    };
+                    self.preferred.lock().sort_by_key(|index| !vouched(index));
+                }
+                return Ok(Some(response.found));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The very same term is required. A machine that was replaced, and still runs, is no longer told of
+/// new terms, so it cannot vouch for a leader that was elected after its replacement started.
+fn vouches(witness: &Status, leader: &Status) -> bool {
+    (witness.shard, witness.term) == (leader.shard, leader.term)
+}
+
+/// Members are counted by their numbers, since two addresses may lead to one of them.
+fn is_confirmed(leader: &Status, heard: &[(usize, Status)]) -> bool {
+    let witnesses = heard.iter().map(|(_, status)| status).filter(|it| vouches(it, leader));
+    let members: BTreeSet<_> = witnesses.chain([leader]).map(|status| status.member).collect();
+    members.len() > leader.size as usize / 2
+}

@@ -1,0 +1,142 @@
+//! A catalog member's config file.
+
+use std::time::Duration;
+
+use keelhaul_model::units::{Rate, Size, Time};
+use keelhaul_node::ConfigPath;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::replica::{MemberId, Settings};
+
+/// A catalog member's config file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// What every node has. Gateways and the other members all reach it at `node.listen`.
+    pub node: keelhaul_node::Config,
+    /// The number of its shard.
+    pub shard: u32,
+    /// Where it keeps its log and its store.
+    pub data_dir: ConfigPath,
+    /// The shard's members, this one included: one, three or five.
+    pub members: Vec<Member>,
+    /// How long a leader may be silent before another is elected. Raise it if a sync can take that
+    /// long. Default: 500 ms.
+    #[serde(default = "millis::<500>")]
+    pub election_timeout: Time,
+    /// How often the shard's logical clock advances. Each step costs every member a sync, and every
+    /// wait, such as `grace`, may last two steps longer than was asked for. Default: 1 second.
+    #[serde(default = "millis::<1000>")]
+    pub clock_period: Time,
+    /// Memory for blocks of the store that were read lately. The store's index and filters need
+    /// about 2 bytes more for each object. Default: 256 MiB.
+    #[serde(default = "cache")]
+    pub cache: Size,
+    /// Once the store is this large, or its disk is nearly full, the shard refuses new objects.
+    /// Default: no limit but the disk.
+    pub quota: Option<Size>,
+    /// The most at which it sends its store to a member that has lost its own. Default: 1 GB/s.
+    #[serde(default = "refill_rate")]
+    pub refill_rate: Rate,
+}
+
+/// One member of a shard. Its name is for ever, and its address may change.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// As in its certificate.
+    pub name: String,
+    /// Its `host:port`.
+    pub address: String,
+}
+
+fn millis<const COUNT: u64>() -> Time {
+    Time::millis(COUNT)
+}
+
+fn cache() -> Size {
+    Size::mib(256)
+}
+
+fn refill_rate() -> Rate {
+    Rate(1_000_000_000)
+}
+
+impl Config {
+    /// A config with every default.
+    pub fn new(
+        node: keelhaul_node::Config,
+        shard: u32,
+        data_dir: impl Into<ConfigPath>,
+        members: Vec<Member>,
+    ) -> Self {
+        Self {
+            node,
+            shard,
+            data_dir: data_dir.into(),
+            members,
+            election_timeout: millis::<500>(),
+            clock_period: millis::<1000>(),
+            cache: cache(),
+            quota: None,
+            refill_rate: refill_rate(),
+        }
+    }
+
+    /// Checks what the types cannot.
+    pub fn check(&self) -> Result<(), Error> {
+        self.settings().map(drop)
+    }
+
+    pub(crate) fn settings(&self) -> Result<Settings, Error> {
+        let invalid = |reason: String| Err(Error::Config(reason));
+        let members = self.sorted_members();
+        if ![1, 3, 5].contains(&members.len()) {
+            return invalid(format!("a shard has 1, 3 or 5 `members`, not {}", members.len()));
+        }
+        for (index, Member { name, address }) in members.iter().enumerate() {
+            if members[..index].iter().any(|it| it.name == *name || it.address == *address) {
+                return invalid(format!("member {name} shares its name or address with another"));
+            }
+            if address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
+                return invalid(format!(
+                    "the address of member {name} is not of the form host:port"
+                ));
+            }
+        }
+        let Some(own) = members.iter().position(|member| member.name == self.node.name) else {
+            return invalid(format!("`node.name` {:?} is not among `members`", self.node.name));
+        };
+        let (election_timeout, clock_period) = (self.election_timeout.0, self.clock_period.0);
+        if election_timeout < Duration::from_millis(20) || clock_period.is_zero() {
+            return invalid(
+                "`election_timeout` must be 20 ms or more, and `clock_period` 1".into(),
+            );
+        }
+        if self.refill_rate.0 == 0 {
+            return invalid("`refill_rate` must not be zero".into());
+        }
+        let (id, rules) = (MemberId(own as u64 + 1), keelhaul_catalog::evaluate::evaluate);
+        let (size, shard) = (members.len(), self.shard);
+        Ok(Settings { id, size, shard, election_timeout, clock_period, rules })
+    }
+
+    /// In the order of their [ids](MemberId).
+    pub(crate) fn sorted_members(&self) -> Vec<Member> {
+        let mut members = self.members.clone();
+        members.sort_by(|a, b| a.name.cmp(&b.name));
+        members
+    }
+
+    /// Names the shard, so that no member of another takes part in it.
+    pub(crate) fn shard_identity(&self) -> String {
+        let names: Vec<_> = self.sorted_members().into_iter().map(|member| member.name).collect();
+        format!("shard {} ({}) of cluster {}", self.shard, names.join(", "), self.node.cluster_id)
+    }
+
+    /// Names this member, so that no other uses its data.
+    pub(crate) fn identity(&self) -> String {
+        format!("{} in {}", self.node.name, self.shard_identity())
+    }
+}

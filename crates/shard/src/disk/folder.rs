@@ -1,0 +1,160 @@
+//! What is where in a member's data folder.
+//!
+//! ```text
+//! log-N/      the Raft log
+//! store-N/    a store; the one in use is the last that holds a file named `complete`
+//! scratch/    files on their way in or out, which no start needs
+//! damaged/    a log and a store that failed their checksums, until the member has caught up
+//! ```
+//!
+//! Only the names of files matter here, so there is no content that a flipped bit could change. No
+//! number is used twice, so a database that is still being closed never touches its successor.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const COMPLETE: &str = "complete";
+const SCRATCH: &str = "scratch";
+const DAMAGED: &str = "damaged";
+/// An operator creates this file to end a wait that could otherwise last for ever.
+pub(crate) const OVERRIDE: &str = "proceed-without-proof";
+
+#[derive(Debug)]
+pub(crate) struct Folder {
+    path: PathBuf,
+    last_number: AtomicU64,
+    /// Keeps a second process out.
+    _lock: File,
+}
+
+impl Folder {
+    /// Fails with [`io::ErrorKind::WouldBlock`] if another process has it open.
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        create_durably(path)?;
+        let lock = File::open(path)?;
+        lock.try_lock()?;
+        let mut last_number = 0;
+        for folder in [path, &path.join(DAMAGED)].into_iter().filter(|it| it.exists()) {
+            last_number = numbered(folder, "")?.last().map_or(0, |it| it.0).max(last_number);
+        }
+        let folder = Self { path: path.to_owned(), last_number: last_number.into(), _lock: lock };
+        // One that was left from earlier was not meant for this start.
+        folder.take_override();
+        Ok(folder)
+    }
+
+    /// The log's folder, which is made if there is none.
+    pub(crate) fn log(&self) -> io::Result<PathBuf> {
+        let path = numbered(&self.path, "log")?.pop().map_or_else(|| self.fresh("log"), |it| it.1);
+        create_durably(&path)?;
+        Ok(path)
+    }
+
+    /// The store that is in use, if there is one. All others are removed, and all scratch files.
+    pub(crate) fn store(&self) -> io::Result<Option<PathBuf>> {
+        let mut stores: Vec<_> =
+            numbered(&self.path, "store")?.into_iter().map(|it| it.1).collect();
+        let current = stores.iter().rposition(|store| store.join(COMPLETE).exists());
+        let current = current.map(|index| stores.remove(index));
+        stores.iter().chain([&self.path.join(SCRATCH)]).try_for_each(|path| remove(path))?;
+        fs::create_dir(self.path.join(SCRATCH))?;
+        Ok(current)
+    }
+
+    /// A path for a new store.
+    pub(crate) fn new_store(&self) -> PathBuf {
+        self.fresh("store")
+    }
+
+    /// Makes a store, whose files have been synced, the one that the next start opens.
+    pub(crate) fn use_store(&self, store: &Path) -> io::Result<()> {
+        sync(store)?;
+        sync(&self.path)?;
+        File::create(store.join(COMPLETE))?.sync_all()?;
+        sync(store)
+    }
+
+    /// A path for a file or a folder that is needed only for a while.
+    pub(crate) fn scratch(&self) -> PathBuf {
+        self.path.join(SCRATCH).join(self.next_number().to_string())
+    }
+
+    /// Leaves the member with an empty disk. If another member's disk is lost too, an operator may
+    /// still want the files, and the ones that were set aside first are the ones that had the data.
+    pub(crate) fn set_aside(&self) -> io::Result<()> {
+        let damaged = self.path.join(DAMAGED);
+        let is_first = !damaged.exists();
+        create_durably(&damaged)?;
+        // The log goes first: a member with a store and no log knows that its disk is lost.
+        for (_, path) in [numbered(&self.path, "log")?, numbered(&self.path, "store")?].concat() {
+            match path.file_name().filter(|_| is_first) {
+                Some(name) => fs::rename(&path, damaged.join(name))?,
+                None => remove(&path)?,
+            }
+            sync(&self.path)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remove_damaged(&self) -> io::Result<()> {
+        remove(&self.path.join(DAMAGED))
+    }
+
+    /// Whether an operator has created [`OVERRIDE`]. It counts once.
+    pub(crate) fn take_override(&self) -> bool {
+        fs::remove_file(self.path.join(OVERRIDE)).is_ok()
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::statvfs(&self.path)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn fresh(&self, kind: &str) -> PathBuf {
+        self.path.join(format!("{kind}-{}", self.next_number()))
+    }
+
+    fn next_number(&self) -> u64 {
+        self.last_number.fetch_add(1, Ordering::Relaxed) + 1
+    }
+}
+
+/// The entries of `folder` that are named like `log-7` and begin with `kind`, in order of number.
+fn numbered(folder: &Path, kind: &str) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let name =
+            path.file_name().and_then(|name| name.to_str()).filter(|it| it.starts_with(kind));
+        if let Some(number) = name.and_then(|name| name.split_once('-')?.1.parse().ok()) {
+            found.push((number, path));
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.exists()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(&path)?;
+    sync(parent)
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn remove(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,161 @@
+//! The Raft log, in raft-engine.
+
+use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use prost::Message;
+use raft::eraftpb::Entry;
+use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
+
+use crate::replica::{DiskError, LogReader, LogState, LogWrite, StoredLog};
+
+/// raft-engine holds the logs of many Raft groups, and this is the only one.
+const GROUP: u64 = 1;
+const STATE_KEY: &[u8] = b"state";
+const OWNER_KEY: &[u8] = b"owner";
+
+/// Files are used again once they have been trimmed. A sync is far cheaper in a file that need not
+/// grow, so smaller files reach that state sooner, and larger ones are switched less often.
+const FILE_SIZE: ReadableSize = ReadableSize::mb(8);
+/// Above this, trimmed files are recycled. It is more than the store ever leaves unflushed, because
+/// raft-engine copies the live entries out of files that stay for long beyond it.
+const RECYCLE_ABOVE: ReadableSize = ReadableSize::mb(64);
+
+/// Clones share the log.
+#[derive(Clone)]
+pub(crate) struct DiskLog {
+    engine: Arc<Engine>,
+    /// Held while files are recycled.
+    recycling: Arc<Mutex<()>>,
+}
+
+struct RaftEntries;
+
+impl MessageExt for RaftEntries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl DiskLog {
+    pub(crate) fn open(path: &Path) -> Result<Self, DiskError> {
+        forget_cached_pages(path)?;
+        let config = raft_engine::Config {
+            dir: path.to_string_lossy().into_owned(),
+            target_file_size: FILE_SIZE,
+            purge_threshold: RECYCLE_ABOVE,
+            // Effects are mostly digests and checksums.
+            batch_compression_threshold: ReadableSize(0),
+            ..raft_engine::Config::default()
+        };
+        let engine = Arc::new(guarded(DiskError::Damaged, || Engine::open(config))?);
+        Ok(Self { engine, recycling: Arc::default() })
+    }
+
+    /// The member whose log this is, unless it is new.
+    pub(crate) fn owner(&self) -> Option<String> {
+        self.engine.get(GROUP, OWNER_KEY).map(|owner| String::from_utf8_lossy(&owner).into_owned())
+    }
+
+    /// Gives a new log its owner. `is_intact` says that the owner has never promised anything.
+    pub(crate) fn claim(&self, owner: &str, is_intact: bool) -> Result<(), DiskError> {
+        let state = LogState { is_intact, ..LogState::default() };
+        guarded(DiskError::Failed, || {
+            let mut batch = LogBatch::default();
+            batch.put(GROUP, OWNER_KEY.to_vec(), owner.as_bytes().to_vec())?;
+            batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())?;
+            self.engine.write(&mut batch, true).map(drop)
+        })
+    }
+
+    pub(crate) fn stored(&self) -> Result<StoredLog, DiskError> {
+        let state = LogState::decode(&*self.engine.get(GROUP, STATE_KEY).unwrap_or_default())
+            .map_err(|error| DiskError::Damaged(format!("the log's state: {error}")))?;
+        if self.engine.first_index(GROUP).is_some_and(|first| first > state.trimmed.index + 1) {
+            return Err(DiskError::Damaged("the start of the log is missing".into()));
+        }
+        let last_index = self.engine.last_index(GROUP).unwrap_or(0);
+        Ok(StoredLog { state, last_index, bytes: self.engine.get_used_size() as u64 })
+    }
+
+    /// Makes `writes` durable together, with one sync.
+    pub(crate) fn write(&self, writes: &[LogWrite]) -> Result<(), DiskError> {
+        guarded(DiskError::Failed, || {
+            let mut batch = LogBatch::default();
+            for LogWrite { clear, state, entries, .. } in writes {
+                if let Some(state) = state {
+                    let index = state.trimmed.index;
+                    if *clear {
+                        // raft-engine removes later entries only when an earlier one is replaced.
+                        let filler = Entry { index, ..Entry::default() };
+                        batch.add_command(GROUP, Command::Compact { index });
+                        batch.add_entries::<RaftEntries>(GROUP, &[filler])?;
+                    }
+                    batch.add_command(GROUP, Command::Compact { index: index + 1 });
+                    batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())?;
+                }
+                if !entries.is_empty() {
+                    batch.add_entries::<RaftEntries>(GROUP, entries)?;
+                }
+            }
+            self.engine.write(&mut batch, true).map(drop)
+        })
+    }
+
+    /// Frees the files that hold only trimmed entries.
+    pub(crate) fn recycle(&self) -> Result<(), DiskError> {
+        let _recycling = self.recycling.lock();
+        guarded(DiskError::Failed, || self.engine.purge_expired_files().map(drop))
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.engine.get_used_size() as u64
+    }
+}
+
+impl LogReader for DiskLog {
+    fn read(&self, first: u64, end: u64, max_bytes: u64) -> Result<Vec<Entry>, DiskError> {
+        let (engine, max_bytes) = (&self.engine, usize::try_from(max_bytes).ok());
+        let fetch = || {
+            let mut entries = Vec::new();
+            engine.fetch_entries_to::<RaftEntries>(GROUP, first, end, max_bytes, &mut entries)?;
+            if entries.is_empty() { Err(raft_engine::Error::EntryNotFound) } else { Ok(entries) }
+        };
+        // A read can fail because its entries were moved to another file meanwhile.
+        guarded(DiskError::Damaged, fetch).or_else(|_| {
+            let _recycling = self.recycling.lock();
+            guarded(DiskError::Damaged, fetch)
+        })
+    }
+}
+
+/// raft-engine panics when a sync fails, and on some kinds of damage. `panicked` says which of the
+/// two a panic in `call` would mean.
+fn guarded<T>(
+    panicked: fn(String) -> DiskError,
+    call: impl FnOnce() -> raft_engine::Result<T>,
+) -> Result<T, DiskError> {
+    use raft_engine::Error::{Full, Io, TryAgain};
+    match catch_unwind(AssertUnwindSafe(call)) {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(error @ (Io(_) | Full | TryAgain(_)))) => Err(DiskError::Failed(error.to_string())),
+        Ok(Err(error)) => Err(DiskError::Damaged(format!("the log: {error}"))),
+        Err(_) => Err(panicked("the log's engine panicked".into())),
+    }
+}
+
+/// After a failed sync, Linux may keep pages in its cache that will never reach the disk. A member
+/// that read them back would build on entries which a power cut takes away.
+fn forget_cached_pages(folder: &Path) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(folder)? {
+        let file = File::open(entry?.path())?;
+        file.sync_data()?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
+}

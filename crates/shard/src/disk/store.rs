@@ -1,0 +1,320 @@
+//! The store, in RocksDB.
+//!
+//! RocksDB's own write-ahead log is off, since the Raft log is one. Every batch also writes how far
+//! the store has got, so after a crash it says where in the Raft log to go on.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_catalog::engine::remote::protocol::{Found, Query, Row, Span, Value};
+use keelhaul_catalog::evaluate::Effect;
+use prost::Message;
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{
+    BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, ErrorKind, LogLevel, Options,
+    ReadOptions, ReadTier, SstFileWriter, WriteBatch, WriteOptions,
+};
+
+use super::Folder;
+use crate::replica::{Applied, DiskError, Store};
+
+/// It sorts after the catalog's keys, all of which begin with an ASCII character.
+const APPLIED_KEY: &[u8] = b"\xffapplied";
+
+/// A restart replays up to two of these from the log, so larger would be slower to start. Smaller
+/// would make more files to compact.
+const MEMTABLE_BYTES: usize = 16 << 20;
+/// An answer ends with the row that takes it past this.
+const ROWS_BYTES: usize = 1 << 20;
+/// An exported file is one log entry on the shard that ingests it, and other commits wait behind it.
+/// Smaller files would delay them less, and stay as more open files.
+const EXPORT_BYTES: u64 = 4 << 20;
+
+/// A shard's keys. Clones share them.
+#[derive(Clone)]
+pub struct RocksStore {
+    db: Arc<DB>,
+    options: Arc<Options>,
+    folder: Arc<Folder>,
+    /// Kept up to date only in the clone that applies entries.
+    applied: Applied,
+}
+
+/// Where a read may look.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tier {
+    /// Such a read never blocks.
+    Memory,
+    Disk,
+}
+
+pub(crate) enum ReadError {
+    /// It must be tried again with [`Tier::Disk`].
+    NotInMemory,
+    Disk(DiskError),
+}
+
+impl From<rocksdb::Error> for DiskError {
+    fn from(error: rocksdb::Error) -> Self {
+        let message = format!("the store: {error}");
+        match error.kind() {
+            ErrorKind::IOError if !message.contains("No such file") => Self::Failed(message),
+            ErrorKind::Busy | ErrorKind::TimedOut | ErrorKind::TryAgain => Self::Failed(message),
+            // A damaged file's name or header shows as a missing file or a wrong argument.
+            _ => Self::Damaged(message),
+        }
+    }
+}
+
+impl From<rocksdb::Error> for ReadError {
+    fn from(error: rocksdb::Error) -> Self {
+        match error.kind() {
+            ErrorKind::Incomplete => Self::NotInMemory,
+            _ => Self::Disk(error.into()),
+        }
+    }
+}
+
+impl RocksStore {
+    /// Opens the store that `folder` has in use, or makes an empty one.
+    pub(crate) fn open_current(folder: &Arc<Folder>, cache: &Cache) -> Result<Self, DiskError> {
+        if let Some(path) = folder.store()? {
+            return Self::open(folder, &path, options(cache));
+        }
+        let (path, mut options) = (folder.new_store(), options(cache));
+        options.create_if_missing(true);
+        let store = Self::open(folder, &path, options)?;
+        folder.use_store(&path)?;
+        Ok(store)
+    }
+
+    /// Opens a copy of another member's store, with this one's options.
+    pub(crate) fn open_copy(&self, path: &Path) -> Result<Self, DiskError> {
+        let mut options = Options::clone(&self.options);
+        options.create_if_missing(false);
+        Self::open(&self.folder, path, options)
+    }
+
+    fn open(folder: &Arc<Folder>, path: &Path, options: Options) -> Result<Self, DiskError> {
+        let db = Arc::new(DB::open(&options, path)?);
+        let applied = read_applied(&db, ReadTier::All)?;
+        Ok(Self { db, options: Arc::new(options), folder: folder.clone(), applied })
+    }
+
+    pub(crate) fn path(&self) -> PathBuf {
+        self.db.path().to_owned()
+    }
+
+    /// Closes the store and deletes its files, once its readers have ended. It blocks until then.
+    pub(crate) fn delete(self) {
+        let (path, mut db) = (self.path(), self.db);
+        while let Err(shared) = Arc::try_unwrap(db) {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            db = shared;
+        }
+        // The next start removes whatever is left.
+        let _ = std::fs::remove_dir_all(path);
+    }
+
+    pub(crate) fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        Ok(self.db.get_opt(key, &tier.options())?.map(Bytes::from))
+    }
+
+    /// Answers `query` as of one instant.
+    pub(crate) fn query(&self, tier: Tier, query: &Query) -> Result<Found, ReadError> {
+        let snapshot = query.span.is_some().then(|| self.db.snapshot());
+        let mut options = tier.options();
+        snapshot.iter().for_each(|snapshot| options.set_snapshot(snapshot));
+        let mut found = Found::default();
+        for value in self.db.multi_get_opt(&query.keys, &options) {
+            found.values.push(Value { bytes: value?.map(Bytes::from) });
+        }
+        let Some(Span { start, end, limit }) = query.span.as_ref().filter(|it| it.start < it.end)
+        else {
+            return Ok(found);
+        };
+        options.set_iterate_upper_bound(APPLIED_KEY.min(end));
+        // The keeper's scans pass over everything, and would push out what clients read.
+        options.fill_cache(limit.is_some_and(|limit| limit < 256));
+        let mut rows = self.db.raw_iterator_opt(options);
+        rows.seek(start);
+        match limit {
+            Some(limit) => found.rows = take_rows(&mut rows, *limit as usize),
+            None => found.file = self.take_file(&mut rows).map_err(ReadError::Disk)?,
+        }
+        rows.status()?;
+        found.next = rows.key().map(Bytes::copy_from_slice);
+        Ok(found)
+    }
+
+    fn take_file(&self, rows: &mut DBRawIterator<'_>) -> Result<Bytes, DiskError> {
+        if !rows.valid() {
+            return Ok(Bytes::new());
+        }
+        let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
+        writer.open(&path)?;
+        while let Some((key, value)) = rows.item().filter(|_| writer.file_size() < EXPORT_BYTES) {
+            writer.put(key, value)?;
+            rows.next();
+        }
+        writer.finish()?;
+        let file = std::fs::read(&path)?;
+        std::fs::remove_file(&path)?;
+        Ok(file.into())
+    }
+
+    /// Adds the keys of a table file, and takes the file.
+    fn ingest(&self, path: &Path) -> Result<(), DiskError> {
+        let mut options = rocksdb::IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        Ok(self.db.ingest_external_file_opts(&options, vec![path])?)
+    }
+
+    /// Makes a copy of the store at `path`. Its table files are hard links, so this is quick.
+    pub(crate) fn checkpoint(&self, path: &Path) -> Result<(), DiskError> {
+        Ok(Checkpoint::new(&self.db)?.create_checkpoint(path)?)
+    }
+
+    /// The index of the last entry whose effects are in the store's files.
+    pub(crate) fn flushed(&self) -> Result<u64, DiskError> {
+        Ok(read_applied(&self.db, ReadTier::Persisted)?.position.index)
+    }
+
+    /// One of RocksDB's figures about itself, or 0 if it has no such figure.
+    pub(crate) fn figure(&self, name: &str) -> u64 {
+        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+
+    /// Keys that divide the store into parts of about one file each, from the empty key on.
+    pub(crate) fn boundaries(&self) -> Result<Vec<Vec<u8>>, DiskError> {
+        let starts = self.db.live_files()?.into_iter().filter_map(|file| file.start_key);
+        let mut keys: Vec<_> = starts.chain([Vec::new()]).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    /// Reads every block that holds a key from `start` up to `end`, which verifies its checksum.
+    pub(crate) fn verify(&self, start: &[u8], end: Option<&[u8]>) -> Result<(), DiskError> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        options.set_readahead_size(1 << 20);
+        end.into_iter().for_each(|end| options.set_iterate_upper_bound(end));
+        let mut rows = self.db.raw_iterator_opt(options);
+        rows.seek(start);
+        while rows.valid() {
+            rows.next();
+        }
+        Ok(rows.status()?)
+    }
+
+    /// Adds `rows`, which must be in order, as one table file and not through the log. It is for
+    /// filling the store of a member that has never run, so that a large shard can be measured.
+    pub fn load(&self, rows: impl IntoIterator<Item = (Bytes, Bytes)>) -> Result<(), DiskError> {
+        let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
+        writer.open(&path)?;
+        rows.into_iter().try_for_each(|(key, value)| writer.put(key, value))?;
+        writer.finish()?;
+        self.ingest(&path)
+    }
+
+    fn write(&self, batch: WriteBatch) -> Result<(), DiskError> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        Ok(self.db.write_opt(batch, &options)?)
+    }
+}
+
+impl Store for RocksStore {
+    fn applied(&self) -> Applied {
+        self.applied
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Ok(self.db.get(key)?.map(Bytes::from))
+    }
+
+    fn apply(&mut self, effects: Vec<Effect>, applied: Applied) -> Result<(), DiskError> {
+        let mut batch = WriteBatch::default();
+        for effect in effects {
+            match effect {
+                Effect::Put(key, value) => batch.put(key, value),
+                Effect::Delete(key) => batch.delete(key),
+                Effect::DeleteSpan(start, end) if start < end => batch.delete_range(start, end),
+                Effect::DeleteSpan(..) => {}
+                // A crash can leave the store with effects beyond its `applied`. They are all
+                // applied again in order, and nothing is read from it until they have been.
+                Effect::Ingest(file) if !file.is_empty() => {
+                    self.write(std::mem::take(&mut batch))?;
+                    let path = self.folder.scratch();
+                    std::fs::write(&path, file)?;
+                    self.ingest(&path)?;
+                }
+                Effect::Ingest(_) => {}
+            }
+        }
+        batch.put(APPLIED_KEY, applied.encode_to_vec());
+        self.write(batch)?;
+        self.applied = applied;
+        Ok(())
+    }
+}
+
+impl Tier {
+    fn options(self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        if self == Self::Memory {
+            options.set_read_tier(ReadTier::BlockCache);
+        }
+        options
+    }
+}
+
+fn take_rows(rows: &mut DBRawIterator<'_>, limit: usize) -> Vec<Row> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    while let Some((key, value)) = rows.item().filter(|_| taken.len() < limit && bytes < ROWS_BYTES)
+    {
+        bytes += key.len() + value.len();
+        taken.push(Row { key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) });
+        rows.next();
+    }
+    taken
+}
+
+fn read_applied(db: &DB, tier: ReadTier) -> Result<Applied, DiskError> {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(tier);
+    Applied::decode(&*db.get_opt(APPLIED_KEY, &options)?.unwrap_or_default())
+        .map_err(|error| DiskError::Damaged(format!("the store's place in the log: {error}")))
+}
+
+fn options(cache: &Cache) -> Options {
+    // Indexes and filters stay in memory, outside the cache, so a key costs one read at the most.
+    let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(cache);
+    tables.set_block_size(8 << 10);
+    // A commit looks for several keys that are nearly always absent. Ribbon filters take less
+    // memory than Bloom filters and more time to build, so they are for the files that last.
+    tables.set_hybrid_ribbon_filter(10.0, 3);
+
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&tables);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_write_buffer_size(MEMTABLE_BYTES);
+    options.set_max_write_buffer_number(4);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.05);
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_max_bytes_for_level_base(8 * MEMTABLE_BYTES as u64);
+    options.set_max_background_jobs(4);
+    // Dirty pages go to the disk a little at a time, so that no sync of the log waits behind many.
+    options.set_bytes_per_sync(1 << 20);
+    // Garbage notes and receipts are deleted in masses, and a scan must step over each deleted key.
+    options.add_compact_on_deletion_collector_factory(16_384, 8192, 0.5);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_max_manifest_file_size(4 << 20);
+    options
+}

@@ -1,0 +1,100 @@
+//! A member of a catalog shard.
+//!
+//! A *shard* is a Raft group of one, three or five *members*, which hold the same keys. Its leader
+//! runs the catalog's rules, and the log carries their effects to every member's *store*.
+//!
+//! - [`replica`] is a member as a state machine, with no I/O: raft-rs, the rules for a member that
+//!   rejoins, and the leader's sequencer. The simulator drives it too.
+//! - `disk` keeps the log in raft-engine and the store in RocksDB.
+//! - `server` joins the two to the network.
+
+mod config;
+mod disk;
+pub mod replica;
+mod server;
+
+use std::path::PathBuf;
+
+use keelhaul_node::{Node, Role, Shutdown, reload};
+use tokio::sync::watch;
+
+pub use self::config::{Config, Member};
+use self::disk::DiskLog;
+pub use self::disk::RocksStore;
+use self::replica::DiskError;
+use self::server::{Server, open_folder};
+
+/// Why a member cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its config makes no sense.
+    #[error("{0}")]
+    Config(String),
+    /// Its certificate or its address cannot be used.
+    #[error(transparent)]
+    Node(#[from] keelhaul_node::Error),
+    /// Another process has its data folder open.
+    #[error("the data folder is in use by another process")]
+    InUse,
+    /// Its data folder was written by another member.
+    #[error("the data folder belongs to {0}")]
+    OtherOwner(String),
+    /// [`create`] was given the folder of a member that has run.
+    #[error("the data folder is not empty; a shard is created only once")]
+    NotEmpty,
+    /// Its disk has failed, or it is the only member and its data is damaged.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+/// Prepares the data folder of a member of a shard that has never run, and returns its empty store.
+///
+/// Without this, an empty folder means a lost disk. So a shard whose members have all lost their
+/// disks waits for an operator, and never takes itself for a new one.
+pub fn create(config: &Config) -> Result<RocksStore, Error> {
+    config.check()?;
+    let folder = open_folder(config)?;
+    let log = DiskLog::open(&folder.log().map_err(DiskError::from)?)?;
+    // A member that was started too early has a log, but it has taken no part in the shard.
+    if log.owner().is_some() && (log.stored()?.last_index > 0 || log.stored()?.state.term > 0) {
+        return Err(Error::NotEmpty);
+    }
+    let store = RocksStore::open_current(&folder, &rocksdb::Cache::new_lru_cache(1 << 20))?;
+    log.claim(&config.identity(), true)?;
+    Ok(store)
+}
+
+/// Runs a member until `shutdown`. If it leads by then, it first hands over to another.
+///
+/// The members' addresses are read again from `config_file` when it changes, so that a machine can be
+/// replaced while the others run.
+pub async fn run(
+    config: Config,
+    config_file: Option<PathBuf>,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
+    config.check()?;
+    let node = Node::start(&config.node, Role::Catalog).await?;
+    let (identity, listed) = (config.identity(), config.sorted_members());
+    let (members, following) = watch::channel(listed.clone());
+    let follow = async {
+        let Some(path) = config_file else { return std::future::pending().await };
+        let read = move || {
+            let config: Config = keelhaul_node::config::load(&path, &[])?;
+            let checked = config.check().map_err(|error| error.to_string()).and_then(|()| {
+                let same = (config.identity() == identity).then(|| config.sorted_members());
+                same.ok_or_else(|| "only the members' addresses can change".to_owned())
+            });
+            checked.map_err(|reason| keelhaul_node::Error::Config { path: path.clone(), reason })
+        };
+        let apply = |listed: &Vec<Member>| {
+            members.send_replace(listed.clone());
+            Ok(())
+        };
+        reload::follow("members' addresses", listed, read, apply).await;
+    };
+    tokio::select! {
+        result = Server::new(config, node, following)?.serve(&shutdown) => result,
+        () = follow => Ok(()),
+    }
+}

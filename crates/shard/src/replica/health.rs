@@ -1,0 +1,123 @@
+//! What members measure about each other: who would commit fastest, and who is out of room.
+//!
+//! Raft passes over a slow follower, but replaces a leader only when it is silent. So each member
+//! pings the others, and works out how long a commit would take if it led: the longer of its own
+//! sync, and the round trip and sync of the follower that would complete its majority.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use super::{MemberId, Ping, Pong, Settings};
+
+/// A leader hands over when, in so many rounds of pings in a row, another member would be so many
+/// times as fast and would save each commit so long. Less would react to noise.
+const SLOW_ROUNDS: u32 = 4;
+const TIMES_AS_FAST: u32 = 3;
+const LEAST_SAVING: Duration = Duration::from_millis(10);
+/// When load makes whoever leads look slow, this keeps the lead from going round and round.
+const HAND_OVER_SPACING: Duration = Duration::from_secs(30);
+/// A member that has not answered for so many rounds may be dead.
+const SILENT_ROUNDS: u32 = 4;
+
+#[derive(Debug)]
+pub(super) struct Health {
+    majority: usize,
+    size: usize,
+    started: Instant,
+    peers: BTreeMap<MemberId, Peer>,
+    /// How long the last two writes to the log took. The shorter counts, so one slow write does not.
+    syncs: [Duration; 2],
+    slow_rounds: u32,
+    next_hand_over: Instant,
+}
+
+#[derive(Debug)]
+struct Peer {
+    round_trip: Duration,
+    pong: Pong,
+    /// How many pings have been sent since the pong came.
+    rounds: u32,
+}
+
+impl Health {
+    pub(super) fn new(settings: &Settings, now: Instant) -> Self {
+        Self {
+            majority: settings.majority(),
+            size: settings.size,
+            started: now,
+            peers: BTreeMap::new(),
+            syncs: [Duration::ZERO; 2],
+            slow_rounds: 0,
+            next_hand_over: now,
+        }
+    }
+
+    /// Begins a round.
+    pub(super) fn ping(&mut self, now: Instant) -> Ping {
+        self.peers.values_mut().for_each(|peer| peer.rounds += 1);
+        self.peers.retain(|_, peer| peer.rounds <= SILENT_ROUNDS);
+        Ping { sent_us: micros(now - self.started) }
+    }
+
+    pub(super) fn receive(&mut self, from: MemberId, pong: Pong, now: Instant) {
+        let round_trip = (now - self.started).saturating_sub(Duration::from_micros(pong.sent_us));
+        self.peers.insert(from, Peer { round_trip, pong, rounds: 0 });
+    }
+
+    pub(super) fn synced(&mut self, took: Duration) {
+        self.syncs = [self.syncs[1], took];
+    }
+
+    /// How long a write to the log takes. `writing_for` is the age of one that is under way.
+    pub(super) fn sync_time(&self, writing_for: Duration) -> Duration {
+        self.syncs[0].min(self.syncs[1]).max(writing_for)
+    }
+
+    /// How long a commit would take if this member led, unless too few of the others answer it.
+    pub(super) fn commit_time(&self, sync_time: Duration) -> Option<Duration> {
+        let answer = |peer: &Peer| peer.round_trip + Duration::from_micros(peer.pong.sync_us);
+        let mut times: Vec<_> = self.peers.values().map(answer).chain([Duration::ZERO]).collect();
+        times.sort_unstable();
+        times.get(self.majority - 1).map(|time| sync_time.max(*time))
+    }
+
+    /// The member that would commit fastest, among those that are `eligible`, and its time.
+    pub(super) fn fastest(
+        &self,
+        eligible: impl Fn(MemberId) -> bool,
+    ) -> Option<(Duration, MemberId)> {
+        let peers = self.peers.iter().filter(|(id, _)| eligible(**id));
+        peers
+            .filter_map(|(id, peer)| Some((Duration::from_micros(peer.pong.commit_us?), *id)))
+            .min()
+    }
+
+    /// For the leader, once a round: the member to hand over to, if it is time to.
+    pub(super) fn successor(
+        &mut self,
+        own: Option<Duration>,
+        fastest: Option<(Duration, MemberId)>,
+        now: Instant,
+    ) -> Option<MemberId> {
+        let is_far_better = |(theirs, _): &(Duration, MemberId)| {
+            own.is_none_or(|own| own >= *theirs * TIMES_AS_FAST && own >= *theirs + LEAST_SAVING)
+        };
+        let better = fastest.filter(is_far_better);
+        self.slow_rounds = if better.is_some() { self.slow_rounds + 1 } else { 0 };
+        if self.slow_rounds < SLOW_ROUNDS || now < self.next_hand_over {
+            return None;
+        }
+        (self.slow_rounds, self.next_hand_over) = (0, now + HAND_OVER_SPACING);
+        better.map(|(_, id)| id)
+    }
+
+    /// Whether no majority has room. One full disk is a fault that the shard outlives.
+    pub(super) fn is_shard_full(&self, is_full: bool) -> bool {
+        let full = self.peers.values().filter(|peer| peer.pong.is_full).count();
+        self.size - full - usize::from(is_full) < self.majority
+    }
+}
+
+pub(super) fn micros(time: Duration) -> u64 {
+    time.as_micros() as u64
+}

@@ -1,0 +1,165 @@
+//! What members say to each other, and what they put in the log.
+
+use bytes::Bytes;
+use keelhaul_catalog::evaluate::Effect;
+use prost::Message as _;
+
+use super::{DiskError, Position};
+
+/// A message from one member of a shard to another.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Message {
+    /// One of Raft's own.
+    Raft(Box<raft::eraftpb::Message>),
+    /// From a member that has started.
+    RejoinRequest(RejoinRequest),
+    /// To a member that has started.
+    RejoinReply(RejoinReply),
+    /// Measures a round trip.
+    Ping(Ping),
+    /// Answers a [`Ping`].
+    Pong(Pong),
+}
+
+/// Asks a member to move to a term, and then to say what its log holds.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct RejoinRequest {
+    /// Random, and new at each start, so that no reply from before the start is believed.
+    #[prost(fixed64, tag = "1")]
+    pub run: u64,
+    /// Rises with each request of that run.
+    #[prost(uint64, tag = "2")]
+    pub round: u64,
+    /// The receiver's term must be at least this before it replies.
+    #[prost(uint64, tag = "3")]
+    pub term: u64,
+}
+
+/// Sent once all that it reports is on the disk.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct RejoinReply {
+    /// The request's.
+    #[prost(fixed64, tag = "1")]
+    pub run: u64,
+    /// The request's.
+    #[prost(uint64, tag = "2")]
+    pub round: u64,
+    /// The sender's current term.
+    #[prost(uint64, tag = "3")]
+    pub term: u64,
+    /// The end of its log.
+    #[prost(message, required, tag = "4")]
+    pub log: Position,
+    /// False if it knows that it has lost its disk.
+    #[prost(bool, tag = "5")]
+    pub is_intact: bool,
+}
+
+/// See [`Message::Ping`].
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Ping {
+    /// By the sender's own monotonic clock.
+    #[prost(uint64, tag = "1")]
+    pub sent_us: u64,
+}
+
+/// See [`Message::Pong`].
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Pong {
+    /// The ping's.
+    #[prost(uint64, tag = "1")]
+    pub sent_us: u64,
+    /// How long a write to the sender's log takes.
+    #[prost(uint64, tag = "2")]
+    pub sync_us: u64,
+    /// How long a commit would take if the sender led. It is absent if the sender may not lead.
+    #[prost(uint64, optional, tag = "3")]
+    pub commit_us: Option<u64>,
+    /// The sender is nearly out of room.
+    #[prost(bool, tag = "4")]
+    pub is_full: bool,
+}
+
+impl Message {
+    /// Appends a byte that names its kind, and then its fields as protobuf.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let (kind, fields) = match self {
+            // It fails only for a missing required field, and Raft's messages have none.
+            Self::Raft(it) => (0, protobuf::Message::write_to_bytes(&**it).unwrap_or_default()),
+            Self::RejoinRequest(it) => (1, it.encode_to_vec()),
+            Self::RejoinReply(it) => (2, it.encode_to_vec()),
+            Self::Ping(it) => (3, it.encode_to_vec()),
+            Self::Pong(it) => (4, it.encode_to_vec()),
+        };
+        out.push(kind);
+        out.extend_from_slice(&fields);
+    }
+
+    /// `None` if it is malformed, or of a kind that this program does not know.
+    pub fn decode(bytes: &Bytes) -> Option<Self> {
+        let (kind, fields) = (*bytes.first()?, bytes.slice(1..));
+        match kind {
+            0 => {
+                let message = protobuf::Message::parse_from_carllerche_bytes(&fields).ok()?;
+                Some(Self::Raft(Box::new(message)))
+            }
+            1 => RejoinRequest::decode(fields).ok().map(Self::RejoinRequest),
+            2 => RejoinReply::decode(fields).ok().map(Self::RejoinReply),
+            3 => Ping::decode(fields).ok().map(Self::Ping),
+            4 => Pong::decode(fields).ok().map(Self::Pong),
+            _ => None,
+        }
+    }
+}
+
+/// The data of one log entry. The empty entry with which a leader begins its term is the default.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(super) struct Payload {
+    #[prost(message, repeated, tag = "1")]
+    effects: Vec<StoredEffect>,
+    /// The new reading of the logical clock, if this entry is a tick.
+    #[prost(uint64, optional, tag = "2")]
+    pub(super) clock_ms: Option<u64>,
+    /// No member needs the entries up to this index, or it is too far behind to be sent them.
+    #[prost(uint64, optional, tag = "3")]
+    pub(super) trim: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredEffect {
+    #[prost(uint32, tag = "1")]
+    kind: u32,
+    #[prost(bytes = "bytes", tag = "2")]
+    first: Bytes,
+    #[prost(bytes = "bytes", tag = "3")]
+    second: Bytes,
+}
+
+impl Payload {
+    /// Adds an effect, and returns about how many bytes that took.
+    pub(super) fn push(&mut self, effect: Effect) -> usize {
+        let (kind, first, second) = match effect {
+            Effect::Put(key, value) => (0, key, value),
+            Effect::Delete(key) => (1, key, Bytes::new()),
+            Effect::DeleteSpan(start, end) => (2, start, end),
+            Effect::Ingest(file) => (3, file, Bytes::new()),
+        };
+        let bytes = first.len() + second.len();
+        self.effects.push(StoredEffect { kind, first, second });
+        bytes
+    }
+
+    pub(super) fn parse(data: Bytes) -> Result<Self, DiskError> {
+        Self::decode(data).map_err(|error| DiskError::Damaged(format!("a log entry: {error}")))
+    }
+
+    pub(super) fn into_effects(self) -> impl Iterator<Item = Result<Effect, DiskError>> {
+        self.effects.into_iter().map(|StoredEffect { kind, first, second }| match kind {
+            0 => Ok(Effect::Put(first, second)),
+            1 => Ok(Effect::Delete(first)),
+            2 => Ok(Effect::DeleteSpan(first, second)),
+            3 => Ok(Effect::Ingest(first)),
+            _ => Err(DiskError::Failed("the log was written by a newer program".into())),
+        })
+    }
+}

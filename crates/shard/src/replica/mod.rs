@@ -1,0 +1,299 @@
+//! One member of a shard as a state machine, with no socket, thread or clock of its own.
+//!
+//! A *driver* gives a [`Replica`] what has happened (messages, calls, finished writes), then calls
+//! [`Replica::advance`], publishes its [`Status`], and takes the [`Action`]s. The server and the
+//! simulator are two such drivers, so both run the same code.
+
+mod consensus;
+mod health;
+mod log;
+mod message;
+mod overlay;
+mod rejoin;
+mod sequencer;
+mod types;
+mod writes;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use prost::Message as _;
+use raft::eraftpb::Entry;
+
+use self::consensus::{Consensus, ELECTION_TICKS};
+use self::health::{Health, micros};
+use self::log::Log;
+use self::message::Payload;
+pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest};
+pub use self::overlay::Prefetched;
+use self::sequencer::{Inputs, Sequencer};
+pub use self::types::*;
+
+/// How often a member that is rejoining repeats its request, and how often members ping each
+/// other, in Raft's ticks. Less often would be cheaper, and would notice a change later.
+const REJOIN_TICKS: u64 = 2;
+const PING_TICKS: u64 = 10;
+/// Calls are refused beyond this many. Their deadlines bound the queue long before.
+const MAX_WAITING: usize = 16_384;
+
+/// One member of a shard. `C` stands for a caller who waits for an answer.
+pub struct Replica<S, L: LogReader, C> {
+    settings: Settings,
+    store: S,
+    consensus: Consensus<L>,
+    /// While this member leads.
+    sequencer: Option<Sequencer<C>>,
+    /// Calls that have not been evaluated, oldest first.
+    waiting: VecDeque<Call<C>>,
+    health: Health,
+    usage: DiskUsage,
+    ticks: u64,
+    next_tick: Instant,
+    actions: Vec<Action<C>>,
+}
+
+impl<S: Store, L: LogReader, C> Replica<S, L, C> {
+    /// Starts from what is on the disk. `run` must be random.
+    pub fn start(
+        settings: Settings,
+        run: u64,
+        store: S,
+        (reader, stored): (L, StoredLog),
+        now: Instant,
+    ) -> Result<Self, DiskError> {
+        let applied = store.applied().position;
+        let log = Log::new(reader, stored, settings.size, applied)?;
+        Ok(Self {
+            consensus: Consensus::new(&settings, run, log, applied.index),
+            health: Health::new(&settings, now),
+            settings,
+            store,
+            sequencer: None,
+            waiting: VecDeque::new(),
+            usage: DiskUsage { log_limit: u64::MAX, ..DiskUsage::default() },
+            ticks: 0,
+            next_tick: now,
+            actions: Vec::new(),
+        })
+    }
+
+    /// A message has come from another member.
+    pub fn receive(&mut self, from: MemberId, message: Message, now: Instant) {
+        let (consensus, actions) = (&mut self.consensus, &mut self.actions);
+        match message {
+            Message::Raft(message) => consensus.on_raft_message(from, *message, actions),
+            Message::RejoinRequest(request) => consensus.on_rejoin_request(from, request),
+            Message::RejoinReply(reply) => consensus.on_rejoin_reply(from, reply, actions),
+            Message::Ping(Ping { sent_us }) => {
+                let sync_time = self.sync_time(now);
+                let may_lead = self.consensus.waiting().is_none();
+                let commit_us = self.health.commit_time(sync_time).filter(|_| may_lead).map(micros);
+                let (sync_us, is_full) = (micros(sync_time), self.usage.is_full);
+                let pong = Pong { sent_us, sync_us, commit_us, is_full };
+                self.actions.push(Action::Send(from, Message::Pong(pong)));
+            }
+            Message::Pong(pong) => self.health.receive(from, pong, now),
+        }
+    }
+
+    /// A client wants commands run. Every call gets one [`Action::Answer`].
+    pub fn submit(&mut self, call: Call<C>) {
+        if self.waiting.len() < MAX_WAITING {
+            self.waiting.push_back(call);
+        } else {
+            self.actions.push(Action::Answer(call.caller, Err(CallError::Overloaded)));
+        }
+    }
+
+    /// The log writes up to this number have been synced.
+    pub fn written(&mut self, number: u64, now: Instant) {
+        if let Some(took) = self.consensus.writes.end(number, now) {
+            self.health.synced(took);
+        }
+        self.consensus.release(&mut self.actions);
+    }
+
+    /// The disk has been measured.
+    pub fn measured(&mut self, usage: DiskUsage) {
+        self.usage = usage;
+    }
+
+    /// Whether a copied store that has got so far should be [installed](Self::install).
+    pub fn wants(&self, applied: Applied) -> bool {
+        self.consensus.lacks(applied.position)
+    }
+
+    /// Replaces the store with a copy that it [wants](Self::wants), and returns the old one. The copy
+    /// must be on the disk in full, as the store that the next start would open.
+    pub fn install(&mut self, store: S) -> S {
+        self.consensus.restart_at(store.applied().position);
+        std::mem::replace(&mut self.store, store)
+    }
+
+    /// An operator has said to rejoin with whichever members answer, at the risk of losing writes.
+    pub fn proceed_without_proof(&mut self) {
+        self.consensus.proceed_without_proof();
+    }
+
+    /// If this member leads, asks the fastest follower to take over. Says whether there is one.
+    pub fn hand_over(&mut self) -> bool {
+        let successor = self.fastest_follower().filter(|_| self.consensus.is_leader());
+        successor.inspect(|(_, id)| self.consensus.hand_over(*id)).is_some()
+    }
+
+    /// Does the work that is due. `wall_ms` is only passed on to the rules.
+    pub fn advance(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+        // Applying makes room for another entry, and proposing that gives Raft more to send.
+        self.drain(now)?;
+        self.propose(now, wall_ms)?;
+        self.drain(now)
+    }
+
+    /// When [`Self::advance`] must be called again, if nothing happens before.
+    pub fn next_wake(&self, now: Instant) -> Instant {
+        let can_propose = self.consensus.can_propose();
+        let sequencer = self.sequencer.as_ref().filter(|it| can_propose && it.has_room());
+        if self.consensus.has_work() || sequencer.is_some() && !self.waiting.is_empty() {
+            return now;
+        }
+        sequencer.and_then(|it| it.next_tick).map_or(self.next_tick, |at| at.min(self.next_tick))
+    }
+
+    /// What readers may be told.
+    pub fn status(&self) -> Status {
+        let term = self.consensus.term();
+        Status {
+            term,
+            leader: self.consensus.leader(),
+            is_serving: self.sequencer.as_ref().is_some_and(|it| it.term == term),
+            applied: self.store.applied(),
+            waiting: self.consensus.waiting(),
+        }
+    }
+
+    /// What the driver must do, in this order.
+    pub fn take_actions(&mut self) -> impl Iterator<Item = Action<C>> {
+        self.actions.drain(..)
+    }
+
+    /// Its store.
+    pub fn store(&self) -> &S {
+        &self.store
+    }
+
+    fn tick(&mut self, now: Instant) {
+        // Ticks that were missed are not made up for: a paused follower hears its leader first.
+        self.next_tick = now + self.settings.election_timeout / ELECTION_TICKS as u32;
+        self.consensus.tick();
+        if self.ticks.is_multiple_of(REJOIN_TICKS) {
+            self.consensus.ask_peers(&mut self.actions);
+        }
+        if self.ticks.is_multiple_of(PING_TICKS) {
+            self.compare_speeds(now);
+            let ping = Message::Ping(self.health.ping(now));
+            self.actions.extend(self.settings.peers().map(|to| Action::Send(to, ping.clone())));
+        }
+        self.ticks += 1;
+    }
+
+    fn sync_time(&self, now: Instant) -> Duration {
+        self.health.sync_time(self.consensus.writes.age(now))
+    }
+
+    fn fastest_follower(&self) -> Option<(Duration, MemberId)> {
+        self.health.fastest(|id| self.consensus.is_replicating_to(id))
+    }
+
+    fn compare_speeds(&mut self, now: Instant) {
+        let own = self.health.commit_time(self.sync_time(now));
+        let fastest = self.fastest_follower().filter(|_| self.consensus.is_leader());
+        if let Some(successor) = self.health.successor(own, fastest, now) {
+            tracing::warn!(
+                ?own,
+                ?fastest,
+                "handing over, since this member's disk or link is slow"
+            );
+            self.consensus.hand_over(successor);
+        }
+    }
+
+    fn drain(&mut self, now: Instant) -> Result<(), DiskError> {
+        // This comes before applying, since the entries of a later term are not this sequencer's.
+        let (leads, term) = (self.consensus.is_leader(), self.consensus.term());
+        if let Some(ended) = self.sequencer.take_if(|it| !leads || it.term != term) {
+            ended.abandon(&mut self.actions);
+        }
+        if self.consensus.has_work() {
+            let committed = self.consensus.drain(now, &mut self.actions)?;
+            self.apply(committed, now)?;
+        }
+        let applied = self.store.applied();
+        if leads && self.sequencer.is_none() && applied.position.term == term {
+            self.sequencer = Some(Sequencer::new(&self.settings, applied, now));
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, entries: Vec<Entry>, now: Instant) -> Result<(), DiskError> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let (mut applied, mut effects, mut trim) = (self.store.applied(), Vec::new(), None);
+        for Entry { term, index, data, .. } in entries {
+            assert_eq!(index, applied.position.index + 1, "entries are applied once, in order");
+            let payload = Payload::parse(data)?;
+            applied.position = Position { term, index };
+            applied.clock_ms = payload.clock_ms.unwrap_or(applied.clock_ms);
+            trim = payload.trim.or(trim);
+            for effect in payload.into_effects() {
+                effects.push(effect?);
+            }
+        }
+        self.store.apply(effects, applied)?;
+        self.consensus.applied(applied.position.index);
+        if let Some(trim) = trim {
+            // The log is the store's only write-ahead log.
+            self.consensus.log().trim(trim.min(self.usage.flushed));
+        }
+        if let Some(sequencer) = &mut self.sequencer {
+            let next_tick = now + self.settings.clock_period;
+            sequencer.applied(applied.position.index, next_tick, &mut self.actions);
+        }
+        Ok(())
+    }
+
+    fn propose(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
+        let leads = self.consensus.is_leader();
+        let refusal = if leads { CallError::Overloaded } else { CallError::NotLeader };
+        while let Some(call) = self.waiting.pop_front_if(|call| !leads || call.deadline <= now) {
+            self.actions.push(Action::Answer(call.caller, Err(refusal)));
+        }
+        let can_propose = self.consensus.can_propose();
+        let Some(sequencer) = self.sequencer.as_mut().filter(|it| can_propose && it.has_room())
+        else {
+            return Ok(());
+        };
+        let inputs = Inputs {
+            settings: &self.settings,
+            store: &self.store,
+            index: self.consensus.last().index + 1,
+            now,
+            wall_ms,
+            is_full: self.health.is_shard_full(self.usage.is_full),
+        };
+        let Some(mut payload) =
+            sequencer.evaluate(&mut self.waiting, &inputs, &mut self.actions)?
+        else {
+            return Ok(());
+        };
+        if payload.clock_ms.is_some() {
+            let too_old = self.consensus.log().index_within(self.usage.log_limit);
+            payload.trim = Some(self.consensus.replicated_everywhere().max(too_old));
+        }
+        self.consensus.propose(payload.encode_to_vec());
+        Ok(())
+    }
+}

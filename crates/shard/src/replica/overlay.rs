@@ -1,0 +1,130 @@
+//! The keys as the leader's next command must see them: its store, beneath the effects of entries
+//! that are still on their way to it.
+
+use std::collections::{HashMap, VecDeque};
+
+use bytes::Bytes;
+use keelhaul_catalog::evaluate::{Context, Effect, Keys};
+
+use super::{DiskError, Settings, Store};
+
+/// How many entries stay in the overlay after they were applied. Keys that were prefetched before
+/// those entries must be read again, on the leader's one thread. More costs memory.
+const KEPT_ENTRIES: u64 = 32;
+
+/// Keys that were read from the store before their commands reached the leader's thread, which
+/// therefore waits for no disk.
+#[derive(Debug, Default)]
+pub struct Prefetched {
+    /// Each value is as of this index or a later one.
+    index: u64,
+    values: HashMap<Bytes, Option<Bytes>>,
+}
+
+impl Prefetched {
+    /// Runs the rules once to learn which keys `commands` read. `get` must read from a store that
+    /// has applied at least `index`.
+    pub fn read<E>(
+        settings: &Settings,
+        commands: &[Bytes],
+        index: u64,
+        get: impl FnMut(&[u8]) -> Result<Option<Bytes>, E>,
+    ) -> Result<Self, E> {
+        let mut recorder = Recorder { get, values: HashMap::new(), failure: None };
+        for command in commands {
+            (settings.rules)(command, &mut recorder, &Context::default());
+        }
+        recorder.failure.map_or(Ok(Self { index, values: recorder.values }), Err)
+    }
+}
+
+struct Recorder<G, E> {
+    get: G,
+    values: HashMap<Bytes, Option<Bytes>>,
+    failure: Option<E>,
+}
+
+impl<G: FnMut(&[u8]) -> Result<Option<Bytes>, E>, E> Keys for Recorder<G, E> {
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
+        if self.failure.is_some() {
+            return None;
+        }
+        if let Some(known) = self.values.get(key) {
+            return known.clone();
+        }
+        let value = (self.get)(key).map_err(|error| self.failure = Some(error)).ok()?;
+        self.values.insert(Bytes::copy_from_slice(key), value.clone());
+        value
+    }
+}
+
+/// The latest value of every key that has changed since some index.
+#[derive(Debug)]
+pub(super) struct Overlay {
+    since: u64,
+    /// With the index of the entry that wrote it.
+    values: HashMap<Bytes, (u64, Option<Bytes>)>,
+    /// Each change to `values`, oldest first.
+    changes: VecDeque<(u64, Bytes)>,
+    /// The entries that change whole spans, which `values` cannot show.
+    span_changes: VecDeque<u64>,
+}
+
+impl Overlay {
+    pub(super) fn new(applied: u64) -> Self {
+        let (values, changes, span_changes) = Default::default();
+        Self { since: applied, values, changes, span_changes }
+    }
+
+    /// Shows later commands an effect of the entry that will have `index`.
+    pub(super) fn record(&mut self, index: u64, effect: &Effect) {
+        let (key, value) = match effect {
+            Effect::Put(key, value) => (key, Some(value.clone())),
+            Effect::Delete(key) => (key, None),
+            Effect::DeleteSpan(..) | Effect::Ingest(_) => {
+                return self.span_changes.push_back(index);
+            }
+        };
+        self.values.insert(key.clone(), (index, value));
+        self.changes.push_back((index, key.clone()));
+    }
+
+    /// Forgets what the store holds, now that it has `applied` so much.
+    pub(super) fn forget(&mut self, applied: u64) {
+        self.since = self.since.max(applied.saturating_sub(KEPT_ENTRIES));
+        // Whatever was known before such an entry may be wrong after it.
+        while let Some(index) = self.span_changes.pop_front_if(|index| *index <= applied) {
+            self.since = self.since.max(index);
+        }
+        while let Some((_, key)) = self.changes.pop_front_if(|(index, _)| *index <= self.since) {
+            if self.values.get(&key).is_some_and(|(latest, _)| *latest <= self.since) {
+                self.values.remove(&key);
+            }
+        }
+    }
+
+    /// The keys for one command.
+    pub(super) fn over<'a, S>(&'a self, prefetched: &'a Prefetched, store: &'a S) -> Layers<'a, S> {
+        let prefetched = Some(prefetched).filter(|it| it.index >= self.since);
+        Layers { overlay: self, prefetched, store, failure: None }
+    }
+}
+
+/// An overlay, over prefetched keys, over a store.
+pub(super) struct Layers<'a, S> {
+    overlay: &'a Overlay,
+    /// Only if the overlay has every change since they were read.
+    prefetched: Option<&'a Prefetched>,
+    store: &'a S,
+    pub(super) failure: Option<DiskError>,
+}
+
+impl<S: Store> Keys for Layers<'_, S> {
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
+        let changed = self.overlay.values.get(key).map(|(_, value)| value);
+        match changed.or_else(|| self.prefetched?.values.get(key)) {
+            Some(value) => value.clone(),
+            None => self.store.get(key).map_err(|error| self.failure = Some(error)).ok()?,
+        }
+    }
+}

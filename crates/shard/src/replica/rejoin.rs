@@ -1,0 +1,160 @@
+//! What a member may do between its start and the time when it has caught up.
+//!
+//! Raft trusts a member to remember its votes and the entries that it acknowledged. A member whose
+//! disk was replaced, or restored from an old copy, has forgotten some, and it cannot tell an old
+//! disk from a current one. So at every start it assumes the worst, and asks the others.
+//!
+//! It needs replies from a majority that does not count itself. Call those members its
+//! *witnesses*: every majority that it was ever part of holds at least one of them.
+//!
+//! 1. No member enters a term until a majority has reached the term before. So if the latest term
+//!    among the witnesses is T, this member has promised nothing in any term after T + 1, and has
+//!    acknowledged no entry in any term after T. T + 1 is its *fence*.
+//! 2. It moves the witnesses to the fence. From then on no leader of an earlier term can commit,
+//!    whatever acknowledgements it holds, and the witnesses' logs cover all that was committed.
+//! 3. It moves to the fence itself, and never votes in that term. In later ones it votes only for a
+//!    log that is as up to date as each witness's, so only as it would had it forgotten nothing.
+//! 4. Once its log has an entry of the fence's term or later, it holds every earlier committed
+//!    entry. It has caught up, and these rules end.
+//!
+//! This is safe if at most one member has forgotten anything at a time. If that member is this one,
+//! the witnesses are sound. If it is another, the rules here only withhold votes, which is always
+//! safe. A member that *knows* that it lost its disk is no witness for another such member, so five
+//! members also survive two empty disks. `journal/rejoin-by-fencing.md` has the alternatives.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::{Message, MessageType};
+
+use super::{MemberId, Position, RejoinReply, RejoinRequest, Waiting};
+
+/// One member's progress through the steps above.
+#[derive(Debug)]
+pub(super) struct Rejoin {
+    majority: usize,
+    is_intact: bool,
+    request: RejoinRequest,
+    /// The latest reply of each member.
+    replies: BTreeMap<MemberId, RejoinReply>,
+    /// T, once enough members have replied.
+    bound: Option<u64>,
+    /// The ends of the witnesses' logs, once enough of them have reached the fence.
+    logs: Option<Vec<Position>>,
+    /// An operator has said to go on with whichever members have replied.
+    is_overridden: bool,
+}
+
+impl Rejoin {
+    pub(super) fn new(majority: usize, run: u64, is_intact: bool) -> Self {
+        Self {
+            majority,
+            is_intact,
+            request: RejoinRequest { run, round: 0, term: 0 },
+            replies: BTreeMap::new(),
+            bound: None,
+            logs: None,
+            is_overridden: false,
+        }
+    }
+
+    /// What to ask the others. They are asked again and again, since their logs change.
+    pub(super) fn next_request(&mut self) -> RejoinRequest {
+        self.request.round += 1;
+        self.request
+    }
+
+    /// Takes in a reply, and says whether the request has changed and should be sent at once.
+    pub(super) fn receive(&mut self, from: MemberId, reply: RejoinReply, own_term: u64) -> bool {
+        let is_latest = self.replies.get(&from).is_none_or(|old| old.round <= reply.round);
+        if reply.run == self.request.run && is_latest {
+            self.replies.insert(from, reply);
+        }
+        let asked = self.request.term;
+        self.advance(own_term);
+        asked != self.request.term
+    }
+
+    /// Takes the best log among the members that have replied to be complete. It may not be.
+    pub(super) fn proceed_without_proof(&mut self, own_term: u64) {
+        (self.is_overridden, self.is_intact) = (true, true);
+        // A member that replied and then died must not be waited for.
+        let latest = self.replies.values().map(|reply| reply.round).max().unwrap_or(0);
+        self.replies.retain(|_, reply| reply.round + 1 >= latest);
+        self.advance(own_term);
+    }
+
+    fn advance(&mut self, own_term: u64) {
+        if self.bound.is_none() {
+            let terms = self.witnesses(0).map(|all| all.into_iter().map(|reply| reply.term));
+            self.bound = terms.map(|terms| terms.fold(own_term, u64::max));
+        }
+        let Some(bound) = self.bound else { return };
+        // The fence is a term like any other, so a majority must first reach the one before it.
+        let next = if self.witnesses(bound).is_some() { bound + 1 } else { bound };
+        self.request.term = self.request.term.max(next);
+        // Each set of witnesses proves enough by itself, so the latest replaces the earlier ones.
+        // Keeping the best log ever seen would wait for ever once its only holder had lost it.
+        if let Some(witnesses) = self.witnesses(bound + 1) {
+            let intact = witnesses.into_iter().filter(|reply| reply.is_intact);
+            self.logs = Some(intact.map(|reply| reply.log).collect());
+        }
+    }
+
+    /// The most recent replies from members that have reached `term`, if there are enough.
+    fn witnesses(&self, term: u64) -> Option<Vec<RejoinReply>> {
+        let mut usable: Vec<_> = self.usable().filter(|reply| reply.term >= term).collect();
+        if self.is_overridden {
+            return (usable.len() == self.replies.len()).then_some(usable);
+        }
+        usable.sort_by_key(|reply| std::cmp::Reverse(reply.round));
+        let oldest = usable.get(self.majority - 1)?.round;
+        usable.retain(|reply| reply.round >= oldest);
+        (!self.is_beyond_repair()).then_some(usable)
+    }
+
+    fn usable(&self) -> impl Iterator<Item = RejoinReply> {
+        self.replies.values().copied().filter(|reply| self.is_intact || reply.is_intact)
+    }
+
+    /// Whether a write could have been only on the disks that are known to be lost.
+    fn is_beyond_repair(&self) -> bool {
+        let lost = self.replies.values().filter(|reply| !reply.is_intact).count();
+        lost + usize::from(!self.is_intact) >= self.majority
+    }
+
+    /// The fence, once the witnesses have reached it. Until then Raft must hear nothing.
+    pub(super) fn fence(&self) -> Option<u64> {
+        self.logs.as_ref().and(self.bound).map(|bound| bound + 1)
+    }
+
+    /// Whether Raft may see `message`, when this member's log ends at `own`.
+    pub(super) fn admits(&self, message: &Message, own: Position) -> bool {
+        let (Some(fence), Some(logs)) = (self.fence(), &self.logs) else { return false };
+        match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                let candidate = Position { term: message.log_term, index: message.index };
+                // After a power cut nobody can catch up until somebody who is behind has voted. But
+                // a member that is behind a whole majority is not needed, and so catches up first.
+                let is_needed = logs.iter().filter(|log| **log > own).count() < self.majority;
+                self.is_intact
+                    && is_needed
+                    && message.term > fence
+                    && logs.iter().all(|log| candidate >= *log)
+            }
+            // Only these two make a member a candidate, which is a vote for itself.
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgTimeoutNow => {
+                self.is_intact && logs.iter().all(|log| own >= *log)
+            }
+            _ => true,
+        }
+    }
+
+    pub(super) fn waiting(&self, has_leader: bool) -> Waiting {
+        match self.fence() {
+            Some(_) if has_leader => Waiting::Entries,
+            Some(_) => Waiting::Election,
+            None if self.is_beyond_repair() => Waiting::Operator,
+            None => Waiting::Members(self.majority.saturating_sub(self.usable().count()).max(1)),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The values that a replica exchanges with its driver.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use keelhaul_catalog::evaluate::{Context, Effect, Evaluated, Keys};
+use raft::eraftpb::Entry;
+
+use super::{Message, Prefetched};
+
+/// One member of a shard: its place among the members' sorted names, counted from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MemberId(pub u64);
+
+/// Who a replica is, and how it behaves.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// This member.
+    pub id: MemberId,
+    /// How many members the shard has. The number is odd, and never changes.
+    pub size: usize,
+    /// Decides which member stands for election first, so that shards which share machines get
+    /// different leaders.
+    pub shard: u32,
+    /// How long a follower goes on trusting a leader that it does not hear from.
+    pub election_timeout: Duration,
+    /// How often the shard's logical clock advances.
+    pub clock_period: Duration,
+    /// The catalog's rules.
+    pub rules: fn(&Bytes, &mut dyn Keys, &Context) -> Evaluated,
+}
+
+impl Settings {
+    /// How many members are a majority.
+    pub fn majority(&self) -> usize {
+        self.size / 2 + 1
+    }
+
+    /// The other members.
+    pub fn peers(&self) -> impl Iterator<Item = MemberId> + use<> {
+        let own = self.id;
+        (1..=self.size as u64).map(MemberId).filter(move |id| *id != own)
+    }
+}
+
+/// A place in the Raft log. Of two logs, the one whose end is greater is the more up to date.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub struct Position {
+    /// The term of the entry there.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// The entry's index.
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
+}
+
+/// How far a store has got. It is written atomically with the keys.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Applied {
+    /// The last entry whose effects the store holds.
+    #[prost(message, required, tag = "1")]
+    pub position: Position,
+    /// The shard's logical clock as of that entry.
+    #[prost(uint64, tag = "2")]
+    pub clock_ms: u64,
+}
+
+/// The keys that committed entries have written. It need not sync: the log is what makes a write
+/// durable, and after a crash the store may be as it was after any [flushed](DiskUsage::flushed) entry.
+pub trait Store {
+    /// How far it has got.
+    fn applied(&self) -> Applied;
+
+    /// The value of `key`.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    /// Applies the effects of the entries up to `applied`.
+    fn apply(&mut self, effects: Vec<Effect>, applied: Applied) -> Result<(), DiskError>;
+}
+
+/// Reads the entries that [`LogWrite`]s have made durable.
+pub trait LogReader {
+    /// The entries from `first` up to, but not including, `end`. It may stop after `max_bytes`,
+    /// but returns at least one.
+    fn read(&self, first: u64, end: u64, max_bytes: u64) -> Result<Vec<Entry>, DiskError>;
+}
+
+/// What a member keeps beside the entries of its log.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct LogState {
+    /// Raft's current term.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// The member that it voted for in that term, or 0.
+    #[prost(uint64, tag = "2")]
+    pub vote: u64,
+    /// False from when its disk was found empty or damaged until it has caught up.
+    #[prost(bool, tag = "3")]
+    pub is_intact: bool,
+    /// The last entry that has been removed from the front of the log.
+    #[prost(message, required, tag = "4")]
+    pub trimmed: Position,
+    /// The first entry of each later term in the log, so that a term can be found without a read.
+    #[prost(message, repeated, tag = "5")]
+    pub term_starts: Vec<Position>,
+}
+
+/// A log as it was found at a start. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct StoredLog {
+    /// As last written.
+    pub state: LogState,
+    /// The index of its last entry, or 0 if it has none.
+    pub last_index: u64,
+    /// Roughly how large its entries are together.
+    pub bytes: u64,
+}
+
+/// One atomic change to the log. Writes must reach the disk in order, and each must be synced
+/// before it is [reported](super::Replica::written).
+#[derive(Clone, Debug, Default)]
+pub struct LogWrite {
+    /// Rises with each write.
+    pub number: u64,
+    /// First, all entries are to be removed. Such a write always has a state.
+    pub clear: bool,
+    /// The new state, if it has changed. Entries up to its `trimmed` are no longer needed.
+    pub state: Option<LogState>,
+    /// These replace all entries from the index of the first one on.
+    pub entries: Vec<Entry>,
+}
+
+/// What the driver measures from time to time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUsage {
+    /// The index of an entry whose effects the store would still hold after a crash.
+    pub flushed: u64,
+    /// How much log to keep for a member that is behind. Beyond that, it will copy a store.
+    pub log_limit: u64,
+    /// The disk or the quota is nearly used up.
+    pub is_full: bool,
+}
+
+/// A failure of a member's own disk. The replica must be dropped, and started anew.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum DiskError {
+    /// What was read is not what was written, so the files are of no further use.
+    #[error("the data is damaged: {0}")]
+    Damaged(String),
+    /// The disk refused a read, a write or a sync. The files may be usable later.
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}
+
+/// Commands that are evaluated one after another, and answered together.
+#[derive(Debug)]
+pub struct Call<C> {
+    /// With none, the answer only shows that this member led at some time after the call began.
+    pub commands: Vec<Bytes>,
+    /// If they have not been evaluated by then, they never are.
+    pub deadline: Instant,
+    /// The keys that they will probably read.
+    pub prefetched: Prefetched,
+    /// Comes back with the answer.
+    pub caller: C,
+}
+
+/// Why a [`Call`] has no answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// It had no effect.
+    #[error("this member is not the leader")]
+    NotLeader,
+    /// It had no effect.
+    #[error("the shard is too busy to answer in time")]
+    Overloaded,
+    /// It may have been committed, or may yet be.
+    #[error("the leader changed while the commit was under way")]
+    Unknown,
+}
+
+/// Something that the driver must do.
+#[derive(Debug)]
+pub enum Action<C> {
+    /// Send a message. It may be lost, delayed or repeated.
+    Send(MemberId, Message),
+    /// Write to the log.
+    Write(LogWrite),
+    /// Answer a call.
+    Answer(C, Result<Vec<Bytes>, CallError>),
+    /// Copy another member's store and [install](super::Replica::install) it, unless a copy is
+    /// under way. It is asked for again for as long as it is needed.
+    FetchStore {
+        /// The member that asked for this. Any other will do too.
+        leader: MemberId,
+        /// The copy is of use only if it has applied the entry with this index.
+        at_least: u64,
+    },
+}
+
+/// What a replica shows to readers. The driver must publish it before it takes the [`Action`]s
+/// that came with it, so that no vote leaves while readers still see the earlier term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The latest term that it knows of. It is 0 until the member has learnt a term that is later
+    /// than any in which it may have voted before it started.
+    pub term: u64,
+    /// The leader of that term, if it knows one.
+    pub leader: Option<MemberId>,
+    /// It leads, and its store holds every write that has been answered in this term or before.
+    pub is_serving: bool,
+    /// How far its store has got.
+    pub applied: Applied,
+    /// Why it has not yet caught up since it started.
+    pub waiting: Option<Waiting>,
+}
+
+/// What a member that has started is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Waiting {
+    /// Too few of the others have answered.
+    #[error("it cannot tell whether its disk is up to date until {0} more of the members answer")]
+    Members(usize),
+    /// Only an operator can end this.
+    #[error("most members have lost their disks, or the shard was never created")]
+    Operator,
+    /// It may vote only as far as the rules of rejoining allow.
+    #[error("it is waiting for the election of a leader that has every committed write")]
+    Election,
+    /// It is being sent the log, or is copying a store.
+    #[error("it is catching up with the leader")]
+    Entries,
+}

@@ -1,0 +1,184 @@
+//! The one task that owns the replica. It never waits for a sync or a socket.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelhaul_model::now_ms;
+use keelhaul_node::Shutdown;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Event, INBOX_EVENTS, Replica, Run};
+use crate::disk::{DiskLog, RocksStore};
+use crate::replica::{Action, DiskError, LogWrite, Store};
+
+/// How long a leader that is stopping waits for its successor to take over.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Far more than Raft has in flight, unless the disk has hung through many elections.
+const QUEUED_WRITES: usize = 4096;
+
+pub(super) struct Driver {
+    run: Arc<Run>,
+    replica: Replica,
+    writer: std::sync::mpsc::SyncSender<LogWrite>,
+    /// The task that is copying another member's store.
+    copying: Option<AbortOnDropHandle<()>>,
+    /// How many copies have failed. Each next one is asked of another member.
+    failed_copies: u64,
+}
+
+impl Driver {
+    pub(super) fn new(run: Arc<Run>, replica: Replica) -> Result<Self, DiskError> {
+        let (writer, writes) = std::sync::mpsc::sync_channel(QUEUED_WRITES);
+        let (log, inbox) = (run.log.clone(), run.inbox.clone());
+        let syncs = run.server.metrics.sync_duration.clone();
+        let thread = std::thread::Builder::new().name("catalog-log".into());
+        thread.spawn(move || write_log(&log, &writes, &inbox, |took| syncs.observe(took)))?;
+        Ok(Self { run, replica, writer, copying: None, failed_copies: 0 })
+    }
+
+    /// Runs until `shutdown`, or until the disk fails.
+    pub(super) async fn drive(
+        mut self,
+        mut inbox: mpsc::Receiver<Event>,
+        shutdown: Shutdown,
+    ) -> Result<(), DiskError> {
+        let (mut events, mut stop_by) = (Vec::new(), None);
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut stopping = std::pin::pin!(shutdown.cancelled());
+        loop {
+            let now = Instant::now();
+            for event in events.drain(..) {
+                self.handle(event, now)?;
+            }
+            self.replica.advance(now, now_ms())?;
+            self.publish();
+            self.act()?;
+
+            if stop_by.is_some_and(|at| now >= at || !self.replica.status().is_serving) {
+                // The vote that elects the successor may still be waiting for this member's disk,
+                // but the other members are a majority.
+                return Ok(());
+            }
+            let wake = self.replica.next_wake(now);
+            if wake <= now {
+                tokio::task::consume_budget().await;
+                events.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(INBOX_EVENTS));
+                continue;
+            }
+            if timer.deadline() != wake.into() {
+                timer.as_mut().reset(wake.into());
+            }
+            tokio::select! {
+                biased;
+                _ = inbox.recv_many(&mut events, INBOX_EVENTS) => {}
+                () = &mut timer => {}
+                () = &mut stopping, if stop_by.is_none() => {}
+            }
+            if stop_by.is_none() && shutdown.is_cancelled() {
+                let wait =
+                    if self.replica.hand_over() { HAND_OVER_TIMEOUT } else { Duration::ZERO };
+                stop_by = Some(now + wait);
+            }
+        }
+    }
+
+    fn id(&self) -> crate::replica::MemberId {
+        self.run.server.settings.id
+    }
+
+    fn handle(&mut self, event: Event, now: Instant) -> Result<(), DiskError> {
+        match event {
+            Event::Message(from, message) => self.replica.receive(from, message, now),
+            Event::Call(call) => self.replica.submit(call),
+            Event::Written(number) => self.replica.written(number, now),
+            Event::Measured(usage) => self.replica.measured(usage),
+            Event::Copied(copy) => {
+                self.copying = None;
+                self.failed_copies += u64::from(copy.is_none());
+                copy.map_or(Ok(()), |copy| self.install(copy))?;
+            }
+            Event::ProceedWithoutProof => self.replica.proceed_without_proof(),
+            Event::Failed(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn install(&mut self, copy: RocksStore) -> Result<(), DiskError> {
+        let unwanted = if self.replica.wants(copy.applied()) {
+            // This waits for the disk, but a member that needs a copy has nothing else to do.
+            self.run.folder.use_store(&copy.path())?;
+            *self.run.store.write() = copy.clone();
+            self.run.server.metrics.refills.inc();
+            self.replica.install(copy)
+        } else {
+            copy
+        };
+        tokio::task::spawn_blocking(|| unwanted.delete());
+        Ok(())
+    }
+
+    fn publish(&self) {
+        let (status, server) = (self.replica.status(), &self.run.server);
+        let old = std::mem::replace(&mut *self.run.status.write(), status);
+        server.metrics.applied_entries.set(status.applied.position.index as i64);
+        if (old.term, old.leader, old.waiting) == (status.term, status.leader, status.waiting) {
+            return;
+        }
+        let name = |id: crate::replica::MemberId| self.run.member(id).name;
+        let (term, leader) = (status.term, status.leader.map(name));
+        match status.waiting {
+            Some(reason) if old.waiting != status.waiting => tracing::info!(%reason, "not ready"),
+            Some(_) => {}
+            None => tracing::info!(term, leader, "the shard's leader"),
+        }
+        server.metrics.term.set(term as i64);
+        server.metrics.has_leader.set(status.leader.is_some().into());
+        server.metrics.is_leader.set((status.leader == Some(self.id())).into());
+        server.node.set_ready(status.waiting.is_none() && status.leader.is_some());
+    }
+
+    fn act(&mut self) -> Result<(), DiskError> {
+        for action in self.replica.take_actions() {
+            match action {
+                Action::Send(to, message) => self.run.peers.send(to, message),
+                // If the thread has ended, its error is in the inbox.
+                Action::Write(write) => {
+                    if let Err(std::sync::mpsc::TrySendError::Full(_)) = self.writer.try_send(write)
+                    {
+                        return Err(DiskError::Failed("writes to the log do not end".into()));
+                    }
+                }
+                Action::Answer(caller, answer) => drop(caller.send(answer)),
+                Action::FetchStore { .. } if self.copying.is_some() => {}
+                Action::FetchStore { leader, at_least } => {
+                    let sources: Vec<_> = self.run.server.settings.peers().collect();
+                    let first = sources.iter().position(|id| *id == leader).unwrap_or(0);
+                    let source = sources[(first + self.failed_copies as usize) % sources.len()];
+                    let task = tokio::spawn(self.run.clone().copy_store(source, at_least));
+                    self.copying = Some(AbortOnDropHandle::new(task));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes what has queued while the last sync was under way, until the driver ends.
+fn write_log(
+    log: &DiskLog,
+    writes: &std::sync::mpsc::Receiver<LogWrite>,
+    inbox: &mpsc::Sender<Event>,
+    observe: impl Fn(f64),
+) {
+    while let Ok(first) = writes.recv() {
+        let batch: Vec<_> = std::iter::once(first).chain(writes.try_iter()).collect();
+        let (began, last) = (Instant::now(), batch.last().map_or(0, |write| write.number));
+        if let Err(error) = log.write(&batch) {
+            let _ = inbox.blocking_send(Event::Failed(error));
+            return;
+        }
+        observe(began.elapsed().as_secs_f64());
+        let _ = inbox.blocking_send(Event::Written(last));
+    }
+}

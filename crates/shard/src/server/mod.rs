@@ -1,0 +1,188 @@
+//! A member as a server: it drives a [`Replica`](crate::replica::Replica) with real sockets, disks
+//! and clocks.
+
+mod driver;
+mod metrics;
+mod peers;
+mod refill;
+mod service;
+mod upkeep;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use keelhaul_catalog::engine::remote::protocol;
+use keelhaul_node::{Node, Shutdown};
+use parking_lot::RwLock;
+use rocksdb::Cache;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::driver::Driver;
+use self::metrics::Metrics;
+use self::peers::Peers;
+use crate::disk::{DiskLog, Folder, RocksStore};
+use crate::replica::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
+use crate::{Config, Error, Member};
+
+/// How many events may wait for the driver before those who bring more must wait too.
+const INBOX_EVENTS: usize = 1024;
+/// How long a member leaves a disk that has failed before it tries it again.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+type Caller = oneshot::Sender<Result<Vec<Bytes>, CallError>>;
+type Replica = replica::Replica<RocksStore, DiskLog, Caller>;
+
+/// Something that the driver must pass on to its replica.
+enum Event {
+    Message(MemberId, Message),
+    Call(replica::Call<Caller>),
+    /// The log writes up to this number are on the disk.
+    Written(u64),
+    Measured(DiskUsage),
+    /// The end of an attempt to copy another member's store.
+    Copied(Option<RocksStore>),
+    ProceedWithoutProof,
+    Failed(DiskError),
+}
+
+/// What lasts for as long as the process.
+pub(crate) struct Server {
+    config: Config,
+    settings: Settings,
+    node: Node,
+    /// In the order of their ids, with their present addresses.
+    members: watch::Receiver<Vec<Member>>,
+    metrics: Metrics,
+    cache: Cache,
+}
+
+/// What lasts from one opening of the data folder until its disk fails or the member stops. Each
+/// such *run* rejoins the shard as a new process would.
+struct Run {
+    server: Arc<Server>,
+    folder: Arc<Folder>,
+    log: DiskLog,
+    /// Changes only when a copy is installed.
+    store: RwLock<RocksStore>,
+    /// The replica's, as of the driver's last step.
+    status: RwLock<Status>,
+    inbox: mpsc::Sender<Event>,
+    peers: Peers,
+}
+
+impl Server {
+    pub(crate) fn new(
+        config: Config,
+        node: Node,
+        members: watch::Receiver<Vec<Member>>,
+    ) -> Result<Arc<Self>, Error> {
+        let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
+        let cache = Cache::new_lru_cache(config.cache.0 as usize);
+        Ok(Arc::new(Self { config, settings, node, members, metrics, cache }))
+    }
+
+    /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
+    pub(crate) async fn serve(self: Arc<Self>, shutdown: &Shutdown) -> Result<(), Error> {
+        let mut folder = None;
+        while !shutdown.is_cancelled() {
+            let error = match self.run_once(&mut folder, shutdown).await {
+                Err(Error::Disk(error)) => error,
+                result => return result,
+            };
+            self.node.set_ready(false);
+            self.metrics.disk_failures.inc();
+            tracing::error!(%error, "this member cannot use its data folder");
+            if let (DiskError::Damaged(_), Some(folder)) = (&error, folder.clone()) {
+                if self.settings.size == 1 {
+                    return Err(error.into());
+                }
+                match blocking(move || Ok(folder.set_aside()?)).await {
+                    Ok(()) => tracing::warn!("set the damaged files aside, to start with none"),
+                    Err(error) => tracing::error!(%error, "cannot set the damaged files aside"),
+                }
+            }
+            shutdown.run_until_cancelled(tokio::time::sleep(RETRY_AFTER)).await;
+        }
+        Ok(())
+    }
+
+    async fn run_once(
+        self: &Arc<Self>,
+        folder: &mut Option<Arc<Folder>>,
+        shutdown: &Shutdown,
+    ) -> Result<(), Error> {
+        let folder = match folder {
+            Some(folder) => folder.clone(),
+            None => folder.insert(open_folder(&self.config)?).clone(),
+        };
+        let (server, opened) = (self.clone(), folder.clone());
+        let (log, store) = blocking(move || {
+            let log = DiskLog::open(&opened.log()?)?;
+            if log.owner().is_none() {
+                log.claim(&server.config.identity(), false)?;
+            }
+            let is_ours = log.owner() == Some(server.config.identity());
+            let store = is_ours.then(|| RocksStore::open_current(&opened, &server.cache));
+            Ok((log, store.transpose()?))
+        })
+        .await?;
+        let store = store.ok_or_else(|| Error::OtherOwner(log.owner().unwrap_or_default()))?;
+
+        let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
+        let replica =
+            Replica::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
+        let (inbox, events) = mpsc::channel(INBOX_EVENTS);
+        let (peers, outboxes) = Peers::new(&self.settings);
+        let (server, store, status) = (self.clone(), store.into(), replica.status().into());
+        let run = Arc::new(Run { server, folder, log, store, status, inbox, peers });
+
+        let (tls, budget) = (self.node.server_tls(), self.node.budget().clone());
+        let transport = keelhaul_mux::Server { tls, budget, config: protocol::transport() };
+        let listener = self.node.listen()?;
+        // Each is a task of its own, so that none waits for another. They all end with this set.
+        let mut tasks = tokio::task::JoinSet::new();
+        let service = run.clone();
+        tasks.spawn(async move {
+            transport.serve(listener, service, std::future::pending::<()>()).await;
+        });
+        for (peer, outbox) in outboxes {
+            tasks.spawn(run.clone().keep_link(peer, outbox));
+        }
+        tasks.spawn(run.clone().measure_disk());
+        tasks.spawn(run.clone().scrub());
+
+        let driver = tokio::spawn(Driver::new(run, replica)?.drive(events, shutdown.clone()));
+        let driver = tokio_util::task::AbortOnDropHandle::new(driver);
+        let result =
+            driver.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        tasks.shutdown().await;
+        Ok(result?)
+    }
+}
+
+pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
+    match Folder::open(&config.data_dir) {
+        Ok(folder) => Ok(Arc::new(folder)),
+        Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Err(Error::InUse),
+        Err(error) => Err(Error::Disk(error.into())),
+    }
+}
+
+impl Run {
+    fn store(&self) -> RocksStore {
+        self.store.read().clone()
+    }
+
+    /// If the driver has ended, so has this run, and the event is of no use.
+    async fn tell(&self, event: Event) {
+        let _ = self.inbox.send(event).await;
+    }
+}
+
+/// Runs work that may wait for a disk.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
+) -> Result<T, DiskError> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| DiskError::Failed(error.to_string()))?
+}

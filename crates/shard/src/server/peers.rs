@@ -1,0 +1,195 @@
+//! The links between a shard's members.
+//!
+//! A member sends its messages on a stream that it opened itself, to the address in its own config,
+//! and accepts a member only from the address in that config. So a machine that has been replaced,
+//! and still runs, is neither told anything nor listened to.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_catalog::engine::remote::protocol::{self, Operation, Request};
+use keelhaul_mux::{Connection, Credit, Open, Stream};
+use keelhaul_node::Role;
+use parking_lot::Mutex;
+use prost::Message as _;
+use tokio::io::AsyncReadExt;
+use tokio::sync::{Notify, mpsc};
+
+use super::{Event, Run};
+use crate::Member;
+use crate::replica::{MemberId, Message, Settings};
+
+/// Messages for a member beyond this many are dropped, as the network might drop them.
+const OUTBOX_MESSAGES: usize = 256;
+/// More than the largest entry.
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// How often a member that is down is dialled. When it starts it dials us, which ends the wait.
+const REDIAL_AFTER: Duration = Duration::from_millis(250);
+
+/// How a member introduces itself to another. Its name is in its certificate.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(super) struct Hello {
+    #[prost(string, tag = "1")]
+    shard: String,
+    /// Its own, as its config lists it.
+    #[prost(string, tag = "2")]
+    address: String,
+}
+
+/// The other members.
+pub(super) struct Peers(Vec<(MemberId, Peer)>);
+
+struct Peer {
+    outbox: mpsc::Sender<Message>,
+    /// The one that its link is on.
+    connection: Mutex<Option<Connection>>,
+    has_dialled_us: Notify,
+}
+
+impl Peers {
+    /// Also gives the other end of each member's outbox, for [`Run::keep_link`].
+    pub(super) fn new(settings: &Settings) -> (Self, Vec<(MemberId, mpsc::Receiver<Message>)>) {
+        let peer = |id| {
+            let (outbox, queued) = mpsc::channel(OUTBOX_MESSAGES);
+            let peer = Peer { outbox, connection: Mutex::default(), has_dialled_us: Notify::new() };
+            ((id, peer), (id, queued))
+        };
+        let (peers, outboxes) = settings.peers().map(peer).unzip();
+        (Self(peers), outboxes)
+    }
+
+    pub(super) fn send(&self, to: MemberId, message: Message) {
+        let _ = self.get(to).map(|peer| peer.outbox.try_send(message));
+    }
+
+    pub(super) fn connection(&self, to: MemberId) -> Option<Connection> {
+        self.get(to)?.connection.lock().clone()
+    }
+
+    fn get(&self, id: MemberId) -> Option<&Peer> {
+        self.0.iter().find(|(it, _)| *it == id).map(|(_, peer)| peer)
+    }
+}
+
+impl Run {
+    pub(super) fn member(&self, id: MemberId) -> Member {
+        self.server.members.borrow()[id.0 as usize - 1].clone()
+    }
+
+    /// Resolves when the config no longer lists `member` as it is.
+    async fn replaced(&self, member: &Member) {
+        if self.server.members.clone().wait_for(|all| !all.contains(member)).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Which member has said `hello` with a certificate for `name`, or why it is refused.
+    pub(super) fn recognise(&self, name: &str, hello: Bytes) -> Result<(MemberId, Member), String> {
+        let Hello { shard, address } = Hello::decode(hello).map_err(|error| error.to_string())?;
+        let own = self.server.config.shard_identity();
+        if shard != own {
+            return Err(format!("this is {own}, and not {shard}"));
+        }
+        let caller = Member { name: name.to_owned(), address };
+        let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
+        let id = id.ok_or_else(|| format!("{name} at {} is not listed here", caller.address))?;
+        Ok((id, caller))
+    }
+
+    pub(super) async fn dial(&self, member: &Member) -> Result<Connection, keelhaul_mux::Error> {
+        let server = &self.server;
+        let (shard, address) =
+            (server.config.shard_identity(), self.member(server.settings.id).address);
+        let hello = Hello { shard, address }.encode_to_vec().into();
+        let (dialer, name) =
+            (server.node.dialer(protocol::transport()), Role::Catalog.node_dns_name(&member.name));
+        Ok(dialer.dial(&member.address, &name, hello).await?.0)
+    }
+
+    /// Sends a member its messages, and dials it again whenever the link fails.
+    pub(super) async fn keep_link(
+        self: Arc<Self>,
+        id: MemberId,
+        mut outbox: mpsc::Receiver<Message>,
+    ) {
+        let Some(peer) = self.peers.get(id) else { return };
+        let mut complaint = String::new();
+        loop {
+            let member = self.member(id);
+            let link = async {
+                let connection = self.dial(&member).await?;
+                *peer.connection.lock() = Some(connection.clone());
+                send_messages(&connection, &mut outbox).await
+            };
+            let Err(error) = tokio::select! {
+                result = link => result,
+                () = self.replaced(&member) => continue,
+            };
+            let why = match &error {
+                keelhaul_mux::Error::Closed { payload, .. } if !payload.is_empty() => {
+                    String::from_utf8_lossy(payload).into_owned()
+                }
+                error => error.to_string(),
+            };
+            if why != complaint {
+                tracing::warn!(member = member.name, error = why, "no link to a member");
+                complaint = why;
+            }
+            let _ = tokio::time::timeout(REDIAL_AFTER, peer.has_dialled_us.notified()).await;
+            // Raft sends again whatever still matters.
+            while outbox.try_recv().is_ok() {}
+        }
+    }
+
+    /// Gives the driver the messages that `member` sends on `stream`, for as long as it is listed.
+    pub(super) async fn receive_messages(&self, id: MemberId, member: &Member, mut stream: Stream) {
+        self.peers.get(id).inspect(|peer| peer.has_dialled_us.notify_one());
+        let receive = async {
+            loop {
+                let length = stream.read_u32().await? as usize;
+                if length > MAX_MESSAGE_BYTES {
+                    return Err::<(), _>(io::Error::other("a message is too long"));
+                }
+                let mut bytes = vec![0; length];
+                stream.read_exact(&mut bytes).await?;
+                // A newer program may send kinds that this one can do without.
+                if let Some(message) = Message::decode(&bytes.into()) {
+                    self.tell(Event::Message(id, message)).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.replaced(member) => {}
+            _ = receive => {}
+        }
+    }
+}
+
+/// Each message is preceded by its length. All that are waiting share a write.
+async fn send_messages(
+    connection: &Connection,
+    outbox: &mut mpsc::Receiver<Message>,
+) -> Result<std::convert::Infallible, keelhaul_mux::Error> {
+    let request = Request { operation: Some(Operation::Link(())), ..Request::default() };
+    let open = Open { credit: Credit::None, ..Open::new(request.encode_to_vec()) };
+    let (stream, mut messages) = (connection.open(open).await?, Vec::new());
+    loop {
+        tokio::select! {
+            biased;
+            _ = outbox.recv_many(&mut messages, OUTBOX_MESSAGES) => {}
+            error = stream.closed() => return Err(error),
+        }
+        let mut bytes = Vec::new();
+        for message in messages.drain(..) {
+            let start = bytes.len() + size_of::<u32>();
+            bytes.resize(start, 0);
+            message.encode(&mut bytes);
+            let length = (bytes.len() - start) as u32;
+            bytes[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
+        }
+        protocol::send_body(&stream, &bytes).await?;
+    }
+}

@@ -1,0 +1,198 @@
+//! Serves the requests of gateways, keepers, storage nodes and the other members.
+//!
+//! Reads are answered here, from the store, and never wait for the driver or for a sync.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use keelhaul_catalog::engine::Fault;
+use keelhaul_catalog::engine::remote::protocol::{self, Found, Operation, Read, Request, Response};
+use keelhaul_mux::{Admitted, Code, Hello, Service, Stream};
+use keelhaul_node::{Peer, Role};
+use tokio::sync::oneshot;
+
+use super::{Event, Run, blocking};
+use crate::Member;
+use crate::disk::{ReadError, RocksStore, Tier};
+use crate::replica::{Call, CallError, MemberId, Prefetched, Status};
+
+/// Who is at the other end of a connection, by its certificate.
+pub(super) enum Session {
+    /// A gateway or a keeper.
+    Writer,
+    /// A storage node, which only follows the cluster map.
+    Reader,
+    Member(MemberId, Member),
+}
+
+impl Service for Run {
+    type Session = Session;
+
+    fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
+        let refuse = |reason: String| (Code::UNAUTHENTICATED, Bytes::from(reason));
+        let certificate = hello.certificate.as_ref().ok_or_else(|| refuse(String::new()))?;
+        let peer = Peer::from_certificate(certificate).map_err(|it| refuse(it.to_string()))?;
+        let session = match peer.role {
+            Role::Gateway | Role::Keeper => Session::Writer,
+            Role::Storage => Session::Reader,
+            Role::Catalog => {
+                let (id, member) =
+                    self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?;
+                Session::Member(id, member)
+            }
+        };
+        Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
+    }
+
+    async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: Stream) {
+        let Ok(request) = Request::receive(opening, &stream).await else { return };
+        let result = match (&request.operation, &*session) {
+            (None, _) => Ok(self.response(&self.status.read())),
+            (Some(Operation::Link(())), Session::Member(id, member)) => {
+                return self.receive_messages(*id, member, stream).await;
+            }
+            (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
+                return self.send_store(*at_least, &stream).await;
+            }
+            (Some(Operation::Read(_)), _)
+            | (Some(Operation::Execute(_)), Session::Writer | Session::Member(..)) => {
+                self.carry_out(request).await
+            }
+            _ => Err(Fault::Unavailable("this node's role does not allow that request".into())),
+        };
+        let failed = |fault: Fault| Response {
+            failure: Some(fault.into()),
+            ..self.response(&self.status.read())
+        };
+        result.unwrap_or_else(failed).send(&stream).await;
+    }
+}
+
+impl Run {
+    fn response(&self, status: &Status) -> Response {
+        let settings = &self.server.settings;
+        let status = protocol::Status {
+            shard: settings.shard,
+            member: settings.id.0,
+            size: settings.size as u32,
+            term: status.term,
+            leader: status.leader.map_or(0, |id| id.0),
+            applied: status.applied.position.index,
+            waiting: status.waiting.map(|reason| reason.to_string()),
+        };
+        Response { status, ..Response::default() }
+    }
+
+    async fn carry_out(&self, request: Request) -> Result<Response, Fault> {
+        let deadline = Instant::now() + Duration::from_millis(request.time_left_ms.into());
+        let leader = self.status.read().leader;
+        match leader {
+            Some(leader) if leader == self.server.settings.id => {}
+            Some(leader) if request.relay => return self.relay(leader, request).await,
+            _ => return Err(CallError::NotLeader.into()),
+        }
+        match request.operation {
+            Some(Operation::Read(read)) => self.read(read, deadline).await,
+            Some(Operation::Execute(execute)) => {
+                let answers = self.execute(execute.commands, deadline).await?;
+                Ok(Response { answers, ..self.response(&self.status.read()) })
+            }
+            _ => Ok(self.response(&self.status.read())),
+        }
+    }
+
+    /// Passes a request on as any client would send it. It is never passed on twice.
+    async fn relay(&self, leader: MemberId, request: Request) -> Result<Response, Fault> {
+        let connection = self.peers.connection(leader).ok_or(CallError::NotLeader)?;
+        let mut request = Request { relay: false, ..request };
+        if let Some(Operation::Read(read)) = &mut request.operation {
+            read.through_log = true;
+        }
+        let response = request.send(&connection).await?;
+        Ok(Response { status: self.response(&self.status.read()).status, ..response })
+    }
+
+    async fn execute(&self, commands: Vec<Bytes>, deadline: Instant) -> Result<Vec<Bytes>, Fault> {
+        let (server, commands) = (self.server.clone(), Arc::<[Bytes]>::from(commands));
+        let (index, to_read) = (self.status.read().applied.position.index, commands.clone());
+        let prefetch = move |store: &RocksStore, tier| {
+            Prefetched::read(&server.settings, &to_read, index, |key| store.get_from(tier, key))
+        };
+        let prefetched = self.look_up(Tier::Memory, deadline, prefetch).await?;
+
+        let (caller, answer) = oneshot::channel();
+        let commands = commands.to_vec();
+        self.tell(Event::Call(Call { commands, deadline, prefetched, caller })).await;
+        let answers = answer.await.unwrap_or(Err(CallError::Unknown));
+        match &answers {
+            Ok(answers) => _ = self.server.metrics.commands.inc_by(answers.len() as u64),
+            Err(CallError::Overloaded) => _ = self.server.metrics.dropped_requests.inc(),
+            Err(_) => {}
+        }
+        Ok(answers?)
+    }
+
+    async fn read(&self, read: Read, deadline: Instant) -> Result<Response, Fault> {
+        // A leader that has just been elected is not serving until its first entry is applied.
+        if read.through_log || !self.status.read().is_serving {
+            self.execute(Vec::new(), deadline).await?;
+        }
+        // The status is taken first, so the store is at least as new as it says.
+        let status = *self.status.read();
+        if !status.is_serving {
+            return Err(CallError::NotLeader.into());
+        }
+        let has_span = read.queries.iter().any(|query| query.span.is_some());
+        let tier = if has_span { Tier::Disk } else { Tier::Memory };
+        let clock_ms = status.applied.clock_ms;
+        let period_ms = self.server.settings.clock_period.as_millis() as u64;
+        let find = move |store: &RocksStore, tier| {
+            let found = read.queries.iter().map(|query| store.query(tier, query));
+            found.map(|found| Ok(Found { clock_ms, period_ms, ..found? })).collect()
+        };
+        let found: Vec<_> = self.look_up(tier, deadline, find).await?;
+        self.server.metrics.queries.inc_by(found.len() as u64);
+        Ok(Response { found, ..self.response(&status) })
+    }
+
+    /// Runs `read` here if all that it needs is in memory, and otherwise on a thread that may block.
+    async fn look_up<T: Send + 'static>(
+        &self,
+        first: Tier,
+        deadline: Instant,
+        read: impl Fn(&RocksStore, Tier) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let store = self.store();
+        if first == Tier::Memory
+            && let Ok(found) = read(&store, Tier::Memory)
+        {
+            return Ok(found);
+        }
+        let from_disk = move || match (Instant::now() < deadline).then(|| read(&store, Tier::Disk))
+        {
+            Some(Err(ReadError::Disk(error))) => Err(error),
+            result => Ok(result.and_then(Result::ok)),
+        };
+        match blocking(from_disk).await {
+            Ok(Some(found)) => Ok(found),
+            Ok(None) => {
+                self.server.metrics.dropped_requests.inc();
+                Err(CallError::Overloaded.into())
+            }
+            Err(error) => {
+                self.tell(Event::Failed(error.clone())).await;
+                Err(Fault::Unavailable(error.to_string()))
+            }
+        }
+    }
+}
+
+impl From<CallError> for Fault {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::NotLeader | CallError::Overloaded => Self::Unavailable(error.to_string()),
+            CallError::Unknown => Self::Unknown(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! A member's background work on its own disk.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::time::sleep;
+
+use super::{Event, Run, blocking};
+use crate::replica::{DiskError, DiskUsage, Waiting};
+
+const MEASURE_EVERY: Duration = Duration::from_millis(500);
+
+/// The log is kept for a member that is away while it is smaller than the store, since sending it is
+/// then the cheaper way to catch up. These bound that.
+const LEAST_LOG_LIMIT: u64 = 64 << 20;
+const MOST_LOG_LIMIT: u64 = 2 << 30;
+
+/// A disk counts as full while it has less room than this, and than an eighth of the store. What is
+/// left is for the log, for compaction, and for the deletes that will make more.
+const LEAST_FREE_BYTES: u64 = 256 << 20;
+
+/// The scrub rests so many times as long as it has worked, so it takes 1% of a core.
+const SCRUB_REST: u32 = 99;
+/// A small store is not read over and over.
+const SCRUB_PASS: Duration = Duration::from_secs(5);
+
+impl Run {
+    /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
+    pub(super) async fn measure_disk(self: Arc<Self>) {
+        let mut complained = None;
+        loop {
+            let (run, waiting) = (self.clone(), self.status.read().waiting);
+            match blocking(move || Ok((run.measure(waiting)?, run.folder.take_override()))).await {
+                Ok((usage, is_overridden)) => {
+                    self.tell(Event::Measured(usage)).await;
+                    if is_overridden && waiting.is_some() {
+                        tracing::warn!("an operator has overridden the wait for the other members");
+                        self.tell(Event::ProceedWithoutProof).await;
+                    }
+                }
+                Err(error) => return self.tell(Event::Failed(error)).await,
+            }
+            sleep(MEASURE_EVERY).await;
+
+            let is_stuck = waiting == self.status.read().waiting && waiting != complained;
+            if let Some(reason) = waiting.filter(|it| is_stuck && *it != Waiting::Entries) {
+                let file = self.folder.path().join(crate::disk::OVERRIDE);
+                let file = file.display();
+                tracing::warn!(%reason, "waiting; to go on at the risk of losing writes, create {file}");
+                complained = waiting;
+            }
+        }
+    }
+
+    fn measure(&self, waiting: Option<Waiting>) -> Result<DiskUsage, DiskError> {
+        let (store, metrics) = (self.store(), &self.server.metrics);
+        self.log.recycle()?;
+        if waiting.is_none() {
+            self.folder.remove_damaged()?;
+        }
+        let bytes = store.figure("rocksdb.live-sst-files-size")
+            + store.figure("rocksdb.cur-size-all-mem-tables");
+        let on_disk = self.folder.free_bytes()?.saturating_sub(LEAST_FREE_BYTES + bytes / 8);
+        let room = self.server.config.quota.map_or(u64::MAX, |it| it.0.saturating_sub(bytes));
+        let room = room.min(on_disk);
+
+        metrics.store_bytes.set(bytes as i64);
+        metrics.room_bytes.set(room as i64);
+        metrics.log_bytes.set(self.log.bytes() as i64);
+        metrics.keys.set(store.figure("rocksdb.estimate-num-keys") as i64);
+        let pending = store.figure("rocksdb.estimate-pending-compaction-bytes");
+        metrics.compaction_backlog_bytes.set(pending as i64);
+        let log_limit = bytes.clamp(LEAST_LOG_LIMIT, MOST_LOG_LIMIT);
+        Ok(DiskUsage { flushed: store.flushed()?, log_limit, is_full: room == 0 })
+    }
+
+    /// Reads the whole store again and again, so that damage is found while the other members are
+    /// still whole, and not when one of them needs a copy.
+    pub(super) async fn scrub(self: Arc<Self>) {
+        loop {
+            sleep(SCRUB_PASS).await;
+            if let Err(error) = self.scrub_once().await {
+                return self.tell(Event::Failed(error)).await;
+            }
+        }
+    }
+
+    async fn scrub_once(&self) -> Result<(), DiskError> {
+        let store = self.store();
+        let starts = blocking(move || store.boundaries()).await?;
+        for (index, start) in starts.iter().cloned().enumerate() {
+            let (store, end, began) =
+                (self.store(), starts.get(index + 1).cloned(), Instant::now());
+            blocking(move || store.verify(&start, end.as_deref())).await?;
+            sleep(began.elapsed() * SCRUB_REST).await;
+        }
+        Ok(())
+    }
+}
