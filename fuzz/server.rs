@@ -19,7 +19,7 @@ pub(crate) async fn start() -> Config {
     let dir: PathBuf = std::env::temp_dir().join("keelhaul-fuzz");
     let _ = std::fs::remove_dir_all(&dir);
     let (authority, signer) = (Authority::generate("c").unwrap(), Signer::generate().unwrap());
-    let [storage, gateway] = [Role::Storage, Role::Gateway]
+    let [storage, gateway, member, keeper] = [Role::Storage, Role::Gateway, Role::Catalog, Role::Keeper]
         .map(|role| authority.provision(&dir, role, role.as_str(), free_address()).unwrap());
     let (name, address) = (storage.name.clone(), storage.listen.to_string());
     let map = ClusterMap {
@@ -29,15 +29,21 @@ pub(crate) async fn start() -> Config {
         write_quorum: 1,
         ..ClusterMap::default()
     };
-    let catalog = Catalog::embedded(&dir.join("catalog")).unwrap();
-    catalog.create_map(map).await.unwrap();
+    let endpoints = vec![member.listen.to_string()];
+    let member = keelhaul_shard::Config::alone(member, dir.join("catalog"));
+    keelhaul_shard::create(&member).unwrap();
+    tokio::spawn(keelhaul_shard::run(member, None, Shutdown::new()));
+    let keeper = Node::start(&keeper, Role::Keeper).await.unwrap();
+    Catalog::connect(endpoints.clone(), &keeper.client_tls()).create_map(map).await.unwrap();
     std::fs::write(dir.join("token.pub"), signer.public_pem()).unwrap();
 
     let address = gateway.listen.to_string();
     let node = Node::start(&gateway, Role::Gateway).await.unwrap();
-    let storage = keelhaul_storage::Config::new(storage, dir.join("data"));
+    let catalog = Catalog::connect(endpoints.clone(), &node.client_tls());
+    let mut storage = keelhaul_storage::Config::new(storage, dir.join("data"));
+    storage.catalog.endpoints = endpoints;
     let gateway = keelhaul_gateway::Config::new(gateway, vec![dir.join("token.pub").into()]);
-    tokio::spawn(keelhaul_storage::run_on(storage, catalog.clone(), Shutdown::new()));
+    tokio::spawn(keelhaul_storage::run(storage, Shutdown::new()));
     tokio::spawn(keelhaul_gateway::run(gateway, node, catalog, Shutdown::new()));
 
     // A tenant whose name cannot be guessed, or the fuzzer would revoke its own token.

@@ -89,6 +89,9 @@ fn bad_wishes_get_a_reason_and_start_nothing() {
         ("--set=keeper.grace=5", "not a time"),
         ("--set=keepr.grace=5s", "\"keepr\" is not"),
         ("--storage=2", "3 failure domains"),
+        ("--set=catalog.cash=1GiB", "unknown field `cash`"),
+        ("--catalog-members=4", "3 or 5 members"),
+        ("--catalog-members=1", "3 or 5 members"),
         ("--gateways=0", "needs a gateway"),
     ] {
         let dir = tempfile::tempdir().unwrap();
@@ -143,11 +146,15 @@ fn a_generated_nodes_folder_stands_alone_and_keeps_its_key() {
         (creations, fs::read(dir.path().join("nodes/gateway-1/node.key")).unwrap())
     };
     let (first, second) = (generate(), generate());
-    assert_eq!((first.0, second.0, first.1), (3, 0, second.1));
+    assert_eq!((first.0, second.0, first.1), (5, 0, second.1));
 
     let elsewhere = tempfile::tempdir().unwrap();
-    for (role, name) in [("gateway", "gateway-1"), ("storage", "storage-2"), ("keeper", "keeper-0")]
-    {
+    for (role, name) in [
+        ("gateway", "gateway-1"),
+        ("storage", "storage-2"),
+        ("keeper", "keeper-0"),
+        ("catalog", "catalog-0-4"),
+    ] {
         let home = elsewhere.path().join(name);
         fs::rename(dir.path().join("nodes").join(name), &home).unwrap();
         let mut check = Command::new(keelhaul());

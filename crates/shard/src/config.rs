@@ -84,6 +84,12 @@ impl Config {
         }
     }
 
+    /// The only member of a root shard, with every default. It does not survive losing its disk.
+    pub fn alone(node: keelhaul_node::Config, data_dir: impl Into<ConfigPath>) -> Self {
+        let member = Member { name: node.name.clone(), address: node.listen.to_string() };
+        Self::new(node, 0, data_dir, vec![member])
+    }
+
     /// Checks what the types cannot.
     pub fn check(&self) -> Result<(), Error> {
         self.settings().map(drop)

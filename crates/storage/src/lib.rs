@@ -70,11 +70,6 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     storage.serve_while_disk_lasts(&catalog, shutdown).await
 }
 
-/// Runs a storage node that reads the cluster map from `catalog`, until `shutdown`.
-pub async fn run_on(config: Config, catalog: Catalog, shutdown: Shutdown) -> Result<(), Error> {
-    Storage::start(config).await?.serve_while_disk_lasts(&catalog, shutdown).await
-}
-
 /// A storage node that has recovered its disk and bound its address.
 pub struct Storage {
     config: Config,

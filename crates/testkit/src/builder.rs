@@ -27,6 +27,11 @@ impl Builder {
         self.argument(format!("--catalog-shards={count}"))
     }
 
+    /// So many members in each catalog shard: 3 or 5.
+    pub fn catalog_members(self, count: usize) -> Self {
+        self.argument(format!("--catalog-members={count}"))
+    }
+
     /// Each gateway's budget, such as `"64MiB"`.
     pub fn gateway_memory(self, size: &str) -> Self {
         self.set(&format!("gateway.node.memory={size}"))

@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::programs::{build_catalog, stdout_of};
+use crate::programs::stdout_of;
 use crate::seat::Seat;
 use crate::{Builder, PATIENCE, comes_true, keelhaul, wait_until};
 
@@ -109,7 +109,6 @@ impl Cluster {
     }
 
     pub(crate) fn up(builder: Builder) -> Self {
-        build_catalog();
         let cluster = Self::empty(&builder);
         stdout_of(cluster.control("up").arg("--detach").args(builder.arguments));
         cluster

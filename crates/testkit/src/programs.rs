@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{LazyLock, Once};
+use std::sync::LazyLock;
 
 /// The `keelhaul` binary that Cargo built beside the running test.
 pub fn keelhaul() -> &'static Path {
@@ -11,23 +11,6 @@ pub fn keelhaul() -> &'static Path {
         let found = test.ancestors().map(|dir| dir.join("keelhaul")).find(|path| path.is_file());
         found.expect("the keelhaul binary is not built; run `make debug`")
     });
-    &PATH
-}
-
-/// Brings `keelhaul-catalog` up to date beside it, since Cargo knows nothing of Go.
-pub(crate) fn build_catalog() {
-    static BUILT: Once = Once::new();
-    BUILT.call_once(|| {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-catalog");
-        stdout_of(Command::new(script).arg(keelhaul().with_file_name("")));
-    });
-}
-
-/// `keelhaul-catalog`, brought up to date.
-pub fn catalog_member() -> &'static Path {
-    static PATH: LazyLock<PathBuf> =
-        LazyLock::new(|| keelhaul().with_file_name("keelhaul-catalog"));
-    build_catalog();
     &PATH
 }
 

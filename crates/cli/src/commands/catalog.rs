@@ -1,4 +1,5 @@
-//! `keelhaul catalog`: backup and restore. They reach the shards directly, as a keeper does.
+//! `keelhaul catalog`: runs a member of a shard, or backs up or restores the whole catalog. Backup
+//! and restore reach the shards directly, as a keeper does.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
@@ -12,25 +13,55 @@ use keelhaul_keeper::Config;
 use keelhaul_mux::tls;
 use keelhaul_node::{Pem, config};
 
+use super::server;
+use crate::runtime;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    member: Option<server::Args>,
+    /// Prepare the data folder of a member of a new shard, and do not start. Never use it again
+    #[arg(long, conflicts_with = "check")]
+    create: bool,
+}
+
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {
+enum Command {
     /// Write the catalog to a file, while the cluster serves. It holds no object's bytes
-    Backup(Args),
+    Backup(BackupArgs),
     /// Fill new, empty shards from a backup, while no other node runs. See docs/runbooks.md first
-    Restore(Args),
+    Restore(BackupArgs),
 }
 
 #[derive(clap::Args)]
-pub(crate) struct Args {
+struct BackupArgs {
     file: PathBuf,
     /// A keeper's config, for its certificate and its list of shards
     #[arg(long, value_name = "FILE")]
     keeper_config: PathBuf,
 }
 
-pub(crate) async fn run(command: Command) -> anyhow::Result<()> {
-    let (Command::Backup(Args { file, keeper_config })
-    | Command::Restore(Args { file, keeper_config })) = &command;
+impl Args {
+    /// Whether this runs a member.
+    pub(super) fn serves(&self) -> bool {
+        !self.create && self.member.as_ref().is_some_and(|member| !member.check)
+    }
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    match args.command {
+        Some(command) => runtime::block_on(Some(1), back_up_or_restore(command)),
+        None => server::catalog(&args.member.context("--config is missing")?, args.create),
+    }
+}
+
+async fn back_up_or_restore(command: Command) -> anyhow::Result<()> {
+    let (Command::Backup(BackupArgs { file, keeper_config })
+    | Command::Restore(BackupArgs { file, keeper_config })) = &command;
     let config: Config = config::load(keeper_config, &[])?;
     let catalog = connect(&config)?;
     if let Command::Backup(_) = command {
@@ -61,7 +92,7 @@ async fn back_up(catalog: &Catalog, path: &Path) -> anyhow::Result<u64> {
 
 fn connect(config: &Config) -> anyhow::Result<Catalog> {
     let endpoints = config.catalog.endpoints.clone();
-    ensure!(!endpoints.is_empty(), "this catalog is one file: stop the server and copy its folder");
+    ensure!(!endpoints.is_empty(), "catalog.endpoints is empty");
     let Pem { ca, certificate, key } = Pem::load(&config.node)?;
     let identity = tls::Identity::from_pem(certificate.as_bytes(), key.as_bytes())?;
     let tls = tls::client_config(&tls::Trust::from_pem(ca.as_bytes())?, Some(&identity))?;

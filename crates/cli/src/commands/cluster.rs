@@ -65,9 +65,12 @@ pub(crate) struct Up {
     /// How many storage nodes a new cluster gets, at least 3 [default: 4]
     #[arg(long, value_name = "N")]
     storage: Option<usize>,
-    /// How many catalog shards, of three members each, a new cluster gets [default: 1]
+    /// How many catalog shards a new cluster gets [default: 1]
     #[arg(long, value_name = "N")]
     catalog_shards: Option<usize>,
+    /// How many members each of its shards gets: 3 serve with one down, 5 with two [default: 3]
+    #[arg(long, value_name = "3|5")]
+    catalog_members: Option<usize>,
     /// Each gateway's memory budget [default: a share of the machine's memory, up to 1GiB]
     #[arg(long, value_name = "SIZE")]
     gateway_memory: Option<Size>,
@@ -128,10 +131,10 @@ fn up(mut args: Up) -> anyhow::Result<()> {
     if let Some(memory) = args.gateway_memory {
         args.set.push(format!("gateway.node.memory={memory}").parse().map_err(anyhow::Error::msg)?);
     }
-    let Up { gateways, storage, catalog_shards: shards, .. } = args;
+    let Up { gateways, storage, catalog_shards: shards, catalog_members: members, .. } = args;
     let shutdown = shutdown_on_signal()?;
-    let cluster =
-        Cluster::prepare(&args.dir, &Shape::Cluster { gateways, storage, shards }, &args.set)?;
+    let shape = Shape::Cluster { gateways, storage, shards, members };
+    let cluster = Cluster::prepare(&args.dir, &shape, &args.set)?;
     cluster.up(&shutdown)?;
     println!("{} nodes are serving. To use them:", cluster.units().len());
     println!("    export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());

@@ -33,9 +33,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     for (name, machine) in &topology.machines {
         println!("\n{name} ({}):", machine.host);
         for node in topology.nodes.iter().filter(|node| node.machine == *name) {
-            let separator = if node.role == Role::Catalog { '-' } else { ' ' };
             let config = deploy::config_path(&args.dir, &node.name);
-            let command = format!("keelhaul{separator}{} --config {}", node.role, config.display());
+            let command = format!("keelhaul {} --config {}", node.role, config.display());
             let is_new = node.shard.unwrap_or(0) as usize >= known_shards && !node.drain;
             if node.role == Role::Catalog && is_new {
                 println!("    {command} --create    # only this once");

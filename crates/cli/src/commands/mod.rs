@@ -83,6 +83,8 @@ pub(crate) enum Command {
     Storage(server::Args),
     /// Run a keeper
     Keeper(server::Args),
+    /// Run a member of a catalog shard, or back up or restore the catalog
+    Catalog(catalog::Args),
     /// Make every node's config and certificates from a topology file
     Generate(generate::Args),
     /// Issue a node's certificate
@@ -92,9 +94,6 @@ pub(crate) enum Command {
     /// Replace certificates and keys, with no restart and no connection dropped
     #[command(subcommand)]
     Rotate(rotate::Command),
-    /// Back up or restore the catalog
-    #[command(subcommand)]
-    Catalog(catalog::Command),
 }
 
 impl Command {
@@ -126,7 +125,7 @@ impl Command {
             Self::Certificate(args) => certificate::run(args),
             Self::Token(args) => token::run(args),
             Self::Rotate(command) => rotate::run(command),
-            Self::Catalog(command) => runtime::block_on(Some(1), catalog::run(command)),
+            Self::Catalog(args) => catalog::run(args),
         }
     }
 
@@ -137,6 +136,7 @@ impl Command {
                 Level::WARN
             }
             Self::Serve(_) | Self::Gateway(_) | Self::Storage(_) | Self::Keeper(_) => Level::INFO,
+            Self::Catalog(args) if args.serves() => Level::INFO,
             _ => Level::WARN,
         }
     }

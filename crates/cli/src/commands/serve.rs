@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use keelhaul_catalog::Catalog;
 use keelhaul_node::process::shutdown_on_signal;
-use keelhaul_node::{Node, Role, Shutdown, config};
+use keelhaul_node::{Role, Shutdown, config};
 use serde::de::DeserializeOwned;
 
+use super::server;
 use crate::deploy::{self, Setting};
 use crate::local::{Cluster, Shape};
 use crate::runtime;
@@ -33,6 +33,14 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let gateway: keelhaul_gateway::Config = load(&cluster, Role::Gateway)?;
     let storage: keelhaul_storage::Config = load(&cluster, Role::Storage)?;
     let keeper: keelhaul_keeper::Config = load(&cluster, Role::Keeper)?;
+    let member: keelhaul_shard::Config = load(&cluster, Role::Catalog)?;
+    // Once there are chunks, an empty catalog means that it was lost. It must not pass for a new one.
+    if !storage.data_dir.exists() {
+        match keelhaul_shard::create(&member) {
+            Ok(_) | Err(keelhaul_shard::Error::NotEmpty) => {}
+            Err(error) => return Err(error).context("cannot create the catalog"),
+        }
+    }
     tracing::warn!(
         "this server keeps one copy of each object, and does not survive losing its disk; \
          `keelhaul cluster up` and `keelhaul generate` make clusters that keep three"
@@ -40,23 +48,24 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     println!("export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
 
     runtime::block_on(gateway.node.threads, async {
-        let catalog = Catalog::embedded(&data_dir.join("catalog.redb"))?;
-        let (shutdown, drained) = (shutdown_on_signal()?, Shutdown::new());
+        // Each part stops only after those that need it in order to drain.
+        let (shutdown, drained, unused) = (shutdown_on_signal()?, Shutdown::new(), Shutdown::new());
+        let serving = async {
+            let (node, catalog) =
+                server::start(&gateway.node, &gateway.catalog, Role::Gateway).await?;
+            keelhaul_gateway::run(gateway, node, catalog, shutdown.clone()).await?;
+            drained.cancel();
+            anyhow::Ok(())
+        };
+        let storing = async { Ok(keelhaul_storage::run(storage, drained.clone()).await?) };
+        let keeping = async {
+            let (node, catalog) =
+                server::start(&keeper.node, &keeper.catalog, Role::Keeper).await?;
+            Ok(keelhaul_keeper::run(keeper, node, catalog, shutdown.clone()).await?)
+        };
         tokio::try_join!(
-            async {
-                let node = Node::start(&gateway.node, Role::Gateway).await?;
-                keelhaul_gateway::run(gateway, node, catalog.clone(), shutdown.clone()).await?;
-                // Not before, since the gateway needs storage in order to drain.
-                drained.cancel();
-                anyhow::Ok(())
-            },
-            async {
-                Ok(keelhaul_storage::run_on(storage, catalog.clone(), drained.clone()).await?)
-            },
-            async {
-                let node = Node::start(&keeper.node, Role::Keeper).await?;
-                Ok(keelhaul_keeper::run(keeper, node, catalog.clone(), shutdown.clone()).await?)
-            },
+            async { Ok(keelhaul_shard::run(member, None, unused.clone()).await?) },
+            async { tokio::try_join!(serving, storing, keeping).map(|_| unused.cancel()) },
         )?;
         Ok(())
     })

@@ -1,4 +1,4 @@
-//! `keelhaul gateway`, `keelhaul storage` and `keelhaul keeper`
+//! `keelhaul gateway`, `keelhaul storage`, `keelhaul keeper` and `keelhaul catalog --config`
 
 use std::path::PathBuf;
 
@@ -7,9 +7,12 @@ use keelhaul_catalog::Catalog;
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
-use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown};
+use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine};
 
 use crate::runtime;
+
+/// One task orders a shard's commands, so a catalog member has no use for more worker threads.
+const CATALOG_THREADS: usize = 4;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -56,13 +59,31 @@ pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
     })
 }
 
+pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
+    let config: keelhaul_shard::Config = config::load(&args.config, &args.set)?;
+    if create {
+        keelhaul_shard::create(&config)?;
+        return Ok(());
+    }
+    if args.check {
+        config.check()?;
+        let node = Config { metrics: None, ..config.node };
+        let start = async { Ok(Node::start(&node, Role::Catalog).await.map(drop)?) };
+        return runtime::block_on(Some(1), start);
+    }
+    let threads = config.node.threads.unwrap_or_else(|| machine::cores().min(CATALOG_THREADS));
+    run(Some(threads), async |shutdown| {
+        Ok(keelhaul_shard::run(config, Some(args.config.clone()), shutdown).await?)
+    })
+}
+
 /// Takes the first steps of a start, but binds no port and touches no data: the node may be running.
 fn check(node: Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<()> {
     let node = Config { metrics: None, ..node };
     runtime::block_on(Some(1), async { start_node(&node, catalog, role).await.map(drop) })
 }
 
-async fn start(
+pub(super) async fn start(
     node: &Config,
     catalog: &CatalogConfig,
     role: Role,

@@ -22,7 +22,7 @@ use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Role, files};
 
-pub(crate) use topology::{Machine, Node, PORTS_PER_NODE, SHARD_MEMBERS, Setting, Topology};
+pub(crate) use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 
 /// The token in `client.toml` is for whoever holds the folder, and so its signing key as well.
 const OWNER_TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 86_400);

@@ -6,7 +6,8 @@ use anyhow::Context;
 use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::units::Size;
 use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
-use toml::{Table, Value, toml};
+use keelhaul_shard::Member;
+use toml::{Table, Value};
 
 use super::{Node, Topology};
 
@@ -19,10 +20,7 @@ pub(super) fn config(
     roster: &Roster,
     node: &Node,
 ) -> anyhow::Result<String> {
-    let mut table = match node.role {
-        Role::Catalog => catalog_member(topology, cluster_id, node),
-        _ => server(topology, cluster_id, roster, node)?,
-    };
+    let mut table = defaults(topology, cluster_id, roster, node)?;
     for settings in [topology.settings.get(&node.role), node.settings.as_ref()] {
         merge(&mut table, settings.cloned().unwrap_or_default());
     }
@@ -32,13 +30,14 @@ pub(super) fn config(
         Role::Gateway => config::parse::<keelhaul_gateway::Config>(&text, name, &[]).map(drop),
         Role::Storage => config::parse::<keelhaul_storage::Config>(&text, name, &[]).map(drop),
         Role::Keeper => config::parse::<keelhaul_keeper::Config>(&text, name, &[]).map(drop),
-        Role::Catalog => Ok(()),
+        Role::Catalog => config::parse::<keelhaul_shard::Config>(&text, name, &[]).map(drop),
     }
     .context("bad settings")?;
     Ok(text)
 }
 
-fn server(
+/// The fields that follow from the topology, before any settings.
+fn defaults(
     topology: &Topology,
     cluster_id: &str,
     roster: &Roster,
@@ -56,40 +55,29 @@ fn server(
         memory: memory_share(topology, node),
         threads: thread_share(topology, node),
     };
-    let endpoints = roster.shards.first().cloned().unwrap_or_default();
-    let (field, value) = match node.role {
-        Role::Gateway => ("token_keys", vec!["token.pub"].into()),
-        Role::Keeper => ("roster", Value::try_from(roster)?),
-        _ => ("data_dir", Value::try_from(node.data_dir())?),
-    };
-    Ok(Table::from_iter([
-        ("node".into(), Value::try_from(common)?),
-        ("catalog".into(), Value::try_from(CatalogConfig { endpoints })?),
-        (field.into(), value),
-    ]))
-}
-
-fn catalog_member(topology: &Topology, cluster_id: &str, node: &Node) -> Table {
-    let shard = node.shard.unwrap_or(0);
-    let member = |member: &&Node| {
-        let peer = topology.machine(member).address(member.peer_port());
-        Value::from(toml! { name = (member.name.as_str()) peer = peer })
-    };
-    let members: Vec<_> = topology.shards()[&shard].iter().map(member).collect();
-    let bind = |port| topology.machine(node).bind(port).to_string();
-    toml! {
-        cluster = cluster_id
-        shard = shard
-        name = (node.name.as_str())
-        data_dir = (node.data_dir().display().to_string())
-        client_listen = (bind(node.port))
-        peer_listen = (bind(node.peer_port()))
-        metrics_listen = (bind(node.metrics_port()))
-        ca = "ca.pem"
-        cert = "node.pem"
-        key = "node.key"
-        members = members
+    let mut fields = vec![("node", Value::try_from(common)?)];
+    if node.role != Role::Catalog {
+        let endpoints = roster.shards.first().cloned().unwrap_or_default();
+        fields.push(("catalog", Value::try_from(CatalogConfig { endpoints })?));
     }
+    let data_dir = ("data_dir", Value::try_from(node.data_dir())?);
+    match node.role {
+        Role::Gateway => fields.push(("token_keys", vec!["token.pub"].into())),
+        Role::Keeper => fields.push(("roster", Value::try_from(roster)?)),
+        Role::Storage => fields.push(data_dir),
+        Role::Catalog => {
+            let shard = node.shard.unwrap_or(0);
+            let member =
+                |it: &&Node| Member { name: it.name.clone(), address: topology.address(it) };
+            let members: Vec<_> = topology.shards()[&shard].iter().map(member).collect();
+            fields.extend([
+                data_dir,
+                ("shard", shard.into()),
+                ("members", Value::try_from(members)?),
+            ]);
+        }
+    }
+    Ok(fields.into_iter().map(|(field, value)| (field.to_owned(), value)).collect())
 }
 
 /// The roster that follows `last`. Its revision rises only if it differs.
@@ -146,8 +134,8 @@ fn thread_share(topology: &Topology, node: &Node) -> Option<usize> {
     let cores = topology.machine(node).cores?;
     let cap = match node.role {
         Role::Gateway => 8,
-        Role::Storage => 4,
-        Role::Keeper | Role::Catalog => 2,
+        Role::Storage | Role::Catalog => 4,
+        Role::Keeper => 2,
     };
     Some((cores / neighbours(topology, node, node.role)).clamp(2, cap).min(cores))
 }

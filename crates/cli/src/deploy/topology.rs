@@ -11,12 +11,8 @@ use keelhaul_node::Role;
 use keelhaul_node::config::Override;
 use serde::{Deserialize, Serialize};
 
-/// A node serves on its port, shows its metrics on the next, and, if it is a catalog member, meets
-/// its peers on the one after.
-pub(crate) const PORTS_PER_NODE: u16 = 3;
-
-/// The members of a catalog shard.
-pub(crate) const SHARD_MEMBERS: usize = 3;
+/// A node serves on its port, and shows its metrics on the next.
+pub(crate) const PORTS_PER_NODE: u16 = 2;
 
 /// The copies of a chunk, in a cluster.
 const COPIES: usize = 3;
@@ -24,7 +20,7 @@ const COPIES: usize = 3;
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Topology {
-    /// For `keelhaul serve`: one process, an embedded catalog and one copy.
+    /// For `keelhaul serve`: one process, one catalog member and one copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) single_process: bool,
     /// Fields for the config of every node of a role.
@@ -109,10 +105,6 @@ impl Node {
         self.port + 1
     }
 
-    pub(crate) fn peer_port(&self) -> u16 {
-        self.port + 2
-    }
-
     /// Relative to the node's folder.
     pub(crate) fn data_dir(&self) -> PathBuf {
         self.data_dir.clone().unwrap_or_else(|| "data".into())
@@ -172,7 +164,7 @@ impl Topology {
              for one copy, use `keelhaul serve`"
         );
         let shards = self.shards();
-        ensure!(shards.is_empty() == self.single_process, "a cluster needs a catalog shard");
+        ensure!(!shards.is_empty(), "a cluster needs a catalog shard");
         let last_staying = self.staying(Role::Catalog).filter_map(|member| member.shard).max();
         for (expected, (shard, members)) in (0..).zip(shards) {
             ensure!(
@@ -180,10 +172,11 @@ impl Topology {
                 "shard {shard} cannot be drained: only the last ones can, whole, and not the root"
             );
             ensure!(shard == expected, "there is a shard {shard}, but no shard {expected}");
+            let size = members.len();
+            let is_allowed = if self.single_process { size == 1 } else { matches!(size, 3 | 5) };
             ensure!(
-                members.len() == SHARD_MEMBERS
-                    && self.count_domains(members.into_iter()) == SHARD_MEMBERS,
-                "shard {shard} needs {SHARD_MEMBERS} members, each in a different failure domain"
+                is_allowed && self.count_domains(members.into_iter()) == size,
+                "shard {shard} needs 3 or 5 members, each in a different failure domain"
             );
         }
         Ok(())
@@ -239,6 +232,12 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_of_four_is_refused() {
+        let four = problem(|t| t.nodes.retain(|node| node.name != "catalog-0-4"));
+        assert!(four.contains("shard 0 needs 3 or 5 members"), "{four}");
+    }
+
+    #[test]
     fn what_the_cluster_cannot_do_without_is_not_drained() {
         let storage = problem(|t| node(t, "storage-1").drain = true);
         assert!(storage.contains("3 failure domains, not 2"), "{storage}");
@@ -248,7 +247,7 @@ mod tests {
 
     #[test]
     fn overlapping_ports_are_refused() {
-        let overlap = problem(|t| node(t, "storage-0").port = 7402);
+        let overlap = problem(|t| node(t, "storage-0").port = 7401);
         assert!(overlap.contains("gateway-0 and storage-0"), "{overlap}");
     }
 }

@@ -20,7 +20,7 @@ pub(crate) enum Part {
     Gateway,
     Storage,
     Keeper,
-    /// Three catalog members
+    /// A catalog shard, with as many members as the root shard has
     Shard,
 }
 
@@ -34,7 +34,10 @@ impl Cluster {
                     Part::Gateway => vec![next_node(topology, Role::Gateway)],
                     Part::Storage => vec![next_node(topology, Role::Storage)],
                     Part::Keeper => vec![next_node(topology, Role::Keeper)],
-                    Part::Shard => plan::members(topology.shards().len() as u32).collect(),
+                    Part::Shard => {
+                        let shards = topology.shards();
+                        plan::members(shards.len() as u32, shards[&0].len()).collect()
+                    }
                 });
             }
             let added = &mut topology.nodes[known..];
@@ -85,14 +88,14 @@ impl Cluster {
             let at = units.iter().position(|unit| unit.name == name && unit.role == Role::Catalog);
             let at = at.with_context(|| format!("there is no catalog member {name:?}"))?;
             let old = &units[at];
-            for peer in units.iter().filter(|it| it.shard == old.shard && it.name != name) {
-                // If the old member led, they are electing another just now.
-                ensure!(
-                    super::wait(super::START_TIMEOUT, || peer.is_ready()),
-                    "{} must serve, to fill the new member",
-                    peer.name
-                );
-            }
+            let others = units.iter().filter(|it| it.shard == old.shard && it.name != name);
+            let majority = others.clone().count() / 2 + 1;
+            // If the old member led, they are electing another just now.
+            let is_served = || others.clone().filter(|it| it.is_ready()).count() >= majority;
+            ensure!(
+                super::wait(super::START_TIMEOUT, is_served),
+                "{majority} other members of its shard must serve, to fill the new member"
+            );
             stop(&[&old.pid], Signal::TERM)?;
             old.make_new()?;
             topology.nodes[at].port = ports::claim_more(dir, 1)?[0];

@@ -158,12 +158,14 @@ impl Cluster {
         }
     }
 
-    /// A starting member waits for the rest of its shard, and every other node for the root shard.
+    /// A starting member waits for a majority of its shard that does not count itself, and every
+    /// other node for a majority of the root shard.
     fn could_serve(&self, unit: &Unit) -> bool {
         let runs = |unit: &Unit| matches!(unit.pid.state(), State::Running(_));
-        let shard = Some(unit.shard.unwrap_or(0));
-        let absent = self.units.iter().filter(|m| m.shard == shard && !runs(m)).count();
-        runs(unit) && absent <= usize::from(unit.role != Role::Catalog)
+        let members = self.units.iter().filter(|it| it.shard == Some(unit.shard.unwrap_or(0)));
+        let size = members.clone().count();
+        let others = members.filter(|it| it.name != unit.name && runs(it)).count();
+        runs(unit) && (self.topology.single_process || others > size / 2)
     }
 
     /// Starts a node unless it runs. Says whether it did.

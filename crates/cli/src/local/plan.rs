@@ -7,36 +7,45 @@ use anyhow::ensure;
 use keelhaul_node::{Role, machine};
 
 use super::ports;
-use crate::deploy::{Machine, Node, SHARD_MEMBERS, Topology};
+use crate::deploy::{Machine, Node, Topology};
 
 const MACHINE: &str = "local";
 const DEFAULT_GATEWAYS: usize = 2;
 /// One more than there are copies, so that there is somewhere to repair to.
 const DEFAULT_STORAGE: usize = 4;
+const DEFAULT_MEMBERS: usize = 3;
 const KEEPERS: usize = 2;
 
 /// What was asked for. It matters only when a cluster is first made.
 pub(crate) enum Shape {
-    Cluster { gateways: Option<usize>, storage: Option<usize>, shards: Option<usize> },
-    SingleProcess { listen: Option<SocketAddr> },
+    Cluster {
+        gateways: Option<usize>,
+        storage: Option<usize>,
+        shards: Option<usize>,
+        members: Option<usize>,
+    },
+    SingleProcess {
+        listen: Option<SocketAddr>,
+    },
 }
 
 impl Shape {
     pub(super) fn plan(&self, dir: &Path) -> anyhow::Result<Topology> {
-        let (gateways, storage, shards, keepers) = match *self {
-            Self::Cluster { gateways, storage, shards } => (
+        let (gateways, storage, shards, size, keepers) = match *self {
+            Self::Cluster { gateways, storage, shards, members } => (
                 gateways.unwrap_or(DEFAULT_GATEWAYS),
                 storage.unwrap_or(DEFAULT_STORAGE),
                 shards.unwrap_or(1),
+                members.unwrap_or(DEFAULT_MEMBERS),
                 KEEPERS,
             ),
-            Self::SingleProcess { .. } => (1, 1, 0, 1),
+            Self::SingleProcess { .. } => (1, 1, 1, 1, 1),
         };
         let numbered =
             |role, count| (0..count).map(move |n| node(format!("{role}-{n}"), role, None));
         let mut nodes: Vec<_> = numbered(Role::Gateway, gateways)
             .chain(numbered(Role::Storage, storage))
-            .chain((0..).take(shards).flat_map(members))
+            .chain((0..).take(shards).flat_map(|shard| members(shard, size)))
             .chain(numbered(Role::Keeper, keepers))
             .collect();
         let ports = ports::claim(dir, nodes.len())?;
@@ -46,7 +55,11 @@ impl Shape {
             Topology { single_process: self.is_single(), nodes, ..Topology::default() };
         topology.machines.insert(MACHINE.into(), this_machine("127.0.0.1".into()));
         for node in topology.nodes.iter_mut().filter(|_| self.is_single()) {
-            node.data_dir = (node.role == Role::Storage).then(|| "../../data/chunks".into());
+            node.data_dir = match node.role {
+                Role::Storage => Some("../../data/chunks".into()),
+                Role::Catalog => Some("../../data/catalog".into()),
+                Role::Gateway | Role::Keeper => None,
+            };
         }
         if let Self::SingleProcess { listen: Some(listen) } = self {
             // The gateway alone faces outward.
@@ -66,10 +79,11 @@ impl Shape {
         );
         let differs = |wish: Option<usize>, fact| wish.is_some_and(|wish| wish != fact);
         let too_late = match *self {
-            Self::Cluster { gateways, storage, shards } => {
+            Self::Cluster { gateways, storage, shards, members } => {
                 differs(gateways, topology.of(Role::Gateway).count())
                     || differs(storage, topology.of(Role::Storage).count())
                     || differs(shards, topology.shards().len())
+                    || differs(members, topology.shards()[&0].len())
             }
             Self::SingleProcess { listen } => listen.is_some_and(|listen| {
                 topology.of(Role::Gateway).all(|node| topology.address(node) != listen.to_string())
@@ -86,9 +100,8 @@ impl Shape {
     }
 }
 
-pub(super) fn members(shard: u32) -> impl Iterator<Item = Node> {
-    (0..SHARD_MEMBERS)
-        .map(move |n| node(format!("catalog-{shard}-{n}"), Role::Catalog, Some(shard)))
+pub(super) fn members(shard: u32, size: usize) -> impl Iterator<Item = Node> {
+    (0..size).map(move |n| node(format!("catalog-{shard}-{n}"), Role::Catalog, Some(shard)))
 }
 
 /// Here processes fail one by one, so each is a failure domain.

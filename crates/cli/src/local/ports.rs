@@ -18,6 +18,9 @@ use crate::deploy::PORTS_PER_NODE;
 
 /// Most well-known services are below this.
 const LOWEST: u16 = 10_000;
+/// Between nodes' first ports. Only those are claimed, so every version of this program on the
+/// machine must use the same spacing, and earlier ones give a node three ports.
+const SPACING: usize = 3;
 const USUAL_EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 
 /// Claims ports for a new cluster of so many `nodes`, and gives the first port of each.
@@ -50,8 +53,7 @@ fn claim_in(claims: &Path, cluster: &Path, nodes: usize, afresh: bool) -> anyhow
         }
     }
 
-    let mut candidates: Vec<_> =
-        (LOWEST..u16::MAX - PORTS_PER_NODE).step_by(PORTS_PER_NODE.into()).collect();
+    let mut candidates: Vec<_> = (LOWEST..u16::MAX - PORTS_PER_NODE).step_by(SPACING).collect();
     // At random, since other users' clusters cannot see our claims.
     candidates.shuffle(&mut rand::rng());
     let ephemeral = ephemeral_range().unwrap_or(USUAL_EPHEMERAL);

@@ -8,14 +8,13 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use keelhaul_node::Role;
 use serde::Serialize;
 
 use super::process::PidFile;
 use crate::deploy::{self, Node, Topology};
 
-const CATALOG_PROGRAM: &str = "keelhaul-catalog";
 /// In the folder of a node that was added, until it has been formatted. It has never run.
 const UNFORMATTED: &str = "unformatted";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,14 +64,13 @@ impl Unit {
     fn new(dir: &Path, topology: &Topology, node: &Node) -> Self {
         let home = deploy::node_dir(dir, &node.name);
         let is_member = node.role == Role::Catalog;
-        let command = (!is_member).then(|| node.role.as_str().into());
-        let config = ["--config".into(), deploy::config_path(dir, &node.name)];
+        let config = deploy::config_path(dir, &node.name);
         Self {
             name: node.name.clone(),
             role: node.role,
             shard: is_member.then(|| node.shard.unwrap_or(0)),
             pid: PidFile::new(home.join("pid")),
-            arguments: command.into_iter().chain(config).collect(),
+            arguments: vec![node.role.as_str().into(), "--config".into(), config],
             address: topology.address(node),
             metrics: topology.machine(node).address(node.metrics_port()),
             data_dir: home.join(node.data_dir()),
@@ -141,13 +139,8 @@ impl Unit {
     }
 
     fn command(&self) -> anyhow::Result<Command> {
-        let mut program = std::env::current_exe()?;
-        if self.role == Role::Catalog {
-            program.set_file_name(CATALOG_PROGRAM);
-            ensure!(program.exists(), "{} is missing; `make build` makes it", program.display());
-        }
         let log = File::options().create(true).append(true).open(self.log())?;
-        let mut command = Command::new(program);
+        let mut command = Command::new(std::env::current_exe()?);
         command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }

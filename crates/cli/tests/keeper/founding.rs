@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use keelhaul_client::{Client, Config, ErrorKind};
-use keelhaul_testkit::{Cluster, catalog_member, wait_until};
+use keelhaul_testkit::{Cluster, keelhaul, wait_until};
 
 use crate::harness::{BUCKET, Harness};
 
@@ -19,7 +19,7 @@ fn replace_root_shard(cluster: &Cluster) {
         fs::rename(&member.data_dir, member.data_dir.with_extension("aside")).expect("a rename");
         let config = member.log.with_file_name("config.toml");
         let created =
-            Command::new(catalog_member()).arg("--create").arg("--config").arg(config).output();
+            Command::new(keelhaul()).args(["catalog", "--create", "--config"]).arg(config).output();
         assert!(created.is_ok_and(|output| output.status.success()));
     }
     cluster.names("catalog").iter().for_each(|member| cluster.start_node(member));

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use keelhaul_node::config;
 use keelhaul_node::pki::Authority;
-use keelhaul_testkit::{Cluster, PATIENCE, catalog_member, keelhaul};
+use keelhaul_testkit::{Cluster, PATIENCE, keelhaul};
 use serde::de::DeserializeOwned;
 
 use crate::{deployed, has};
@@ -25,6 +25,7 @@ fn the_reference_configs_name_every_field_and_its_true_default() {
     check_reference::<keelhaul_gateway::Config>("gateway");
     check_reference::<keelhaul_storage::Config>("storage");
     check_reference::<keelhaul_keeper::Config>("keeper");
+    check_reference::<keelhaul_shard::Config>("catalog");
     check_reference::<keelhaul_client::Config>("client");
 }
 
@@ -35,7 +36,9 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
 
     // The machine decides these, or they have no default.
     let is_fixed = |line: &str| {
-        !["#memory", "#threads", "#capacity", "#token_file"].iter().any(|it| line.starts_with(it))
+        !["#memory", "#threads", "#capacity", "#quota", "#token_file"]
+            .iter()
+            .any(|it| line.starts_with(it))
     };
     let describe = |text: &str| format!("{:#?}", parse(text).expect("a valid config"));
     let (stated, default) = (describe(&uncomment(&plain, is_fixed)), describe(&plain));
@@ -68,10 +71,7 @@ fn a_config_can_be_checked_without_starting() {
     for (role, name) in NODES {
         let passes = |text: &str| {
             let mut command = Command::new(keelhaul());
-            match role {
-                "catalog" => command = Command::new(catalog_member()),
-                _ => _ = command.arg(role),
-            }
+            command.arg(role);
             let path = home(name).join("config.toml");
             fs::write(&path, text).unwrap();
             command.arg("--config").arg(path).arg("--check").output().unwrap().status.success()
@@ -82,7 +82,7 @@ fn a_config_can_be_checked_without_starting() {
         assert!(!passes(&good.replace("node.key", "../storage-1/node.key")), "{role}");
         assert!(!passes(&good.replace("\"node.", "\"../storage-1/node.")), "{role}");
         assert!(!passes(&good.replace("ca.pem", "../../foreign.pem")), "{role}");
-        assert!(role == "catalog" || !passes(&good.replace(":7420", "")), "{role}");
+        assert!(!passes(&good.replace(":7420", "")), "{role}");
         assert_eq!(passes(&good.replace("token.pub", "ca.pem")), role != "gateway");
         assert!(!home(name).join("data").exists());
     }
@@ -94,7 +94,7 @@ fn systemd_finds_no_fault_with_the_units() {
         return;
     }
     let dir = tempfile::tempdir().unwrap();
-    let programs = catalog_member().parent().unwrap().to_string_lossy();
+    let programs = keelhaul().parent().unwrap().to_string_lossy();
     let mut verify = Command::new("systemd-analyze");
     verify.arg("verify");
     for (role, name) in NODES {
@@ -112,8 +112,7 @@ fn systemd_finds_no_fault_with_the_units() {
 #[test]
 fn every_kind_of_node_tells_systemd_when_it_serves_and_when_it_drains() {
     let cluster = Cluster::builder().gateways(1).storage(3).start();
-    // Catalog members have a test of their own.
-    for (_, name) in &NODES[..3] {
+    for (_, name) in NODES {
         let path = cluster.dir().join(format!("{name}.notify"));
         let systemd = UnixDatagram::bind(&path).unwrap();
         systemd.set_read_timeout(Some(PATIENCE)).unwrap();

@@ -3,14 +3,13 @@
 use std::path::Path;
 use std::process::Command;
 
-use keelhaul_testkit::{Cluster, catalog_member, keelhaul};
+use keelhaul_testkit::{Cluster, keelhaul};
 
 /// Runs the guide's `sh` blocks, in order, as one script.
 fn run(guide: &str, folder: &Path, environment: &[(&str, &Path)]) {
     let blocks = guide.split("```").skip(1).step_by(2);
     let script: String = blocks.filter_map(|block| block.strip_prefix("sh\n")).collect();
     assert!(script.contains("keelhaul"));
-    assert_eq!(catalog_member().parent(), keelhaul().parent());
     let programs = keelhaul().with_file_name("");
     let path = format!("{}:{}", programs.display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("timeout");

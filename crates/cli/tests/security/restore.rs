@@ -4,7 +4,7 @@ use std::process::Command;
 
 use futures::StreamExt;
 use keelhaul_client::{Condition, DeleteOptions, ErrorKind, PutOptions};
-use keelhaul_testkit::{Cluster, catalog_member, wait_until};
+use keelhaul_testkit::{Cluster, keelhaul, wait_until};
 
 use crate::support::{BUCKET, Farm, KIB, connect, random_bytes};
 
@@ -26,7 +26,7 @@ fn lose_the_catalog_and_restore_it(farm: &Farm) {
         farm.cluster.wipe(name);
         let config = format!("{}/nodes/{name}/config.toml", farm.dir());
         let create =
-            Command::new(catalog_member()).args(["--config", &config, "--create"]).output();
+            Command::new(keelhaul()).args(["catalog", "--config", &config, "--create"]).output();
         assert!(create.unwrap().status.success());
     }
     members.iter().for_each(|name| farm.cluster.start_node(name));

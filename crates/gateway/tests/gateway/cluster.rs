@@ -96,7 +96,14 @@ impl Cluster {
             ));
             relays.push(relay);
         }
-        let catalog = Catalog::embedded(&dir.path().join("catalog")).unwrap();
+        let member = provision(Role::Catalog, "catalog");
+        let endpoints = vec![member.listen.to_string()];
+        let member = keelhaul_shard::Config::alone(member, dir.path().join("catalog"));
+        keelhaul_shard::create(&member).unwrap();
+        tokio::spawn(keelhaul_shard::run(member, None, Shutdown::new()));
+        let inspector =
+            Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
+        let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
         let map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect());
         storage_map.send_replace(catalog.create_map(map).await.unwrap());
         for (storage, _) in nodes {
@@ -115,11 +122,10 @@ impl Cluster {
         (config.max_chunk_age, config.replica_lag) = (plan.max_chunk_age, plan.replica_lag);
         let shutdown = Shutdown::new();
         let node = Node::start(&config.node, Role::Gateway).await.unwrap();
-        tokio::spawn(keelhaul_gateway::run(config, node, catalog.clone(), shutdown.clone()));
+        let gateways_catalog = Catalog::connect(endpoints, &node.client_tls());
+        tokio::spawn(keelhaul_gateway::run(config, node, gateways_catalog, shutdown.clone()));
         eventually("the gateway listens", async || TcpStream::connect(gateway).await.is_ok()).await;
 
-        let inspector =
-            Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
         let cluster = Self {
             catalog,
             relays,

@@ -1,4 +1,4 @@
-//! A real gateway, real storage nodes and the embedded catalog in one process, driven through raw
+//! A real gateway, real storage nodes and a catalog member in one process, driven through raw
 //! streams so that the tests can send what no library would.
 #![allow(clippy::unwrap_used)]
 

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use keelhaul_catalog::Catalog;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Abandon, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Health, Inventory, InventoryPage,
@@ -162,10 +161,12 @@ async fn a_folder_in_use_or_of_another_cluster_is_refused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_b_a_node_whose_folder_is_deleted_stops() {
     let site = Site::new();
-    let config = site.config("a");
+    let mut config = site.config("a");
     let folder = config.data_dir.to_path_buf();
-    let catalog = Catalog::embedded(&site.folder.path().join("catalog")).unwrap();
-    let running = tokio::spawn(keelhaul_storage::run_on(config, catalog, Shutdown::new()));
+    // It must notice even while it waits for a catalog that does not answer.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    config.catalog.endpoints = vec![silent.local_addr().unwrap().to_string()];
+    let running = tokio::spawn(keelhaul_storage::run(config, Shutdown::new()));
     tokio::time::sleep(Duration::from_millis(1500)).await;
     assert!(!running.is_finished());
     while !folder.join("superblock").exists() {

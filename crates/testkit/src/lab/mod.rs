@@ -1,7 +1,6 @@
 //! A cluster whose power, disks, links and clocks can fail.
 //!
-//! All of it is done from outside the nodes, so it works on the Go ones as on the Rust ones, and
-//! on release builds.
+//! All of it is done from outside the nodes, so it works on release builds too.
 
 mod clock;
 mod disk;
@@ -103,8 +102,6 @@ impl Lab {
     }
 
     /// Makes a node's wall clock wrong by so much, at once and across restarts.
-    ///
-    /// Catalog members are not affected: Go reads the clock without the C library.
     pub fn skew_clock(&self, name: &str, milliseconds: i64) {
         self.clocks.skew(name, milliseconds);
     }

@@ -15,8 +15,6 @@ use crate::programs::stdout_of;
 pub const CLIENTS: &str = "clients";
 
 const FIRST_GROUP: u32 = 61_000;
-/// From a node's first port to the one on which a catalog member meets its peers.
-const PEER_PORT: u16 = 2;
 
 /// Faults add up, and last until [`heal`](Self::heal).
 pub struct Network {
@@ -103,7 +101,7 @@ impl Network {
         for (diallers, listeners, side) in [(from, to, "dport"), (to, from, "sport")] {
             let marks: Vec<_> = diallers.iter().map(|d| self.party(d).mark.to_string()).collect();
             let ports = listeners.iter().filter_map(|listener| self.party(listener).port);
-            let ports: Vec<_> = ports.map(|port| format!("{port},{}", port + PEER_PORT)).collect();
+            let ports: Vec<_> = ports.map(|port| port.to_string()).collect();
             if !marks.is_empty() && !ports.is_empty() {
                 let (marks, ports) = (marks.join(","), ports.join(","));
                 let packets = format!("ct mark {{ {marks} }} tcp {side} {{ {ports} }}");
