@@ -13,7 +13,7 @@ use super::log::Log;
 use super::rejoin::Rejoin;
 use super::writes::Writes;
 use super::{Action, DiskError, LogReader, MemberId, Message, Position, Settings, Waiting};
-use super::{RejoinReply, RejoinRequest};
+use super::{Applied, RejoinReply, RejoinRequest};
 
 /// The election timeout, and the time between heartbeats, in calls of [`Consensus::tick`].
 pub(super) const ELECTION_TICKS: usize = 20;
@@ -228,13 +228,18 @@ impl<L: LogReader> Consensus<L> {
     }
 
     /// Empties the log, for a store that has reached a position which the log [lacks](Self::lacks).
-    pub(super) fn restart_at(&mut self, position: Position) {
+    pub(super) fn restart_at(&mut self, applied: Applied) {
+        // A follower acknowledges its commit index to any leader of its term, without comparing logs.
+        // A leader that was deposed before the commit may have other entries there.
+        self.raise_term(applied.member_term);
         let raft = &mut self.node.raft;
-        if raft.state != StateRole::Follower || raft.term < position.term {
-            raft.become_follower(raft.term.max(position.term), raft::INVALID_ID);
+        if raft.state != StateRole::Follower {
+            raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        let snapshot = raft.store().snapshot_at(position);
+        let snapshot = raft.store().snapshot_at(applied.position);
         assert!(raft.restore(snapshot), "Raft refused a store that is ahead of its log");
+        // raft-rs reads the entries after this index when it stands, and panics if they are gone.
+        raft.raft_log.applied = applied.position.index;
     }
 
     /// Whether [`Self::propose`] may be called. It may not during a hand-over.
@@ -298,8 +303,12 @@ impl<L: LogReader> Consensus<L> {
         let committed = ready.take_committed_entries();
         self.node.advance_append_async(ready);
 
-        for message in at_once {
+        let applied = committed.last().map_or(self.node.raft.raft_log.applied, |entry| entry.index);
+        for mut message in at_once {
             let to = MemberId(message.to);
+            // No store may get ahead of the leader's. A read that began while another member led may
+            // still be using that member's store, and later reads must see all that it sees.
+            message.commit = message.commit.min(applied);
             // The follower copies a store by itself, and is told again at each heartbeat.
             if message.msg_type == MessageType::MsgSnapshot {
                 self.node.report_snapshot(to.0, SnapshotStatus::Failure);

@@ -126,7 +126,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
     /// Replaces the store with a copy that it [wants](Self::wants), and returns the old one. The copy
     /// must be on the disk in full, as the store that the next start would open.
     pub fn install(&mut self, store: S) -> S {
-        self.consensus.restart_at(store.applied().position);
+        self.consensus.restart_at(store.applied());
         std::mem::replace(&mut self.store, store)
     }
 
@@ -252,6 +252,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
                 effects.push(effect?);
             }
         }
+        applied.member_term = self.consensus.term();
         self.store.apply(effects, applied)?;
         self.consensus.applied(applied.position.index);
         if let Some(trim) = trim {

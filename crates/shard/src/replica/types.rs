@@ -63,6 +63,9 @@ pub struct Applied {
     /// The shard's logical clock as of that entry.
     #[prost(uint64, tag = "2")]
     pub clock_ms: u64,
+    /// The term of the member that applied the entry. The entry was committed in that term or before.
+    #[prost(uint64, tag = "3")]
+    pub member_term: u64,
 }
 
 /// The keys that committed entries have written. It need not sync: the log is what makes a write

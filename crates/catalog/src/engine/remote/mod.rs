@@ -20,6 +20,7 @@ use self::batcher::{Batcher, Kind, Limits};
 use self::members::{Members, Route};
 use self::protocol::{Execute, Found, Operation, Request};
 use self::read::Reader;
+pub use self::read::is_confirmed;
 use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Role};
 use crate::evaluate::Clock;
 

@@ -109,8 +109,10 @@ fn vouches(witness: &Status, leader: &Status) -> bool {
     (witness.shard, witness.term) == (leader.shard, leader.term)
 }
 
+/// Whether the members that were `heard` after a read began show that the leader's answer is current.
+///
 /// Members are counted by their numbers, since two addresses may lead to one of them.
-fn is_confirmed(leader: &Status, heard: &[(usize, Status)]) -> bool {
+pub fn is_confirmed(leader: &Status, heard: &[(usize, Status)]) -> bool {
     let witnesses = heard.iter().map(|(_, status)| status).filter(|it| vouches(it, leader));
     let members: BTreeSet<_> = witnesses.chain([leader]).map(|status| status.member).collect();
     members.len() > leader.size as usize / 2
