@@ -22,7 +22,6 @@ mod shard;
 pub(crate) mod write;
 
 use std::io::{Read, Seek, Write};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -69,11 +68,6 @@ impl Catalog {
     /// It connects when first used. Must be called inside a tokio runtime.
     pub fn connect(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
         Self::new(Arc::new(engine::Remote::new(root_endpoints, tls)), Options::default())
-    }
-
-    /// A catalog in one local file, which is made if it is missing.
-    pub fn embedded(file: &Path) -> Result<Self> {
-        Ok(Self::new(Arc::new(engine::Embedded::open(file)?), Options::default()))
     }
 
     /// A catalog on any engine.

@@ -2,14 +2,12 @@
 //!
 //! Keys, values, commands and their answers are opaque bytes here.
 
-mod embedded;
 pub mod remote;
 mod timed;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use embedded::Embedded;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
 pub use remote::Remote;

@@ -3,20 +3,15 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelhaul_catalog::{Catalog, Error};
+use keelhaul_catalog::Error;
 use keelhaul_model::cluster::{ClusterMap, Group};
 use tokio::time::timeout;
 
 use crate::harness::{BUCKET, World, new_key};
 
-on_both_engines!(
-    the_map_changes_only_by_compare_and_swap,
-    making_the_map_may_stop_at_any_step,
-    a_follower_reads_only_the_changes_unless_it_is_far_behind,
-    a_standby_takes_over_only_from_a_silent_leader,
-);
-
-async fn the_map_changes_only_by_compare_and_swap(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_map_changes_only_by_compare_and_swap() {
+    let world = World::start().await;
     let (keeper, rival) = (world.gateway(), world.gateway());
     let mut maps = world.gateway().watch_map().await.borrow().as_ref().clone();
     let follower = world.gateway();
@@ -33,9 +28,10 @@ async fn the_map_changes_only_by_compare_and_swap(world: World) {
 }
 
 /// The commits are: draft, two guards, publish.
-async fn making_the_map_may_stop_at_any_step(mut world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn making_the_map_may_stop_at_any_step() {
     for step in 0..4 {
-        world = world.emptied();
+        let world = World::empty();
         let (sleeper, other) = (world.gateway(), world.gateway());
         let mut pause = sleeper.tap.pause_after(step);
         let proposal = ClusterMap { stripes: 6, ..world.map() };
@@ -45,7 +41,7 @@ async fn making_the_map_may_stop_at_any_step(mut world: World) {
 
         let map = other.create_map(world.map()).await.unwrap();
         assert_eq!(map.stripes, if step == 0 { 16 } else { 6 });
-        other.create_bucket(BUCKET, new_key()).await.unwrap();
+        other.buckets().create(BUCKET, new_key()).await.unwrap();
         pause.wake();
         assert_eq!(slow.await.unwrap(), Ok(map));
         for name in 0..10 {
@@ -54,7 +50,9 @@ async fn making_the_map_may_stop_at_any_step(mut world: World) {
     }
 }
 
-async fn a_follower_reads_only_the_changes_unless_it_is_far_behind(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_reads_only_the_changes_unless_it_is_far_behind() {
+    let world = World::start().await;
     let (keeper, follower) = (world.gateway(), world.gateway());
     let mut map = keeper.refresh_map().await.unwrap().as_ref().clone();
     map.groups = (0..2000).map(|epoch| Group { epoch, ..Group::default() }).collect();
@@ -72,7 +70,9 @@ async fn a_follower_reads_only_the_changes_unless_it_is_far_behind(world: World)
     }
 }
 
-async fn a_standby_takes_over_only_from_a_silent_leader(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_takes_over_only_from_a_silent_leader() {
+    let world = World::start().await;
     const TERM: Duration = Duration::from_secs(3);
     let (a, b) = (world.gateway(), world.gateway());
     let first = a.lead("keeper", "a", TERM).await;
@@ -85,15 +85,4 @@ async fn a_standby_takes_over_only_from_a_silent_leader(world: World) {
     let forever = Duration::from_secs(3600);
     b.lead("scrubber", "b", forever).await.resign().await;
     timeout(10 * TERM, world.gateway().lead("scrubber", "c", forever)).await.unwrap();
-}
-
-#[tokio::test]
-async fn the_embedded_catalog_has_one_user_and_outlives_it() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("catalog");
-    let catalog = Catalog::embedded(&file).unwrap();
-    let map = catalog.create_map(ClusterMap::default()).await.unwrap();
-    assert!(Catalog::embedded(&file).is_err());
-    drop(catalog);
-    assert_eq!(Catalog::embedded(&file).unwrap().refresh_map().await, Ok(map));
 }

@@ -1,26 +1,29 @@
 //! Members that are killed, paused or damaged.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_catalog::Error;
-use keelhaul_catalog::engine::{Cluster, Engine, Etcd, Query, Transaction};
+use keelhaul_catalog::engine::{Cluster, Engine, Query, Role};
+use keelhaul_catalog::{Catalog, Error, Options};
+use keelhaul_model::cluster::{ClusterMap, Shard};
 use keelhaul_model::object::List;
 use keelhaul_model::object::condition::Test;
-use rustix::process::Signal;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::harness::{BUCKET, Shards, World, new_key};
+use crate::harness::{BUCKET, Shards, TIMEOUT, World, eventually, new_key, sample_rows};
 
 /// Each writer counts with conditional puts, so a commit that is lost, doubled or misreported
 /// breaks its chain; and another process must see each step at once.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
-    let shards = Arc::new(Shards::start(2));
-    let world = World::etcd(shards.clone()).await;
+    let world = World::on(Shards::start(2, 3)).await;
+    let shards = &world.shards;
     let (writer, reader) = (world.gateway(), world.gateway());
     let (done, steps) = (AtomicBool::new(false), [(); 16].map(|()| AtomicU64::new(0)));
     let count = async |(name, step): (usize, &AtomicU64)| {
@@ -42,98 +45,92 @@ async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
     let faults = async {
         for (shard, rank) in [(0, 0), (1, 0), (1, 1), (0, 0)] {
             all_advance().await;
-            let member = shards.leader_first(shard)[rank];
-            member.signal(Signal::STOP);
+            let _paused = shards.leader_first(shard).await[rank].pause();
             all_advance().await;
-            member.signal(Signal::CONT);
         }
         for shard in [0, 1] {
             all_advance().await;
-            shards.leader_first(shard)[0].signal(Signal::KILL);
+            shards.leader_first(shard).await[0].kill();
         }
         all_advance().await;
         done.store(true, SeqCst);
     };
     tokio::join!(join_all(steps.iter().enumerate().map(count)), faults);
     let members = reader.probe_members().await;
-    assert_eq!(members.iter().filter(|(_, _, result)| result.is_ok()).count(), 4);
+    let count = |role| members.iter().filter(|(_, member)| member.state == Ok(role)).count();
+    assert_eq!([Role::Leader, Role::Follower].map(count), [2, 2]);
 }
 
-/// One key, through a process of its own that asks nothing else, and so learns nothing else.
-struct Register(Arc<dyn Engine>);
+/// The map's record, through a process of its own that asks nothing else, and so learns nothing else.
+async fn read_map(root: &Arc<dyn Engine>) -> Bytes {
+    let read =
+        async || root.read(Query::keys(["Mmap".into()]), Instant::now() + TIMEOUT).await.ok();
+    eventually("the shard answers", read).await.values.remove(0).unwrap()
+}
 
-impl Register {
-    fn new(shards: &Shards, endpoints: std::ops::Range<usize>) -> Self {
-        Self(Etcd::new(shards.map()[0].endpoints[endpoints].to_vec(), &shards.tls).root())
-    }
+/// Gives the map's record some bytes that can be looked for.
+async fn mark_map(catalog: &Catalog, mark: &str) {
+    let map = ClusterMap { cluster_id: mark.into(), ..ClusterMap::clone(&*catalog.map().await) };
+    catalog.update_map(map).await.unwrap();
+}
 
-    async fn set(&self, value: &'static str) {
-        let writes = vec![("register".into(), Some(value.into()))];
-        while self
-            .0
-            .commit(Transaction { writes: writes.clone(), ..Default::default() })
-            .await
-            .is_err()
-        {}
-    }
-
-    async fn get(&self) -> Option<Bytes> {
-        loop {
-            let query = Query { keys: vec!["register".into()], span: None };
-            if let Ok(mut answer) = self.0.read(query).await {
-                return answer.values.remove(0);
-            }
-        }
-    }
+fn has_mark(record: &[u8], mark: &str) -> bool {
+    record.windows(mark.len()).any(|bytes| bytes == mark.as_bytes())
 }
 
 /// The pause stops the old leader's clock, and the partition keeps the news from it, so it wakes
 /// sure that it leads. Only the reader's witness knows better.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_h_a_deposed_leader_that_has_not_heard_is_not_believed() {
-    let shards = Shards::start_with_relays();
-    let (writer, reader) = (Register::new(&shards, 0..3), Register::new(&shards, 0..3));
-    writer.set("old").await;
-    assert_eq!(reader.get().await.unwrap(), "old");
+    let world = World::on(Shards::start(1, 3)).await;
+    let (writer, reader) = (world.gateway(), world.shards.connect().root());
+    mark_map(&writer, "the old one").await;
+    assert!(has_mark(&read_map(&reader).await, "the old one"));
 
-    let leader = shards.leader_first(0)[0];
-    leader.signal(Signal::STOP);
-    leader.isolate();
-    writer.set("new").await;
-    leader.signal(Signal::CONT);
-    assert_eq!(reader.get().await.unwrap(), "new");
+    let leader = world.shards.leader_first(0).await[0];
+    let paused = leader.pause();
+    leader.deafen();
+    mark_map(&writer, "the new one").await;
+    drop(paused);
+    assert!(has_mark(&read_map(&reader).await, "the new one"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_h_a_process_that_knows_one_member_reads_the_latest_through_it() {
-    let shards = Shards::start(1);
-    let through = [0, 1, 2].map(|n| Register::new(&shards, n..n + 1));
-    for (writer, value) in through.iter().zip(["a", "b", "c"]) {
-        writer.set(value).await;
-        for reader in &through {
-            assert_eq!(reader.get().await.unwrap(), value);
+    let shards = Shards::start(1, 3);
+    let options = Options { timeout: TIMEOUT, ..Options::default() };
+    let through = |n| Catalog::new(Arc::new(shards.connect_to(n..n + 1)), options.clone());
+    // This map lists no member, so that nobody learns of the others from it.
+    let map = ClusterMap { shards: vec![Shard::default()], ..ClusterMap::default() };
+    through(0).create_map(map).await.unwrap();
+    let readers = [0, 1, 2].map(|n| shards.connect_to(n..n + 1).root());
+    for (n, mark) in ["the first", "the second", "the third"].into_iter().enumerate() {
+        mark_map(&through(n), mark).await;
+        for reader in &readers {
+            assert!(has_mark(&read_map(reader).await, mark));
         }
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on() {
-    let shards = Arc::new(Shards::start(2));
-    let world = World::etcd(shards.clone()).await;
-    let gateway = world.gateway_with_patience(Duration::from_secs(4));
+    let world = World::on(Shards::start(2, 3)).await;
+    let shards = &world.shards;
+    let gateway = world.gateway_with_timeout(Duration::from_secs(4));
     let names: Vec<_> = (0..16).map(|n| n.to_string()).collect();
     let put_all = || join_all(names.iter().map(|name| gateway.put(name, new_key(), "bytes")));
     assert!(put_all().await.iter().all(Result::is_ok));
 
-    let followers = shards.leader_first(1).split_off(1);
-    followers.iter().for_each(|member| member.signal(Signal::STOP));
+    let followers = shards.leader_first(1).await.split_off(1);
+    let paused = Vec::from_iter(followers.iter().map(|member| member.pause()));
     let all = List { bucket: BUCKET.name.into(), ..List::default() };
-    let gets = join_all(names.iter().map(|name| gateway.get(BUCKET, name)));
-    let (puts, gets, list) = tokio::join!(put_all(), gets, gateway.list(BUCKET.tenant, &all));
+    let gets = join_all(names.iter().map(|name| gateway.objects().get(BUCKET, name)));
+    let (puts, gets, list) =
+        tokio::join!(put_all(), gets, gateway.objects().list(BUCKET.tenant, &all));
     assert!(matches!(list, Err(Error::Unavailable(_))));
     assert!(puts.iter().any(Result::is_ok) && puts.iter().any(Result::is_err));
 
-    followers.iter().for_each(|member| member.signal(Signal::CONT));
+    drop(paused);
     let reader = world.gateway();
     for ((name, put), get) in names.iter().zip(puts).zip(gets) {
         match (put, get) {
@@ -147,26 +144,41 @@ async fn p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p4_f_a_flipped_bit_is_read_from_another_member() {
-    let world = World::shared_etcd().await;
-    let (healthy, unlucky) = (world.gateway(), world.gateway());
-    unlucky.tap.damaging.store(true, SeqCst);
-    let all = List { bucket: BUCKET.name.into(), ..List::default() };
-    for version in 1..=5 {
-        assert_eq!(unlucky.put("a", new_key(), "bytes").await.unwrap().version, version);
-        assert_eq!(unlucky.get(BUCKET, "a").await, healthy.get(BUCKET, "a").await);
-        assert_eq!(unlucky.list("farm", &all).await, healthy.list("farm", &all).await);
+/// Flips a bit in the middle of each table file under `folder`.
+fn damage_tables(folder: &Path) {
+    for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            damage_tables(&path);
+        } else if path.extension().is_some_and(|extension| extension == "sst") {
+            let bytes = std::fs::read(&path).unwrap();
+            let (file, middle) = (File::options().write(true).open(path).unwrap(), bytes.len() / 2);
+            file.write_all_at(&[bytes[middle] ^ 1], middle as u64).unwrap();
+        }
     }
 }
 
-#[tokio::test]
+/// A shard with a thousand objects, whose leader has one bad bit among them.
+async fn world_with_damage(size: usize) -> World {
+    let rows = sample_rows(1, (0..1000).map(|n| n.to_string()));
+    let mut shards = Shards::start(0, size);
+    shards.add(|store| store.load(rows.clone()).unwrap());
+    damage_tables(&shards.leader_first(0).await[0].config.data_dir);
+    World { shards }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_f_a_flipped_bit_is_read_from_another_member() {
+    let world = world_with_damage(3).await;
+    let all = List { bucket: BUCKET.name.into(), ..List::default() };
+    let page = world.gateway().objects().list(BUCKET.tenant, &all).await.unwrap();
+    assert_eq!(page.entries.len(), 1000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_f_a_flipped_bit_in_the_only_copy_is_an_error() {
-    let world = World::embedded().await;
-    world.gateway().put("a", new_key(), "bytes").await.unwrap();
-    let unlucky = world.gateway_with_patience(Duration::from_millis(200));
-    assert_eq!(unlucky.version("a").await, Some(1));
-    unlucky.tap.damaging.store(true, SeqCst);
-    let error = unlucky.get(BUCKET, "a").await.unwrap_err();
-    assert!(error.to_string().contains("damaged"), "{error}");
+    let world = world_with_damage(1).await;
+    let gateway = world.gateway_with_timeout(Duration::from_secs(3));
+    let all = List { bucket: BUCKET.name.into(), ..List::default() };
+    let result = gateway.objects().list(BUCKET.tenant, &all).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 }

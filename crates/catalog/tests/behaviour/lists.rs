@@ -9,8 +9,6 @@ use rand::prelude::*;
 
 use crate::harness::{BUCKET, Gateway, World, new_key};
 
-on_both_engines!(pages_add_up_to_what_a_sorted_set_gives, a_list_reads_little_more_than_it_returns);
-
 async fn fill(gateway: &Gateway, names: impl IntoIterator<Item = &String>) {
     let puts = names.into_iter().map(|name| gateway.put(name, new_key(), name));
     assert!(join_all(puts).await.iter().all(Result::is_ok));
@@ -21,7 +19,7 @@ async fn all_pages(gateway: &Gateway, mut request: List) -> Vec<(String, bool)> 
     request.bucket = BUCKET.name.into();
     let mut entries = Vec::new();
     loop {
-        let page = gateway.list(BUCKET.tenant, &request).await.unwrap();
+        let page = gateway.objects().list(BUCKET.tenant, &request).await.unwrap();
         assert!(
             page.entries.len() <= if request.limit == 0 { 1000 } else { request.limit as usize }
         );
@@ -36,7 +34,9 @@ async fn all_pages(gateway: &Gateway, mut request: List) -> Vec<(String, bool)> 
     }
 }
 
-async fn pages_add_up_to_what_a_sorted_set_gives(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_add_up_to_what_a_sorted_set_gives() {
+    let world = World::start().await;
     let (gateway, mut random) = (world.gateway(), StdRng::seed_from_u64(1));
     let mut word = |lengths: std::ops::Range<usize>| -> String {
         let letters = ['\0', '\u{1}', '/', 'a', 'b', '\u{10ffff}'];
@@ -66,10 +66,12 @@ async fn pages_add_up_to_what_a_sorted_set_gives(world: World) {
         );
     }
     let forged = List { bucket: BUCKET.name.into(), cursor: b"junk".into(), ..List::default() };
-    assert!(matches!(gateway.list(BUCKET.tenant, &forged).await, Err(Error::Invalid(_))));
+    assert!(matches!(gateway.objects().list(BUCKET.tenant, &forged).await, Err(Error::Invalid(_))));
 }
 
-async fn a_list_reads_little_more_than_it_returns(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_list_reads_little_more_than_it_returns() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let names: Vec<_> = (0..3000).map(|n| format!("job-{}/segment-{n:04}", n % 10)).collect();
     fill(&gateway, &names).await;

@@ -4,18 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
-use keelhaul_catalog::engine::{Query, Span, Transaction};
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
 use keelhaul_model::cluster::{ClusterMap, RangeMove};
 use keelhaul_model::object::List;
 
-use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request, rows};
+use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request, sample_rows};
 use crate::uploads::{checkpointed, resumed};
 
 /// Enough that some are on each side of every boundary here.
 const NAMES: usize = 40;
 
-fn names(prefix: &str) -> Vec<String> {
+pub(crate) fn names(prefix: &str) -> Vec<String> {
     (0..NAMES).map(|n| format!("{prefix} {n}")).collect()
 }
 
@@ -26,7 +25,7 @@ async fn edit_map(keeper: &Gateway, edit: impl FnOnce(&mut ClusterMap)) {
 }
 
 /// Begins to move the range that holds `stripe`, from there on, to the other of the two shards.
-async fn begin(keeper: &Gateway, stripe: u8) {
+pub(crate) async fn begin(keeper: &Gateway, stripe: u8) {
     let begin = |map: &mut ClusterMap| {
         let start = vec![stripe];
         let source = map.ranges.iter().rfind(|range| range.start <= start).cloned();
@@ -37,29 +36,24 @@ async fn begin(keeper: &Gateway, stripe: u8) {
 }
 
 async fn advance_to(keeper: &Gateway, step: Step) {
-    while keeper.advance_move().await.unwrap().expect("a move") != step {}
+    while keeper.moves().advance().await.unwrap().expect("a move") != step {}
 }
 
-async fn finish(keeper: &Gateway) {
-    while keeper.advance_move().await.unwrap().is_some() {}
+pub(crate) async fn finish(keeper: &Gateway) {
+    while keeper.moves().advance().await.unwrap().is_some() {}
 }
 
 /// How many records of this space the two shards hold, whether they own them or not.
 async fn stored(world: &World, space: u8) -> [usize; 2] {
-    let (cluster, mut counts) = (world.cluster(Default::default()), [0; 2]);
-    for (shard, count) in world.map().shards.iter().zip(&mut counts) {
-        let span = Span { start: vec![space].into(), end: vec![space + 1].into(), limit: 1 << 20 };
-        *count = rows(&*cluster.shard(shard), span).await.len();
-    }
-    counts
+    [world.rows(0, space..space + 1).await.len(), world.rows(1, space..space + 1).await.len()]
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_all_that_a_name_has_moves_with_it_and_a_stale_map_costs_a_retry() {
-    let world = World::shared_etcd().await;
+    let world = World::start().await;
     let (writer, reader, keeper) = (world.gateway(), world.gateway(), world.gateway());
     let gone = BucketName { name: "gone", ..BUCKET };
-    keeper.create_bucket(gone, new_key()).await.unwrap();
+    keeper.buckets().create(gone, new_key()).await.unwrap();
     let mut before = Vec::new();
     for name in names("purged") {
         let old_key = new_key();
@@ -75,11 +69,11 @@ async fn p3_e_all_that_a_name_has_moves_with_it_and_a_stale_map_costs_a_retry() 
         assert_eq!(reader.version(&name).await, Some(first.version + 1));
         let saved = checkpointed(&writer, &name, key("long")).await;
         let fenced = writer.upload(&name, key("fenced"), "collected").await;
-        keeper.fence(&fenced.write.owner(), &[fenced.id]).await.unwrap();
+        keeper.collector().fence(&fenced.write.owner(), &[fenced.id]).await.unwrap();
         let late = writer.start(WriteRequest { bucket: gone, ..request(&name, new_key()) }).await;
         attempts.push((name, first, saved, fenced, late));
     }
-    keeper.delete_bucket(gone, new_key()).await.unwrap();
+    keeper.buckets().delete(gone, new_key()).await.unwrap();
     let objects = stored(&world, b'o').await;
 
     // The source keeps its stale copy for now.
@@ -87,7 +81,10 @@ async fn p3_e_all_that_a_name_has_moves_with_it_and_a_stale_map_costs_a_retry() 
     advance_to(&keeper, Step::Published).await;
     for (name, first, saved, fenced, late) in attempts {
         assert_eq!(writer.put(&name, key("first"), "first").await, Ok(first));
-        assert_eq!(keeper.get_version(BUCKET, &name, first.version).await.unwrap().info.size, 5);
+        assert_eq!(
+            keeper.objects().get_version(BUCKET, &name, first.version).await.unwrap().info.size,
+            5
+        );
         assert_eq!(fenced.finish().await, Err(Error::Superseded));
         assert_eq!(late.with("late").finish().await, Err(Error::BucketNotFound));
         let retry = resumed(&keeper, &name, key("long")).await;
@@ -111,7 +108,7 @@ async fn p3_e_all_that_a_name_has_moves_with_it_and_a_stale_map_costs_a_retry() 
 /// mover takes the range away and brings it back. The first wakes both during and after that.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_a_mover_may_sleep_before_any_commit_and_wake_at_any_time() {
-    let world = World::shared_etcd().await;
+    let world = World::start().await;
     let (writer, keeper, names) = (world.gateway(), world.gateway(), names("name"));
     let mut version = 0;
     let mut overwrite = async || {
@@ -120,19 +117,19 @@ async fn p3_e_a_mover_may_sleep_before_any_commit_and_wake_at_any_time() {
         assert_eq!(join_all(names.iter().map(put)).await, [version; NAMES]);
     };
     overwrite().await;
-    // Mark, copy, two for the log, freeze, release, activate, publish, sweep, finish.
-    for (commits, wake_early) in (0..10).flat_map(|commits| [(commits, true), (commits, false)]) {
+    // Mark, copy, log, freeze, release, activate, publish, sweep, finish.
+    for (commits, wake_early) in (0..9).flat_map(|commits| [(commits, true), (commits, false)]) {
         begin(&keeper, 8).await;
         let sleeper = world.gateway();
         let mut pause = sleeper.tap.pause_after(commits);
         let (marked, has_marked) = tokio::sync::oneshot::channel();
         let (written, has_written) = tokio::sync::oneshot::channel::<()>();
         let slow = tokio::spawn(async move {
-            sleeper.advance_move().await.unwrap();
+            sleeper.moves().advance().await.unwrap();
             let _ = (marked.send(()), has_written.await);
             // It stops with its own move, or it would help with the next.
             while !matches!(
-                sleeper.advance_move().await.unwrap(),
+                sleeper.moves().advance().await.unwrap(),
                 None | Some(Step::Finished | Step::Overtaken)
             ) {}
         });
@@ -145,7 +142,7 @@ async fn p3_e_a_mover_may_sleep_before_any_commit_and_wake_at_any_time() {
 
         // Writers lift its freeze, or finish its hand-over.
         overwrite().await;
-        if wake_early && commits < 6 {
+        if wake_early && commits < 5 {
             advance_to(&keeper, Step::Frozen).await;
         }
         if !wake_early {
@@ -164,7 +161,7 @@ async fn p3_e_a_mover_may_sleep_before_any_commit_and_wake_at_any_time() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_rival_movers_under_load_lose_no_write_and_bring_back_no_deleted_object() {
-    let world = World::shared_etcd().await;
+    let world = World::start().await;
     let (keeper, rival, lister) = (world.gateway(), world.gateway(), world.gateway());
     let still: Vec<_> = (0..1500).map(|n| format!("still {n:04}")).collect();
     join_all(still.iter().map(async |name| keeper.put(name, new_key(), "x").await.unwrap())).await;
@@ -193,7 +190,7 @@ async fn p3_e_rival_movers_under_load_lose_no_write_and_bring_back_no_deleted_ob
         let request =
             List { bucket: BUCKET.name.into(), prefix: "still".into(), ..List::default() };
         let (.., page) =
-            tokio::join!(finish(&keeper), finish(&rival), lister.list("farm", &request));
+            tokio::join!(finish(&keeper), finish(&rival), lister.objects().list("farm", &request));
         assert!(page.unwrap().entries.iter().map(|entry| &entry.name).eq(&still[..1000]));
     }
     stop.store(true, Relaxed);
@@ -204,57 +201,47 @@ async fn p3_e_rival_movers_under_load_lose_no_write_and_bring_back_no_deleted_ob
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_shard_that_leaves_gives_up_its_ranges_and_an_empty_one_gets_half_of_one() {
     // With a single stripe, the split has to be found among the names.
-    let world = World::shared_etcd().await.emptied();
+    let world = World::empty();
     let keeper = world.gateway();
     let mut map = ClusterMap { stripes: 1, ..world.map() };
     let second = map.shards.pop().unwrap();
     keeper.create_map(map).await.unwrap();
-    keeper.create_bucket(BUCKET, new_key()).await.unwrap();
+    keeper.buckets().create(BUCKET, new_key()).await.unwrap();
     edit_map(&keeper, |map| map.shards.push(second)).await;
-    assert_eq!(keeper.plan_move().await, Ok(false));
+    assert_eq!(keeper.moves().plan().await, Ok(false));
     for name in names("name") {
         keeper.put(&name, new_key(), "bytes").await.unwrap();
     }
 
     for (leaving, expected) in [(false, [NAMES / 2; 2]), (true, [NAMES, 0])] {
         edit_map(&keeper, |map| map.shards[1].leaving = leaving).await;
-        assert_eq!(keeper.plan_move().await, Ok(true));
+        assert_eq!(keeper.moves().plan().await, Ok(true));
         finish(&keeper).await;
-        assert_eq!(keeper.plan_move().await, Ok(false));
+        assert_eq!(keeper.moves().plan().await, Ok(false));
         assert_eq!(stored(&world, b'o').await, expected);
     }
 }
 
 /// A world whose second shard has just been added, and is about to get half of the keys.
 async fn growing(world: World) -> (World, Gateway) {
-    let world = world.emptied();
     let (keeper, mut map) = (world.gateway(), world.map());
     let second = map.shards.split_off(1).remove(0);
     keeper.create_map(map).await.unwrap();
-    keeper.create_bucket(BUCKET, new_key()).await.unwrap();
+    keeper.buckets().create(BUCKET, new_key()).await.unwrap();
     edit_map(&keeper, |map| map.shards.push(second)).await;
-    assert_eq!(keeper.plan_move().await, Ok(true));
+    assert_eq!(keeper.moves().plan().await, Ok(true));
     (world, keeper)
-}
-
-async fn wipe_second_shard(world: &World) {
-    let shard = world.cluster(Default::default()).shard(&world.map().shards[1]);
-    let span = Some(Span { start: vec![0].into(), end: vec![u8::MAX].into(), limit: 1 << 20 });
-    let rows = shard.read(Query { keys: Vec::new(), span }).await.unwrap().rows;
-    let writes = rows.into_iter().map(|(key, _)| (key, None)).collect();
-    assert!(shard.commit(Transaction { writes, ..Transaction::default() }).await.unwrap());
 }
 
 /// A mover is paused before each of its commits in turn. Its move is called off, names are deleted,
 /// and the mover wakes in the middle of a second move of the same range to the same shard.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_a_move_that_is_called_off_leaves_nothing_for_a_later_one_to_trip_over() {
-    let (mut world, names) = (World::shared_etcd().await, names("name"));
+    let names = names("name");
     let (deleted, kept) = names.split_at(NAMES / 2);
-    // Mark, copy, two for the log, freeze, release.
-    for commits in 0..6 {
-        let keeper;
-        (world, keeper) = growing(world).await;
+    // Mark, copy, log, freeze, release.
+    for commits in 0..5 {
+        let (world, keeper) = growing(World::empty()).await;
         let write = async |names: &[String]| {
             let put = async |name: &String| keeper.put(name, new_key(), "x").await.unwrap().version;
             join_all(names.iter().map(put)).await
@@ -263,19 +250,19 @@ async fn p3_e_a_move_that_is_called_off_leaves_nothing_for_a_later_one_to_trip_o
         let (sleeper, is_late) = (world.gateway(), AtomicBool::new(false));
         let mut pause = sleeper.tap.pause_after(commits);
         let sleep = async {
-            sleeper.advance_move().await.unwrap();
+            sleeper.moves().advance().await.unwrap();
             if commits > 0 {
                 write(&names).await;
             }
             while !is_late.load(Relaxed) {
-                sleeper.advance_move().await.unwrap();
+                sleeper.moves().advance().await.unwrap();
             }
         };
         let call_off = async {
             pause.reached().await;
             write(&names).await;
             edit_map(&keeper, |map| map.shards[1].leaving = true).await;
-            assert_eq!(keeper.advance_move().await, Ok(Some(Step::CalledOff)));
+            assert_eq!(keeper.moves().advance().await, Ok(Some(Step::CalledOff)));
             // It is too late to think better of it.
             edit_map(&keeper, |map| map.shards[1].leaving = false).await;
             finish(&keeper).await;
@@ -285,14 +272,14 @@ async fn p3_e_a_move_that_is_called_off_leaves_nothing_for_a_later_one_to_trip_o
             assert_eq!(keeper.map().await.ranges.len(), 1);
             assert_eq!(stored(&world, b'+').await, [0, 0]);
 
-            assert_eq!(keeper.plan_move().await, Ok(true));
+            assert_eq!(keeper.moves().plan().await, Ok(true));
             advance_to(&keeper, Step::Marked).await;
             if commits > 1 {
-                assert!(matches!(keeper.advance_move().await, Err(Error::Invalid(_))));
-                wipe_second_shard(&world).await;
+                assert!(matches!(keeper.moves().advance().await, Err(Error::Invalid(_))));
+                world.shards.wipe(1);
             }
-            advance_to(&keeper, if commits == 5 { Step::Frozen } else { Step::Copied }).await;
-            let versions = if commits == 5 { None } else { Some(write(kept).await) };
+            advance_to(&keeper, if commits == 4 { Step::Frozen } else { Step::Copied }).await;
+            let versions = if commits == 4 { None } else { Some(write(kept).await) };
             is_late.store(true, Relaxed);
             pause.wake();
             versions
@@ -310,7 +297,7 @@ async fn p3_e_a_move_that_is_called_off_leaves_nothing_for_a_later_one_to_trip_o
 /// The mover's own destination still takes its pages, so only the source can tell it to stop.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_another_shard() {
-    let (world, keeper) = growing(World::etcd(Arc::new(Shards::start(3))).await).await;
+    let (world, keeper) = growing(World { shards: Shards::start(3, 1) }).await;
     let names = names("name");
     let put = async |name: &String| keeper.put(name, new_key(), "x").await.unwrap().version;
     advance_to(&keeper, Step::Copied).await;
@@ -321,19 +308,19 @@ async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_ano
     assert!(stored(&world, b'+').await[0] > NAMES);
 
     let sleeper = world.gateway();
-    let mut pause = sleeper.tap.pause_after(1);
+    let mut pause = sleeper.tap.pause_after(0);
     let move_elsewhere = async {
         pause.reached().await;
         edit_map(&keeper, |map| map.shards[1].leaving = true).await;
         finish(&keeper).await;
         edit_map(&keeper, |map| map.shards.push(world.map().shards.remove(2))).await;
-        assert_eq!(keeper.plan_move().await, Ok(true));
+        assert_eq!(keeper.moves().plan().await, Ok(true));
         advance_to(&keeper, Step::Copied).await;
         let versions = join_all(names.iter().map(put)).await;
         pause.wake();
         versions
     };
-    let (step, versions) = tokio::join!(sleeper.advance_move(), move_elsewhere);
+    let (step, versions) = tokio::join!(sleeper.moves().advance(), move_elsewhere);
     assert_eq!(step, Ok(Some(Step::Overtaken)));
 
     finish(&keeper).await;
@@ -344,17 +331,49 @@ async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_ano
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_move_goes_on_once_its_source_has_given_the_range_up() {
-    let (_world, keeper) = growing(World::shared_etcd().await).await;
+    let (_world, keeper) = growing(World::empty()).await;
     advance_to(&keeper, Step::Released).await;
     edit_map(&keeper, |map| map.shards[1].leaving = true).await;
-    assert_eq!(keeper.advance_move().await, Ok(Some(Step::Activated)));
+    assert_eq!(keeper.moves().advance().await, Ok(Some(Step::Activated)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_moves_between_two_names_for_one_database() {
-    let world = World::embedded().await;
-    let keeper = world.gateway();
+    let world = World::empty();
+    let (keeper, mut map) = (world.gateway(), world.map());
+    map.shards[1].endpoints = map.shards[0].endpoints.clone();
+    keeper.create_map(map).await.unwrap();
     begin(&keeper, 4).await;
-    assert_eq!(keeper.advance_move().await, Ok(Some(Step::Marked)));
-    assert!(matches!(keeper.advance_move().await, Err(Error::Invalid(_))));
+    assert_eq!(keeper.moves().advance().await, Ok(Some(Step::Marked)));
+    assert!(matches!(keeper.moves().advance().await, Err(Error::Invalid(_))));
+}
+
+/// Its records fill several files, and the changes that are made meanwhile several pages of log.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_a_large_range_is_copied_in_files_and_split_near_its_middle() {
+    const COUNT: usize = 200_000;
+    // One job has most of the names, so the middle is not where the names first differ.
+    let name = |n: usize| format!("job-{}/segment-{n:06}", (n % 20).min(4));
+    let mut shards = Shards::start(0, 1);
+    shards.add(|store| store.load(sample_rows(1, (0..COUNT).map(name))).unwrap());
+    shards.add(|_| {});
+    let world = World { shards };
+    let (keeper, writer) = (world.gateway(), world.gateway());
+    edit_map(&keeper, |map| map.shards = world.map().shards).await;
+    assert_eq!(keeper.moves().plan().await, Ok(true));
+    assert!(keeper.tap.counts().rows < COUNT / 4);
+
+    advance_to(&keeper, Step::Copied).await;
+    let changed = Vec::from_iter((0..COUNT).step_by(23).map(name));
+    for batch in changed.chunks(500) {
+        join_all(batch.iter().map(async |it| writer.put(it, new_key(), "x").await.unwrap())).await;
+    }
+    assert_eq!(keeper.moves().advance().await, Ok(Some(Step::Copied)));
+    finish(&keeper).await;
+    let [kept, moved] = stored(&world, b'o').await;
+    assert!(kept + moved == COUNT && kept.abs_diff(moved) < COUNT / 5, "{kept} and {moved}");
+    for batch in changed.chunks(500) {
+        let versions = join_all(batch.iter().map(|name| writer.version(name))).await;
+        assert!(versions.iter().all(|version| *version == Some(2)));
+    }
 }

@@ -1,5 +1,7 @@
 //! Multipart uploads against replaced parts, paused gateways and the collector.
 
+use std::time::{Duration, Instant};
+
 use futures::future::join_all;
 use keelhaul_catalog::{Cursor, Error, MultipartName, Standing, WriteKey};
 use keelhaul_model::PartSet;
@@ -7,21 +9,8 @@ use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{CreateMultipart, ListMultiparts, PartId, Written};
 
-use crate::collection::tick_once;
+use crate::collection::A_WHILE;
 use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
-
-on_both_engines!(
-    p2_d_a_completion_never_names_a_part_that_was_replaced,
-    p1_d_nothing_commits_into_an_upload_that_has_expired,
-    p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference,
-    p3_a_a_late_copy_of_a_part_does_not_replace_its_successor,
-    p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out,
-    p2_f_an_upload_ages_from_its_last_part,
-    p3_c_one_key_begins_one_upload,
-    p2_an_upload_ends_with_its_bucket,
-    p2_f_the_notes_of_many_replaced_parts_share_one_reading_of_the_parts,
-    uploads_are_listed_in_order_over_several_pages,
-);
 
 type Id = [u8; 16];
 
@@ -33,7 +22,7 @@ pub(crate) async fn try_create(
 ) -> Result<Option<Id>, Error> {
     let (bucket, fresh) = (BUCKET.name.into(), request(name, key).upload);
     let create = CreateMultipart { bucket, name: name.into(), for_put, ..Default::default() };
-    gateway.create_multipart(BUCKET.tenant, &create, key, fresh).await
+    gateway.multiparts().create(BUCKET.tenant, &create, key, fresh).await
 }
 
 pub(crate) async fn create_as(
@@ -54,9 +43,15 @@ pub(crate) fn named(id: &Id) -> MultipartName<'_> {
 }
 
 /// A part whose chunks are written, and that has only to commit.
-async fn part(gateway: &Gateway, id: &Id, number: u32, key: WriteKey, bytes: &str) -> Upload {
+pub(crate) async fn part(
+    gateway: &Gateway,
+    id: &Id,
+    number: u32,
+    key: WriteKey,
+    bytes: &str,
+) -> Upload {
     let (request, part) = (request("a", key), PartId { multipart: id.into(), number });
-    let write = gateway.begin_part(request, &part).await.unwrap();
+    let write = gateway.multiparts().begin_part(request, &part).await.unwrap();
     let (sum, layout) = Default::default();
     Upload { write, id: request.upload, sum, layout }.with(bytes)
 }
@@ -77,9 +72,9 @@ async fn completion(
     id: &Id,
     numbers: &[u32],
 ) -> impl Future<Output = Result<Written, Error>> + use<> {
-    let write = gateway.begin(request("a", new_key())).await.unwrap();
+    let write = gateway.objects().begin(request("a", new_key())).await.unwrap();
     let used: PartSet = numbers.iter().copied().collect();
-    let mut assembly = gateway.assemble(named(id)).await.unwrap();
+    let mut assembly = gateway.multiparts().assemble(named(id)).await.unwrap();
     let (mut sum, mut layout) = (BodySum::default(), Layout::default());
     for part in assembly.next().await.unwrap() {
         if used.contains(part.info.number) {
@@ -93,14 +88,16 @@ async fn completion(
 async fn standings(keeper: &Gateway) -> Vec<Standing> {
     let (mut all, mut next) = (Vec::new(), Some(Cursor::default()));
     while let Some(cursor) = next {
-        let page = keeper.multiparts(&cursor).await.unwrap();
+        let page = keeper.scanner().multiparts(&cursor).await.unwrap();
         all.extend(page.items);
         next = page.next;
     }
     all
 }
 
-async fn p2_d_a_completion_never_names_a_part_that_was_replaced(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_d_a_completion_never_names_a_part_that_was_replaced() {
+    let world = World::start().await;
     let (gateway, other) = (world.gateway(), world.gateway());
     let id = create(&gateway).await;
     let old = put_part(&gateway, &id, 1, "old").await;
@@ -115,53 +112,63 @@ async fn p2_d_a_completion_never_names_a_part_that_was_replaced(world: World) {
     put_part(&other, &id, 2, "more").await;
     assert_eq!(paused.await.unwrap().version, 1);
     assert_eq!(rival.await, Err(Error::UploadNotFound));
-    assert_eq!(other.get(BUCKET, "a").await.unwrap().unwrap().layout, new);
+    assert_eq!(other.objects().get(BUCKET, "a").await.unwrap().unwrap().layout, new);
 }
 
-async fn p1_d_nothing_commits_into_an_upload_that_has_expired(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_d_nothing_commits_into_an_upload_that_has_expired() {
+    let world = World::start().await;
     let (gateway, keeper) = (world.gateway(), world.gateway());
     let id = create(&gateway).await;
+    let outdated = standings(&keeper).await.remove(0);
+    world.pass(Duration::ZERO).await;
     let saved = put_part(&gateway, &id, 1, "saved").await;
     let late_part = part(&gateway, &id, 2, new_key(), "late").await;
     let late_completion = completion(&gateway, &id, &[1]).await;
 
     let seen = standings(&keeper).await.remove(0);
-    let outdated = Standing { active_ms: seen.active_ms - 1, ..seen.clone() };
-    assert_eq!(keeper.clear_multipart(&outdated).await, Ok(false));
-    assert_eq!(keeper.clear_multipart(&seen).await, Ok(true));
+    assert_eq!(keeper.collector().clear_multipart(&outdated).await, Ok(false));
+    assert_eq!(keeper.collector().clear_multipart(&seen).await, Ok(true));
 
     assert_eq!(late_part.write.checkpoint(late_part.progress()).await, Err(Error::UploadNotFound));
     assert_eq!(late_part.finish().await, Err(Error::UploadNotFound));
     assert_eq!(late_completion.await, Err(Error::UploadNotFound));
     assert_eq!(keeper.version("a").await, None);
     assert_eq!(keeper.notes().await[0].layout, saved);
-    assert_eq!(keeper.references(&seen.owner, &[writer_of(&saved)]).await, Ok(vec![]));
+    assert_eq!(keeper.collector().references(&seen.owner, &[writer_of(&saved)]).await, Ok(vec![]));
 }
 
-async fn p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_d_a_fenced_part_cannot_commit_and_a_saved_one_is_a_reference() {
+    let world = World::start().await;
     let (gateway, keeper) = (world.gateway(), world.gateway());
     let id = create(&gateway).await;
     let (saved, slow) =
         (part(&gateway, &id, 1, key("1"), "a").await, part(&gateway, &id, 2, key("2"), "b").await);
     saved.clone().finish().await.unwrap();
-    let references = keeper.fence(&saved.write.owner(), &[saved.id, slow.id]).await.unwrap();
+    let references =
+        keeper.collector().fence(&saved.write.owner(), &[saved.id, slow.id]).await.unwrap();
     assert_eq!(references, [saved.layout]);
     assert_eq!(slow.finish().await, Err(Error::Superseded));
     assert_eq!(completion(&gateway, &id, &[1]).await.await.unwrap().size, 1);
 }
 
-async fn p3_a_a_late_copy_of_a_part_does_not_replace_its_successor(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_a_a_late_copy_of_a_part_does_not_replace_its_successor() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let id = create(&gateway).await;
     let first = part(&gateway, &id, 1, key("k"), "A").await.finish().await;
     put_part(&gateway, &id, 1, "BB").await;
     assert_eq!(part(&gateway, &id, 1, key("k"), "A").await.finish().await, first);
     assert_eq!(part(&gateway, &id, 2, key("k"), "A").await.finish().await, Err(Error::KeyReused));
-    let parts = gateway.list_parts(named(&id), 0, 10).await.unwrap().parts;
+    let parts = gateway.multiparts().list_parts(named(&id), 0, 10).await.unwrap().parts;
     assert_eq!(parts.iter().map(|part| (part.number, part.size)).collect::<Vec<_>>(), [(1, 2)]);
 }
 
-async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let id = create(&gateway).await;
     put_part(&gateway, &id, 1, "in").await;
@@ -171,28 +178,33 @@ async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out(world: 
     completion(&gateway, &id, &[1, 10_000]).await.await.unwrap();
 
     let ended = standings(&gateway).await.remove(0);
-    assert!(ended.has_ended && gateway.clear_multipart(&ended).await.unwrap());
+    assert!(ended.has_ended && gateway.collector().clear_multipart(&ended).await.unwrap());
     let notes = gateway.notes().await;
     assert_eq!(notes.into_iter().map(|note| note.layout).collect::<Vec<_>>(), [left_out]);
-    assert_eq!(gateway.references(&ended.owner, &[writer]).await.unwrap().len(), 1);
+    assert_eq!(gateway.collector().references(&ended.owner, &[writer]).await.unwrap().len(), 1);
     assert!(standings(&gateway).await.is_empty());
 }
 
-async fn p2_f_an_upload_ages_from_its_last_part(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_f_an_upload_ages_from_its_last_part() {
+    let world = World::start().await;
     let gateway = world.gateway();
-    let ages = async || Vec::from_iter(standings(&gateway).await.iter().map(|it| it.ticks));
+    let ages = async || Vec::from_iter(standings(&gateway).await.iter().map(|it| it.age));
     let older = create(&gateway).await;
-    tick_once(&gateway).await;
-    // Renewals are a second apart.
-    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    world.pass(A_WHILE).await;
     create(&gateway).await;
-    tick_once(&gateway).await;
-    assert_eq!(ages().await, [2, 1]);
+    world.pass(A_WHILE).await;
+    let before = ages().await;
+    assert!(before[1] >= A_WHILE && before[0] >= before[1] + A_WHILE, "{before:?}");
+    let since = Instant::now();
     put_part(&gateway, &older, 1, "alive").await;
-    assert_eq!(ages().await, [0, 1]);
+    let after = ages().await;
+    assert!(after[0] <= since.elapsed() && after[1] >= before[1], "{after:?}");
 }
 
-async fn p3_c_one_key_begins_one_upload(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_c_one_key_begins_one_upload() {
+    let world = World::start().await;
     let (gateway, other) = (world.gateway(), world.gateway());
     for for_put in [false, true] {
         let begin = |on| create_as(on, "a", key("k"), for_put);
@@ -200,9 +212,9 @@ async fn p3_c_one_key_begins_one_upload(world: World) {
         assert_eq!(first, second);
         let id = first.unwrap();
         for _ in 0..2 {
-            assert_eq!(gateway.abort_multipart(named(&id), key("abort")).await, Ok(()));
+            assert_eq!(gateway.multiparts().abort(named(&id), key("abort")).await, Ok(()));
         }
-        let again = gateway.abort_multipart(named(&id), new_key()).await;
+        let again = gateway.multiparts().abort(named(&id), new_key()).await;
         assert_eq!(again, Err(Error::UploadNotFound));
         assert_eq!(begin(&other).await == first, !for_put);
     }
@@ -210,7 +222,9 @@ async fn p3_c_one_key_begins_one_upload(world: World) {
     assert_eq!(create_as(&other, "a", key("k"), true).await, None);
 }
 
-async fn uploads_are_listed_in_order_over_several_pages(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uploads_are_listed_in_order_over_several_pages() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let mut expected = Vec::new();
     for n in 0..60 {
@@ -221,13 +235,13 @@ async fn uploads_are_listed_in_order_over_several_pages(world: World) {
     create_as(&gateway, "out", new_key(), false).await;
     let (name, id) = expected.pop().unwrap();
     let aborted = MultipartName { bucket: BUCKET, name: &name, id: &id };
-    gateway.abort_multipart(aborted, new_key()).await.unwrap();
+    gateway.multiparts().abort(aborted, new_key()).await.unwrap();
     expected.sort();
 
     let (bucket, prefix) = (BUCKET.name.into(), "in/".into());
     let (mut list, mut found) = (ListMultiparts { bucket, prefix, ..Default::default() }, vec![]);
     loop {
-        let page = gateway.list_multiparts(BUCKET.tenant, &list).await.unwrap();
+        let page = gateway.multiparts().list(BUCKET.tenant, &list).await.unwrap();
         found.extend(page.uploads.into_iter().map(|upload| (upload.name, upload.id)));
         let Some(next) = page.next else { break };
         (list.after_name, list.after_id) = (next.name, next.id);
@@ -235,12 +249,14 @@ async fn uploads_are_listed_in_order_over_several_pages(world: World) {
     assert_eq!(found, expected);
 }
 
-async fn p2_an_upload_ends_with_its_bucket(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_an_upload_ends_with_its_bucket() {
+    let world = World::start().await;
     // `gateway` does nothing while the bucket is away, so it has no reason to read it again.
     let (gateway, admin) = (world.gateway(), world.gateway());
     let list = ListMultiparts { bucket: BUCKET.name.into(), ..Default::default() };
     let listed = async || {
-        let page = gateway.list_multiparts(BUCKET.tenant, &list).await.unwrap();
+        let page = gateway.multiparts().list(BUCKET.tenant, &list).await.unwrap();
         Vec::from_iter(page.uploads.into_iter().map(|upload| upload.id))
     };
     let mut id = create(&gateway).await;
@@ -248,19 +264,22 @@ async fn p2_an_upload_ends_with_its_bucket(world: World) {
         put_part(&gateway, &id, 1, "of the old bucket").await;
         let late_part = part(&gateway, &id, 2, new_key(), "late").await;
         let late_completion = completion(&gateway, &id, &[1]).await;
-        admin.delete_bucket(BUCKET, new_key()).await.unwrap();
-        admin.create_bucket(BUCKET, new_key()).await.unwrap();
+        admin.buckets().delete(BUCKET, new_key()).await.unwrap();
+        admin.buckets().create(BUCKET, new_key()).await.unwrap();
 
         assert_eq!(late_completion.await, Err(Error::UploadNotFound));
         assert_eq!(late_part.finish().await, Err(Error::UploadNotFound));
-        assert_eq!(gateway.list_parts(named(&id), 0, 10).await, Err(Error::UploadNotFound));
+        assert_eq!(
+            gateway.multiparts().list_parts(named(&id), 0, 10).await,
+            Err(Error::UploadNotFound)
+        );
         id = create(&gateway).await;
         assert_eq!(listed().await, [id]);
     }
 
     // A delete that closes the bucket, and then finds an object in it, ends no upload.
-    let mut pause = admin.tap.pause_after(0);
-    let delete = tokio::spawn(async move { admin.delete_bucket(BUCKET, new_key()).await });
+    let mut pause = admin.tap.pause_after(1);
+    let delete = tokio::spawn(async move { admin.buckets().delete(BUCKET, new_key()).await });
     pause.reached().await;
     gateway.put("b", new_key(), "bytes").await.unwrap();
     pause.wake();
@@ -270,7 +289,9 @@ async fn p2_an_upload_ends_with_its_bucket(world: World) {
     assert_eq!(completion(&gateway, &id, &[1]).await.await.unwrap().size, 3);
 }
 
-async fn p2_f_the_notes_of_many_replaced_parts_share_one_reading_of_the_parts(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_f_the_notes_of_many_replaced_parts_share_one_reading_of_the_parts() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let id = create(&gateway).await;
     let send_all = || join_all((1..=300).map(|number| put_part(&gateway, &id, number, "part")));
@@ -278,8 +299,8 @@ async fn p2_f_the_notes_of_many_replaced_parts_share_one_reading_of_the_parts(wo
     let uploads = Vec::from_iter(replaced.iter().chain(&current[..1]).map(writer_of));
     let notes = gateway.notes().await;
     gateway.tap.counts();
-    assert_eq!(gateway.collect(&notes, &uploads).await.unwrap(), current[..1]);
+    assert_eq!(gateway.collector().collect(&notes, &uploads).await.unwrap(), current[..1]);
     let counts = gateway.tap.counts();
-    assert_eq!((counts.rows, counts.writes), (300, 301 + 300));
+    assert_eq!((counts.rows, counts.commits), (300, 3));
     assert!(gateway.notes().await.is_empty());
 }

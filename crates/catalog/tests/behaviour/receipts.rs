@@ -1,34 +1,17 @@
 //! Versions, conditions and replays.
 
+use std::time::Duration;
+
 use futures::future::join_all;
-use keelhaul_catalog::engine::Span;
-use keelhaul_catalog::{Body, Cutoffs, Error, Purged, Refusal, Source, WriteKey, WriteRequest};
+use keelhaul_catalog::{Body, Error, Purged, Refusal, Retention, Source, WriteKey, WriteRequest};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{IdempotencyKey, Metadata};
 
-use crate::harness::{BUCKET, Counts, World, key, new_key, now_ms, request, rows};
+use crate::harness::{BUCKET, Counts, Gateway, World, key, new_key, now_ms, request};
 
-on_both_engines!(
-    an_object_reads_back_as_it_was_committed,
-    a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read,
-    a_small_objects_record_is_small,
-    overwrites_learn_to_read_ahead,
-    overwrites_that_overlap_in_one_process_lose_no_commit,
-    conditions_decide_at_the_commit,
-    a_hot_name_gets_every_version_once,
-    a_refused_copy_stays_refused,
-    p2_e_a_paused_gateway_cannot_commit_what_was_reported_failed,
-    p3_a_a_replayed_put_leaves_the_newer_object,
-    p3_b_replays_around_a_delete_change_nothing,
-    p3_c_racing_attempts_report_one_result,
-    p3_e_a_commit_whose_answer_is_lost_is_found_by_its_receipt,
-    p3_f_a_key_vouches_only_for_its_own_request,
-    p3_g_an_expired_key_is_refused_not_applied_again,
-    p4_c_versions_never_repeat_even_for_a_paused_gateway,
-    p4_d_a_replaced_version_is_readable_until_collected,
-);
-
-async fn an_object_reads_back_as_it_was_committed(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_object_reads_back_as_it_was_committed() {
+    let world = World::start().await;
     let (a, b) = (world.gateway(), world.gateway());
     let name = "\0odd\u{1}/名前";
     let attributes = [("codec".into(), "av1".into())].into();
@@ -46,72 +29,85 @@ async fn an_object_reads_back_as_it_was_committed(world: World) {
     assert_eq!(b.version(name).await, None);
 
     let written = upload.write.commit(body).await.unwrap();
-    let object = b.get(BUCKET, name).await.unwrap().unwrap();
+    let object = b.objects().get(BUCKET, name).await.unwrap().unwrap();
     assert_eq!((written.size, written.checksum), (9, upload.sum.checksum));
     assert_eq!((object.info.version, object.info.metadata), (written.version, metadata));
     assert_eq!(object.layout, upload.layout);
 }
 
-async fn a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let names: Vec<_> = (0..20).map(|n| n.to_string()).collect();
     join_all(names.iter().map(|name| gateway.version(name))).await;
+    let keys = async || world.rows(0, 0..0x80).await.len() + world.rows(1, 0..0x80).await.len();
     gateway.tap.counts();
     for name in &names {
-        let upload = gateway.upload(name, new_key(), "bytes").await;
-        upload.write.prepare().await;
-        upload.finish().await.unwrap();
-        assert_eq!(gateway.tap.counts(), Counts { commits: 1, writes: 1, ..Counts::default() });
+        let before = keys().await;
+        gateway.put(name, new_key(), "bytes").await.unwrap();
+        assert_eq!(gateway.tap.counts(), Counts { commits: 1, ..Counts::default() });
+        assert_eq!(keys().await, before + 1);
         assert_eq!(gateway.version(name).await, Some(1));
         assert_eq!(gateway.tap.counts(), Counts { reads: 1, ..Counts::default() });
     }
 }
 
-async fn a_small_objects_record_is_small(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_small_objects_record_is_small() {
+    let world = World::start().await;
     let name = "jobs/000123/1080p/segment-00000001.ts";
     world.gateway().put(name, new_key(), &"x".repeat(4096)).await.unwrap();
-    let (cluster, mut sizes) = (world.cluster(Default::default()), Vec::new());
-    for engine in [cluster.root(), cluster.shard(&world.map().shards[1])] {
-        let span = Span { start: "o".into(), end: "p".into(), limit: 1 };
-        let rows = rows(&*engine, span).await;
+    let mut sizes = Vec::new();
+    for shard in 0..2 {
+        let rows = world.rows(shard, b'o'..b'p').await;
         sizes.extend(rows.iter().map(|(key, value)| (key.len() - name.len(), value.len())));
     }
     assert!(sizes[0].0 + sizes[0].1 <= 120, "{sizes:?}");
 }
 
-async fn overwrites_learn_to_read_ahead(world: World) {
-    let gateway = world.gateway();
-    for _ in 0..3 {
-        gateway.put("playlist", new_key(), "old").await.unwrap();
-    }
-    let upload = gateway.upload("playlist", new_key(), "new").await;
-    upload.write.prepare().await;
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_overwrite_a_failed_condition_and_a_delete_are_each_one_commit_and_no_read() {
+    let world = World::start().await;
+    let (gateway, other) = (world.gateway(), world.gateway());
+    gateway.put("playlist", new_key(), "old").await.unwrap();
+    other.put("playlist", new_key(), "unseen").await.unwrap();
     gateway.tap.counts();
-    assert_eq!(upload.finish().await.unwrap().version, 4);
-    assert_eq!(gateway.tap.counts(), Counts { commits: 1, writes: 3, ..Counts::default() });
+    assert_eq!(gateway.put("playlist", new_key(), "new").await.unwrap().version, 3);
+    gateway.put_if("playlist", new_key(), Test::Version(1)).await.unwrap_err();
+    assert_eq!(gateway.remove("playlist", new_key()).await, Ok(Some(3)));
+    assert_eq!(gateway.tap.counts(), Counts { commits: 3, ..Counts::default() });
 }
 
-async fn overwrites_that_overlap_in_one_process_lose_no_commit(world: World) {
-    let gateway = world.gateway();
-    for _ in 0..3 {
-        gateway.put("playlist", new_key(), "old").await.unwrap();
-    }
-    let uploads = join_all([(); 3].map(|()| gateway.upload("playlist", new_key(), "new"))).await;
-    join_all(uploads.iter().map(|upload| upload.write.prepare())).await;
-    gateway.tap.counts();
-    // The first leaves the second's read out of date, and the third queues behind the second.
-    // That one must read the record and look for offers, for other processes' sake.
-    let mut finishing = uploads.into_iter().map(|upload| upload.finish());
-    join_all(finishing.next()).await;
-    let written = join_all(finishing).await;
-    assert_eq!(Vec::from_iter(written.into_iter().map(|w| w.unwrap().version)), [5, 6]);
-    assert_eq!(
-        gateway.tap.counts(),
-        Counts { commits: 3, writes: 9, reads: 2, ..Counts::default() }
-    );
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_b_conditions_hold_among_many_writers() {
+    let world = World::start().await;
+    let gateways = [(); 12].map(|()| world.gateway());
+    gateways[0].put("hot", new_key(), "first").await.unwrap();
+    let count = async |gateway: &Gateway| {
+        let mut versions = Vec::new();
+        for _ in 0..10 {
+            let seen = gateway.put("hot", new_key(), "plain").await.unwrap().version;
+            versions.push(seen);
+            match gateway.put_if("hot", new_key(), Test::Version(seen)).await {
+                Ok(written) => {
+                    assert_eq!(written.version, seen + 1);
+                    versions.push(written.version);
+                }
+                Err(error) => assert_eq!(error, Error::ConditionFailed),
+            }
+        }
+        versions
+    };
+    let mut versions = join_all(gateways.iter().map(count)).await.concat();
+    versions.sort_unstable();
+    let last = gateways[0].version("hot").await.unwrap();
+    assert_eq!(versions, Vec::from_iter(2..=last));
 }
 
-async fn conditions_decide_at_the_commit(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn conditions_decide_at_the_commit() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let cases = [
         (Test::Present(true), None),
@@ -133,7 +129,9 @@ async fn conditions_decide_at_the_commit(world: World) {
     assert_eq!(join_all(racers).await.iter().flatten().count(), 1);
 }
 
-async fn a_hot_name_gets_every_version_once(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hot_name_gets_every_version_once() {
+    let world = World::start().await;
     let gateways = [(); 4].map(|()| world.gateway());
     let puts = gateways.iter().cycle().take(400).map(|it| it.put("hot", new_key(), "bytes"));
     let mut versions: Vec<_> =
@@ -142,10 +140,12 @@ async fn a_hot_name_gets_every_version_once(world: World) {
     assert_eq!(versions, Vec::from_iter(1..=400));
     assert_eq!(gateways[0].notes().await.len(), 399);
     let commits: usize = gateways.iter().map(|gateway| gateway.tap.counts().commits).sum();
-    assert!(commits < 400, "{commits} commits");
+    assert_eq!(commits, 400, "no write is tried twice");
 }
 
-async fn a_refused_copy_stays_refused(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refused_copy_stays_refused() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let copy = |key| {
         let source = Some(Source { bucket: "media", name: "source", condition: None });
@@ -172,7 +172,9 @@ async fn a_refused_copy_stays_refused(world: World) {
     assert_eq!(copy(key("b")).await.write.refuse(Refusal::SourceNotFound).await, Ok(first));
 }
 
-async fn p2_e_a_paused_gateway_cannot_commit_what_was_reported_failed(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_e_a_paused_gateway_cannot_commit_what_was_reported_failed() {
+    let world = World::start().await;
     let (sleeper, other) = (world.gateway(), world.gateway());
     let mut pause = sleeper.tap.pause_after(0);
     let slow = tokio::spawn(async move { sleeper.put_if("a", key("k"), Test::Absent(true)).await });
@@ -186,7 +188,9 @@ async fn p2_e_a_paused_gateway_cannot_commit_what_was_reported_failed(world: Wor
     assert_eq!(other.version("a").await, None);
 }
 
-async fn p3_a_a_replayed_put_leaves_the_newer_object(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_a_a_replayed_put_leaves_the_newer_object() {
+    let world = World::start().await;
     let (a, b) = (world.gateway(), world.gateway());
     let first = a.put("a", key("first"), "A").await.unwrap();
     assert_eq!(b.put("a", key("first"), "A").await, Ok(first));
@@ -195,7 +199,9 @@ async fn p3_a_a_replayed_put_leaves_the_newer_object(world: World) {
     assert_eq!(b.version("a").await, Some(second.version));
 }
 
-async fn p3_b_replays_around_a_delete_change_nothing(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_b_replays_around_a_delete_change_nothing() {
+    let world = World::start().await;
     let gateway = world.gateway();
     assert_eq!(gateway.remove("a", key("of nothing")).await, Ok(None));
     let first = gateway.put("a", key("A"), "A").await.unwrap();
@@ -210,7 +216,9 @@ async fn p3_b_replays_around_a_delete_change_nothing(world: World) {
     assert_eq!(gateway.version("a").await, Some(second.version));
 }
 
-async fn p3_c_racing_attempts_report_one_result(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_c_racing_attempts_report_one_result() {
+    let world = World::start().await;
     let gateways = [(); 3].map(|()| world.gateway());
     for version in 1..=20 {
         let key = new_key();
@@ -221,7 +229,9 @@ async fn p3_c_racing_attempts_report_one_result(world: World) {
     }
 }
 
-async fn p3_e_a_commit_whose_answer_is_lost_is_found_by_its_receipt(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_a_commit_whose_answer_is_lost_is_found_by_its_receipt() {
+    let world = World::start().await;
     let gateway = world.gateway();
     gateway.tap.lose_next_answer();
     assert_eq!(gateway.put_if("a", new_key(), Test::Absent(true)).await.unwrap().version, 1);
@@ -229,7 +239,9 @@ async fn p3_e_a_commit_whose_answer_is_lost_is_found_by_its_receipt(world: World
     assert_eq!(gateway.remove("a", new_key()).await, Ok(Some(1)));
 }
 
-async fn p3_f_a_key_vouches_only_for_its_own_request(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_f_a_key_vouches_only_for_its_own_request() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let reused = Err(Error::KeyReused);
     // First with the receipt in the object's record, then with it on its own.
@@ -248,15 +260,17 @@ async fn p3_f_a_key_vouches_only_for_its_own_request(world: World) {
     assert_eq!(gateway.put("a", theirs.unwrap(), "if").await.unwrap().version, 4);
 }
 
-async fn p3_g_an_expired_key_is_refused_not_applied_again(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_g_an_expired_key_is_refused_not_applied_again() {
+    let world = World::start().await;
     let gateway = world.gateway();
     let (put, delete, live) = (new_key(), new_key(), new_key());
     let kept = gateway.put("kept", live, "bytes").await.unwrap();
     gateway.put("a", put, "bytes").await.unwrap();
     gateway.remove("a", delete).await.unwrap();
-    let an_hour_ago = now_ms() - 3_600_000;
-    let cutoffs = Cutoffs { brief_ms: an_hour_ago, lead_ms: 0, long_ms: an_hour_ago };
-    assert_eq!(gateway.purge(cutoffs).await, Ok(Purged { lasting: 1, ..Purged::default() }));
+    let an_hour = Duration::from_secs(3600);
+    let purged = gateway.purge(Retention { brief: an_hour, lasting: an_hour }).await;
+    assert_eq!(purged, Ok(Purged { brief: 3, lasting: 1, ..Purged::default() }));
 
     // The bucket's receipt is the third.
     assert_eq!(world.gateway().purge_all().await.receipts, 3);
@@ -269,7 +283,9 @@ async fn p3_g_an_expired_key_is_refused_not_applied_again(world: World) {
     assert!(matches!(WriteKey::new(&[], &future), Err(Error::Invalid(_))));
 }
 
-async fn p4_c_versions_never_repeat_even_for_a_paused_gateway(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_c_versions_never_repeat_even_for_a_paused_gateway() {
+    let world = World::start().await;
     let (sleeper, other) = (world.gateway(), world.gateway());
     let mut pause = sleeper.tap.pause_after(0);
     // Its clock is ahead, so the horizon will not stop it: only the floor can.
@@ -285,18 +301,20 @@ async fn p4_c_versions_never_repeat_even_for_a_paused_gateway(world: World) {
     assert_eq!(slow.await.unwrap().unwrap().version, 2);
 }
 
-async fn p4_d_a_replaced_version_is_readable_until_collected(world: World) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_d_a_replaced_version_is_readable_until_collected() {
+    let world = World::start().await;
     let gateway = world.gateway();
     gateway.put("a", new_key(), "first").await.unwrap();
-    let first = gateway.get_version(BUCKET, "a", 1).await.unwrap();
+    let first = gateway.objects().get_version(BUCKET, "a", 1).await.unwrap();
     gateway.put("a", new_key(), "second").await.unwrap();
     gateway.remove("a", new_key()).await.unwrap();
-    assert_eq!(gateway.get_version(BUCKET, "a", 1).await, Ok(first));
-    assert_eq!(gateway.get_version(BUCKET, "a", 3).await, Err(Error::VersionGone));
+    assert_eq!(gateway.objects().get_version(BUCKET, "a", 1).await, Ok(first));
+    assert_eq!(gateway.objects().get_version(BUCKET, "a", 3).await, Err(Error::VersionGone));
 
     let notes = gateway.notes().await;
     assert_eq!(notes.iter().map(|note| note.version).collect::<Vec<_>>(), [Some(1), Some(2)]);
-    assert_eq!(gateway.drop_versions(&notes[..1]).await, Ok((1, vec![])));
-    assert_eq!(gateway.get_version(BUCKET, "a", 1).await, Err(Error::VersionGone));
-    assert_eq!(gateway.get_version(BUCKET, "a", 2).await.unwrap().info.size, 6);
+    gateway.collector().remove_notes(&notes[..1]).await.unwrap();
+    assert_eq!(gateway.objects().get_version(BUCKET, "a", 1).await, Err(Error::VersionGone));
+    assert_eq!(gateway.objects().get_version(BUCKET, "a", 2).await.unwrap().info.size, 6);
 }

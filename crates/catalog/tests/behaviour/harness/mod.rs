@@ -4,102 +4,116 @@ mod relay;
 mod shards;
 mod tap;
 
-use std::ops::Deref;
-use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::collections::BTreeMap;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Cluster, Embedded, Engine, Etcd, Query, Span};
+use keelhaul_catalog::engine::{Answer, Cluster, Query, Span};
+use keelhaul_catalog::evaluate::Clock;
 use keelhaul_catalog::{
-    Body, BucketName, Catalog, Checkpoint, Cursor, Cutoffs, Error, Garbage, Options, Pace, Write,
-    WriteKey, WriteRequest,
+    Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
+    Sample, Write, WriteKey, WriteRequest,
 };
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
-use keelhaul_model::cluster::{ClusterMap, Shard};
+use keelhaul_model::cluster::ClusterMap;
+pub(crate) use keelhaul_model::now_ms;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, Deleted, IdempotencyKey, Written};
-use parking_lot::Mutex;
 pub(crate) use shards::Shards;
-pub(crate) use tap::{Counts, Pause, Tap};
+pub(crate) use tap::{Counts, Tap};
+use tokio::time::Instant;
 
 pub(crate) const BUCKET: BucketName<'static> = BucketName { tenant: "farm", name: "media" };
+/// Long enough for a busy machine, and only ever reached by a test that is failing.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct World {
-    backend: Backend,
-    namespace: [u8; 8],
-}
-
-enum Backend {
-    Embedded { engine: Arc<dyn Cluster>, _folder: Option<tempfile::TempDir> },
-    Etcd(Arc<Shards>),
+    pub(crate) shards: Shards,
 }
 
 impl World {
-    pub(crate) async fn embedded() -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let engine = Arc::new(Embedded::open(&folder.path().join("catalog")).unwrap());
-        Self::on(Backend::Embedded { engine, _folder: Some(folder) }).await
+    /// Two shards, with no map or bucket yet. They have one member each, since only the tests in
+    /// `failures` are about what members do among themselves.
+    pub(crate) fn empty() -> Self {
+        Self { shards: Shards::start(2, 1) }
     }
 
-    pub(crate) async fn on_engine(engine: Arc<dyn Cluster>) -> Self {
-        Self::on(Backend::Embedded { engine, _folder: None }).await
+    /// The same, with a map and a bucket.
+    pub(crate) async fn start() -> Self {
+        Self::on(Self::empty().shards).await
     }
 
-    /// Tests that overlap in time use the same processes.
-    pub(crate) async fn shared_etcd() -> Self {
-        static RUNNING: Mutex<Weak<Shards>> = Mutex::new(Weak::new());
-        let shards = {
-            let mut running = RUNNING.lock();
-            let shards = running.upgrade().unwrap_or_else(|| Arc::new(Shards::start(2)));
-            *running = Arc::downgrade(&shards);
-            shards
-        };
-        Self::etcd(shards).await
-    }
-
-    pub(crate) async fn etcd(shards: Arc<Shards>) -> Self {
-        Self::on(Backend::Etcd(shards)).await
-    }
-
-    async fn on(backend: Backend) -> Self {
-        let world = Self { backend, namespace: rand::random() };
+    pub(crate) async fn on(shards: Shards) -> Self {
+        let world = Self { shards };
         let keeper = world.gateway();
         keeper.create_map(world.map()).await.unwrap();
-        keeper.create_bucket(BUCKET, key("first")).await.unwrap();
+        keeper.buckets().create(BUCKET, key("first")).await.unwrap();
         world
     }
 
-    /// The same servers, with no map or bucket yet.
-    pub(crate) fn emptied(self) -> Self {
-        Self { namespace: rand::random(), ..self }
-    }
-
     pub(crate) fn map(&self) -> ClusterMap {
-        let shards = match &self.backend {
-            Backend::Embedded { .. } => [0, 1].map(|id| Shard { id, ..Shard::default() }).into(),
-            Backend::Etcd(shards) => shards.map(),
-        };
-        ClusterMap { cluster_id: "test".into(), shards, ..ClusterMap::default() }
+        ClusterMap { cluster_id: "test".into(), shards: self.shards.map(), ..ClusterMap::default() }
     }
 
-    /// A new process, patient enough to be paused on a busy machine.
+    /// A new process.
     pub(crate) fn gateway(&self) -> Gateway {
-        self.gateway_with_patience(Duration::from_secs(60))
+        self.gateway_with_timeout(TIMEOUT)
     }
 
-    pub(crate) fn gateway_with_patience(&self, patience: Duration) -> Gateway {
-        let tap = Arc::new(Tap::default());
-        let options = Options { patience, map_poll: Duration::from_millis(50) };
-        Gateway { catalog: Catalog::new(self.cluster(tap.clone()), options), tap }
+    pub(crate) fn gateway_with_timeout(&self, timeout: Duration) -> Gateway {
+        let (inner, tap) = (Arc::new(self.shards.connect()), Arc::<Tap>::default());
+        let cluster = Arc::new(tap::Tapped::<dyn Cluster> { inner, tap: tap.clone() });
+        let options = Options { timeout, map_poll: Duration::from_millis(50) };
+        Gateway { catalog: Catalog::new(cluster, options), tap }
     }
 
-    pub(crate) fn cluster(&self, tap: Arc<Tap>) -> Arc<dyn Cluster> {
-        let inner: Arc<dyn Cluster> = match &self.backend {
-            Backend::Embedded { engine, .. } => engine.clone(),
-            Backend::Etcd(it) => Arc::new(Etcd::new(it.map().remove(0).endpoints, &it.tls)),
-        };
-        Arc::new(tap::Tapped { inner, tap, namespace: self.namespace })
+    /// All that a shard stores in the spaces with these letters, whether it owns that or not.
+    pub(crate) async fn rows(&self, shard: usize, letters: Range<u8>) -> BTreeMap<Bytes, Bytes> {
+        let (mut rows, mut start) = (BTreeMap::new(), vec![letters.start]);
+        loop {
+            let span = Span { start: start.into(), end: vec![letters.end].into(), limit: 1 << 20 };
+            let answer = self.read(shard, Query { keys: Vec::new(), span: Some(span) }).await;
+            rows.extend(answer.rows);
+            match rows.last_key_value() {
+                Some((last, _)) if answer.more => start = [&last[..], &[0]].concat(),
+                _ => return rows,
+            }
+        }
+    }
+
+    pub(crate) async fn clock(&self, shard: usize) -> Clock {
+        self.read(shard, Query::keys(["any".into()])).await.clock
+    }
+
+    /// Waits until every record that there is has an age of `time` or more.
+    pub(crate) async fn pass(&self, time: Duration) {
+        for shard in 0..self.shards.map().len() {
+            let until_ms = self.clock(shard).await.stamp_ms() + time.as_millis() as u64;
+            let has_passed = async || (self.clock(shard).await.now_ms >= until_ms).then_some(());
+            eventually("the shard's clock advances", has_passed).await;
+        }
+    }
+
+    /// An engine makes one attempt, which a busy machine can spoil.
+    async fn read(&self, shard: usize, query: Query) -> Answer {
+        let engine = self.shards.connect().shard(&self.shards.map()[shard]);
+        let read = async || engine.read(query.clone(), Instant::now() + TIMEOUT).await.ok();
+        eventually("the shard answers", read).await
+    }
+}
+
+/// Asks until `attempt` gives something.
+pub(crate) async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match attempt().await {
+            Some(found) => return found,
+            None => assert!(Instant::now() < deadline, "gave up waiting until {what}"),
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
 
@@ -119,7 +133,7 @@ impl Deref for Gateway {
 
 impl Gateway {
     pub(crate) async fn start(&self, request: WriteRequest<'_>) -> Upload {
-        let write = self.begin(request).await.unwrap();
+        let write = self.objects().begin(request).await.unwrap();
         Upload { write, id: request.upload, sum: BodySum::default(), layout: Layout::default() }
     }
 
@@ -148,43 +162,35 @@ impl Gateway {
     }
 
     pub(crate) async fn remove(&self, name: &str, key: WriteKey) -> Result<Option<u64>, Error> {
-        self.delete(BUCKET, name, key, None).await.map(|Deleted { version }| version)
+        self.objects().delete(BUCKET, name, key, None).await.map(|Deleted { version }| version)
     }
 
     pub(crate) async fn version(&self, name: &str) -> Option<u64> {
-        self.get(BUCKET, name).await.unwrap().map(|object| object.info.version)
+        self.objects().get(BUCKET, name).await.unwrap().map(|object| object.info.version)
     }
 
     pub(crate) async fn notes(&self) -> Vec<Garbage> {
         let (mut notes, mut next) = (Vec::new(), Some(Cursor::default()));
         while let Some(cursor) = next {
-            let page = self.garbage(&cursor).await.unwrap();
+            let page = self.scanner().garbage(&cursor).await.unwrap();
             notes.extend(page.items);
             next = page.next;
         }
         notes
     }
 
-    pub(crate) async fn drop_versions(
-        &self,
-        notes: &[Garbage],
-    ) -> Result<(usize, Vec<Layout>), Error> {
-        self.collect_versions(notes, &mut Pace::default()).await
-    }
-
-    /// Purges all that there is, and lets the clock pass the new horizon.
-    pub(crate) async fn purge_all(&self) -> keelhaul_catalog::Purged {
-        self.purge_up_to(now_ms() + 1).await
+    /// Purges all that there is, and lets the wall clock pass the dates that are now refused.
+    pub(crate) async fn purge_all(&self) -> Purged {
+        self.purge_keeping(Duration::ZERO).await
     }
 
     /// The same, for only what is brief.
-    pub(crate) async fn purge_brief(&self) -> keelhaul_catalog::Purged {
-        self.purge_up_to(0).await
+    pub(crate) async fn purge_brief(&self) -> Purged {
+        self.purge_keeping(Duration::MAX).await
     }
 
-    async fn purge_up_to(&self, long_ms: u64) -> keelhaul_catalog::Purged {
-        let purged =
-            self.purge(Cutoffs { brief_ms: now_ms() + 1, lead_ms: 0, long_ms }).await.unwrap();
+    async fn purge_keeping(&self, lasting: Duration) -> Purged {
+        let purged = self.purge(Retention { brief: Duration::ZERO, lasting }).await.unwrap();
         tokio::time::sleep(Duration::from_millis(3)).await;
         purged
     }
@@ -219,17 +225,6 @@ impl Upload {
     }
 }
 
-/// What a shard stores. An engine makes one attempt, which a busy machine can spoil.
-pub(crate) async fn rows(engine: &dyn Engine, span: Span) -> Vec<(Bytes, Bytes)> {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    loop {
-        match engine.read(Query { keys: Vec::new(), span: Some(span.clone()) }).await {
-            Ok(answer) => return answer.rows,
-            Err(fault) => assert!(Instant::now() < deadline, "{fault}"),
-        }
-    }
-}
-
 pub(crate) fn request(name: &str, key: WriteKey) -> WriteRequest<'_> {
     let upload = UploadId { started_ms: now_ms(), random: rand::random() };
     WriteRequest {
@@ -255,6 +250,15 @@ pub(crate) fn new_key() -> WriteKey {
     WriteKey::new(&["encoder"], &key).unwrap()
 }
 
-pub(crate) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+/// The rows of a catalog that has these objects, in order. Its map lists no member, so a process
+/// goes on using the ones that it was given.
+pub(crate) fn sample_rows(
+    stripes: u32,
+    names: impl Iterator<Item = String>,
+) -> Vec<(Bytes, Bytes)> {
+    let sample = Sample::new(ClusterMap { stripes, ..ClusterMap::default() }, BUCKET);
+    let mut rows = sample.base_rows();
+    rows.extend(names.map(|name| sample.object_row(&name)));
+    rows.sort();
+    rows
 }

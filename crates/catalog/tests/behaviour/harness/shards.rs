@@ -1,176 +1,199 @@
-//! Real `keelhaul-catalog` processes on loopback.
+//! Real shards on loopback. Each member has a thread of its own, so that a test can pause or end it.
 
-use std::net::TcpListener;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
-use std::{env, fs, io::Read, io::Write};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
 
+use keelhaul_catalog::engine::{Cluster, Remote, Role};
 use keelhaul_model::cluster::Shard;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use keelhaul_model::units::{Size, Time};
+use keelhaul_mux::tls;
+use keelhaul_node::Shutdown;
+use keelhaul_node::pki::Authority;
+use keelhaul_shard::{Config, RocksStore};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
-static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
-    if let Some(binary) = env::var_os("KEELHAUL_CATALOG_BIN") {
-        return binary.into();
-    }
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let folder = root.join("target/debug");
-    let built = Command::new(root.join("scripts/build-catalog")).arg(&folder).status();
-    assert!(built.unwrap().success(), "Go is needed to build keelhaul-catalog");
-    folder.join("keelhaul-catalog")
-});
+use super::{eventually, relay};
+
+/// How often a shard's clock ticks, unless a test says otherwise.
+const CLOCK_PERIOD: Time = Time::millis(50);
 
 pub(crate) struct Shards {
-    /// Three for each shard.
-    pub(crate) members: Vec<Member>,
-    pub(crate) tls: rustls::ClientConfig,
-    _folder: tempfile::TempDir,
-}
-
-pub(crate) struct Member {
-    name: String,
-    client: String,
-    metrics: String,
-    isolated: Arc<AtomicBool>,
-    pub(crate) process: Child,
+    /// By shard.
+    members: Vec<Vec<Member>>,
+    size: usize,
+    authority: Authority,
+    /// An address of our own, so that no other program's connection takes one of our ports.
+    host: String,
+    tls: Arc<rustls::ClientConfig>,
+    folder: tempfile::TempDir,
 }
 
 impl Shards {
-    pub(crate) fn start(count: usize) -> Self {
-        Self::launch(count, false)
-    }
-
-    /// One shard, on whose members [`Member::isolate`] works.
-    pub(crate) fn start_with_relays() -> Self {
-        Self::launch(1, true)
-    }
-
-    fn launch(count: usize, relayed: bool) -> Self {
-        let (binary, folder) = (&*BINARY, tempfile::tempdir().unwrap());
-        let names: Vec<_> = (0..3 * count).map(|n| format!("member-{n}")).collect();
-        let tls = certify(folder.path(), &names);
-        // An address of our own, so that no other program's connection takes one of these ports.
+    /// Starts `count` shards, of `size` members each.
+    pub(crate) fn start(count: usize, size: usize) -> Self {
+        let authority = Authority::generate("test").unwrap();
+        let pem = authority.issue(keelhaul_node::Role::Gateway, "test", &[]).unwrap();
+        let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes());
+        let trust = tls::Trust::from_pem(pem.ca.as_bytes()).unwrap();
+        let tls = tls::client_config(&trust, Some(&identity.unwrap())).unwrap();
         let host = format!("127.{}.{}.2", rand::random::<u8>(), rand::random::<u8>());
-        let bind = |_| TcpListener::bind((&*host, 0)).unwrap();
-        let listeners: Vec<_> = (0..3 * names.len()).map(bind).collect();
-        let addresses: Vec<_> =
-            listeners.into_iter().map(|it| it.local_addr().unwrap().to_string()).collect();
-        let isolated: Vec<Arc<AtomicBool>> = names.iter().map(|_| Arc::default()).collect();
-        let relay_host = format!("{host}0");
-        let route = |from: usize, to: usize| {
-            let (target, ends) =
-                (addresses[3 * to + 1].clone(), [from, to].map(|n| isolated[n].clone()));
-            let is_cut = move || ends.iter().any(|end| end.load(SeqCst));
-            if relayed { super::relay::start(&relay_host, target, is_cut) } else { target }
-        };
+        let folder = tempfile::tempdir().unwrap();
+        let mut shards = Self { members: Vec::new(), size, authority, host, tls, folder };
+        (0..count).for_each(|_| shards.add(|_| {}));
+        shards
+    }
 
-        let start = |(n, name): (usize, &String)| {
-            let [client, peer, metrics] = [0, 1, 2].map(|k| addresses[3 * n + k].clone());
-            let mut config = format!(
-                "cluster = 'test'\nshard = {}\nname = '{name}'\ndata_dir = '{name}'\n\
-                 client_listen = '{client}'\npeer_listen = '{peer}'\nmetrics_listen = '{metrics}'\n\
-                 ca = 'ca.pem'\ncert = '{name}.pem'\nkey = '{name}.key'\n",
-                n / 3
-            );
-            for (other, name) in names.iter().enumerate().filter(|(other, _)| other / 3 == n / 3) {
-                let peer = route(n, other);
-                config += &format!("[[members]]\nname = '{name}'\npeer = '{peer}'\n");
-            }
-            let file = folder.path().join(format!("{name}.toml"));
-            fs::write(&file, config).unwrap();
-            let mut command = Command::new(binary);
-            command.arg("--config").arg(&file).stdout(Stdio::null()).stderr(Stdio::null());
-            let created = Command::new(binary).arg("--config").arg(&file).arg("--create").output();
-            assert!(created.as_ref().unwrap().status.success(), "{created:?}");
-            let (isolated, process) = (isolated[n].clone(), command.spawn().unwrap());
-            Member { name: name.clone(), client, metrics, isolated, process }
+    /// Starts one more shard. `fill` is given each member's empty store before that starts.
+    pub(crate) fn add(&mut self, fill: impl Fn(&RocksStore)) {
+        let id = self.members.len();
+        let bind = |_| TcpListener::bind((&*self.host, 0)).unwrap();
+        let listeners = Vec::from_iter((0..self.size).map(bind));
+        let addresses = Vec::from_iter(listeners.into_iter().map(|it| it.local_addr().unwrap()));
+        let deaf = Vec::from_iter(addresses.iter().map(|_| Arc::<AtomicBool>::default()));
+        // Members reach each other through relays, and clients reach them directly.
+        let listed = |(index, address): (usize, &SocketAddr)| {
+            let (relay_host, is_deaf) = (format!("{}0", self.host), deaf[index].clone());
+            let address = match self.size {
+                1 => address.to_string(),
+                _ => relay::start(&relay_host, address.to_string(), move || is_deaf.load(SeqCst)),
+            };
+            keelhaul_shard::Member { name: format!("member-{id}-{index}"), address }
         };
-        let members: Vec<_> = names.iter().enumerate().map(start).collect();
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while !members.iter().all(|member| member.readiness().contains("\"ready\":true")) {
-            assert!(Instant::now() < deadline, "the shards did not start");
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        Self { members, tls, _folder: folder }
+        let listed = Vec::from_iter(addresses.iter().enumerate().map(listed));
+        let start = |index: usize| {
+            let (folder, name) = (self.folder.path(), &listed[index].name);
+            let role = keelhaul_node::Role::Catalog;
+            let mut node = self.authority.provision(folder, role, name, addresses[index]).unwrap();
+            node.memory = Some(Size::mib(256));
+            let mut config = Config::new(node, id as u32, folder.join(name), listed.clone());
+            config.clock_period = CLOCK_PERIOD;
+            fill(&keelhaul_shard::create(&config).unwrap());
+            Member {
+                deaf: deaf[index].clone(),
+                process: Process::start(config.clone()).into(),
+                config,
+            }
+        };
+        let members = (0..self.size).map(start).collect();
+        self.members.push(members);
     }
 
     pub(crate) fn map(&self) -> Vec<Shard> {
-        let endpoints = |members: &[Member]| members.iter().map(|it| it.client.clone()).collect();
-        let shard = |(id, members)| Shard { id, endpoints: endpoints(members), leaving: false };
-        (0..).zip(self.members.chunks(3)).map(shard).collect()
+        let address = |member: &Member| member.config.node.listen.to_string();
+        let endpoints = self.members.iter().map(|members| members.iter().map(address).collect());
+        (0..)
+            .zip(endpoints)
+            .map(|(id, endpoints)| Shard { id, endpoints, leaving: false })
+            .collect()
     }
 
-    /// The members of `shard`, leader first.
-    pub(crate) fn leader_first(&self, shard: usize) -> Vec<&Member> {
-        let mut members: Vec<_> = self.members[3 * shard..][..3].iter().collect();
-        let leads = |it: &Member| it.readiness().contains(&format!("\"leader\":\"{}\"", it.name));
-        members.sort_by_cached_key(|member| !leads(member));
+    /// A new process's connections, which knows these members of the root shard.
+    pub(crate) fn connect_to(&self, root_members: std::ops::Range<usize>) -> Remote {
+        Remote::new(self.map()[0].endpoints[root_members].to_vec(), &self.tls)
+    }
+
+    pub(crate) fn connect(&self) -> Remote {
+        self.connect_to(0..self.size)
+    }
+
+    /// The members of `shard`, leader first, once it has one.
+    pub(crate) async fn leader_first(&self, shard: usize) -> Vec<&Member> {
+        let engine = self.connect().shard(&self.map()[shard]);
+        let find =
+            async || engine.members().await.iter().position(|it| it.state == Ok(Role::Leader));
+        let mut members = Vec::from_iter(&self.members[shard]);
+        members.swap(0, eventually("the shard has a leader", find).await);
         members
     }
+
+    /// Stops the only member of `shard`, and starts it again with its data and a changed config.
+    pub(crate) fn restart(&self, shard: usize, edit: impl FnOnce(&mut Config)) {
+        let member = &self.members[shard][0];
+        member.kill();
+        let mut config = member.config.clone();
+        edit(&mut config);
+        *member.process.lock() = Process::start(config);
+    }
+
+    /// Gives the only member of `shard` an empty folder, as a newly created one has.
+    pub(crate) fn wipe(&self, shard: usize) {
+        self.restart(shard, |config| {
+            std::fs::remove_dir_all(&config.data_dir).unwrap();
+            keelhaul_shard::create(config).unwrap();
+        });
+    }
+}
+
+pub(crate) struct Member {
+    pub(crate) config: Config,
+    deaf: Arc<AtomicBool>,
+    process: Mutex<Process>,
 }
 
 impl Member {
-    pub(crate) fn signal(&self, signal: Signal) {
-        let pid = Pid::from_child(&self.process);
-        kill_process(pid, signal).unwrap();
-        if signal == Signal::STOP {
-            // Its other threads serve on until one has had a core, and taken the signal.
-            let state = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), state)).unwrap();
-        }
+    /// Stops all its tasks and timers until the result is dropped. Its sockets stay open.
+    pub(crate) fn pause(&self) -> impl Sized + use<> {
+        let ((stop, stopped), (resume, resumed)) = (mpsc::channel(), mpsc::channel::<()>());
+        self.process.lock().runtime.spawn(async move { (stop.send(()), resumed.recv()) });
+        stopped.recv().unwrap();
+        resume
     }
 
-    /// Cuts it off from the other members for good, but not from clients.
-    pub(crate) fn isolate(&self) {
-        self.isolated.store(true, SeqCst);
+    /// Ends it with no hand-over and no word to anyone.
+    pub(crate) fn kill(&self) {
+        self.process.lock().kill();
     }
 
-    fn readiness(&self) -> String {
-        let mut answer = String::new();
-        if let Ok(mut socket) = std::net::TcpStream::connect(&self.metrics) {
-            let _ = socket.set_read_timeout(Some(Duration::from_secs(5)));
-            let _ = socket.write_all(b"GET /readyz HTTP/1.0\r\n\r\n");
-            let _ = socket.read_to_string(&mut answer);
-        }
-        answer
+    /// From now on it hears nothing from the other members, but still hears clients.
+    pub(crate) fn deafen(&self) {
+        self.deaf.store(true, SeqCst);
     }
 }
 
-impl Drop for Member {
+/// A thread that runs one member.
+struct Process {
+    runtime: Handle,
+    /// The thread ends when the sender is dropped.
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Process {
+    fn start(config: Config) -> Self {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (handle, (alive, killed)) = (runtime.handle().clone(), oneshot::channel());
+        let serve = async move {
+            // The threads of the member before it may not have let go of the folder yet.
+            let run = || keelhaul_shard::run(config.clone(), None, Shutdown::new());
+            let mut result = run().await;
+            while let Err(keelhaul_shard::Error::InUse) = result {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                result = run().await;
+            }
+            println!("{} has stopped: {result:?}", config.node.name);
+        };
+        let thread = std::thread::spawn(move || {
+            runtime.block_on(async {
+                tokio::select! { () = serve => {}, _ = killed => {} }
+            });
+        });
+        Self { runtime: handle, thread: Some((alive, thread)) }
+    }
+
+    fn kill(&mut self) {
+        if let Some((alive, thread)) = self.thread.take() {
+            drop(alive);
+            assert!(thread.join().is_ok() || std::thread::panicking());
+        }
+    }
+}
+
+impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
+        self.kill();
     }
-}
-
-/// Writes a CA and the members' certificates, and returns a gateway's.
-fn certify(folder: &Path, members: &[String]) -> rustls::ClientConfig {
-    let mut authority = CertificateParams::default();
-    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    authority.distinguished_name.push(rcgen::DnType::CommonName, "test CA");
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
-    fs::write(folder.join("ca.pem"), authority.pem()).unwrap();
-    let issue = |role: &str, name: &str| {
-        let key = KeyPair::generate().unwrap();
-        let names = [format!("{role}.keelhaul"), format!("{name}.{role}.keelhaul")];
-        (CertificateParams::new(names).unwrap().signed_by(&key, &authority).unwrap(), key)
-    };
-    for name in members {
-        let (certificate, key) = issue("catalog", name);
-        fs::write(folder.join(format!("{name}.pem")), certificate.pem()).unwrap();
-        fs::write(folder.join(format!("{name}.key")), key.serialize_pem()).unwrap();
-    }
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(authority.der().clone()).unwrap();
-    let (certificate, key) = issue("gateway", "test");
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    rustls::ClientConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_client_auth_cert(vec![certificate.der().clone()], key.into())
-        .unwrap()
 }

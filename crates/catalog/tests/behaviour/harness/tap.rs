@@ -2,14 +2,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use keelhaul_catalog::engine::{Answer, Cluster, Engine, Fault, Opinion, Query, Transaction};
+use futures::future::{BoxFuture, TryFutureExt};
+use keelhaul_catalog::engine::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query};
 use keelhaul_model::cluster::Shard;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 
 #[derive(Default)]
 pub(crate) struct Tap {
@@ -18,8 +19,7 @@ pub(crate) struct Tap {
     counts: Mutex<Counts>,
     /// Of single keys.
     pub(crate) bytes_read: AtomicUsize,
-    /// The server that reads go to first flips a bit in every value.
-    pub(crate) damaging: AtomicBool,
+    last_command: Mutex<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,7 +27,6 @@ pub(crate) struct Counts {
     pub(crate) reads: usize,
     pub(crate) rows: usize,
     pub(crate) commits: usize,
-    pub(crate) writes: usize,
 }
 
 enum Fate {
@@ -72,6 +71,10 @@ impl Tap {
         self.script.lock().push_back(Fate::Lose);
     }
 
+    pub(crate) fn last_command(&self) -> Bytes {
+        self.last_command.lock().clone()
+    }
+
     /// Since this was last called.
     pub(crate) fn counts(&self) -> Counts {
         std::mem::take(&mut self.counts.lock())
@@ -82,28 +85,11 @@ impl Tap {
 pub(crate) struct Tapped<T: ?Sized> {
     pub(crate) inner: Arc<T>,
     pub(crate) tap: Arc<Tap>,
-    /// Goes before every key, so that tests can share servers.
-    pub(crate) namespace: [u8; 8],
 }
 
-impl<T: ?Sized> Tapped<T> {
+impl Tapped<dyn Cluster> {
     fn wrap(&self, inner: Arc<dyn Engine>) -> Arc<dyn Engine> {
-        Arc::new(Tapped { inner, tap: self.tap.clone(), namespace: self.namespace })
-    }
-
-    fn prefixed(&self, mut query: Query) -> Query {
-        let span = query.span.iter_mut().flat_map(|span| [&mut span.start, &mut span.end]);
-        query.keys.iter_mut().chain(span).for_each(|key| self.prefix(key));
-        query
-    }
-
-    fn unprefixed(&self, mut answer: Answer) -> Answer {
-        answer.rows.iter_mut().for_each(|(key, _)| *key = key.slice(self.namespace.len()..));
-        answer
-    }
-
-    fn prefix(&self, key: &mut Bytes) {
-        *key = [&self.namespace, &key[..]].concat().into();
+        Arc::new(Tapped { inner, tap: self.tap.clone() })
     }
 }
 
@@ -122,59 +108,51 @@ impl Cluster for Tapped<dyn Cluster> {
 }
 
 impl Engine for Tapped<dyn Engine> {
-    fn read(&self, query: Query) -> BoxFuture<'_, Result<Answer, Fault>> {
+    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
         Box::pin(async move {
-            let mut answer = self.unprefixed(self.inner.read(self.prefixed(query)).await?);
-            if self.tap.damaging.load(Relaxed) {
-                let rows = answer.rows.iter_mut().map(|(_, value)| value);
-                for value in answer.values.iter_mut().flatten().chain(rows) {
-                    let mut flipped = value.to_vec();
-                    flipped[rand::random_range(0..value.len())] ^= 1 << rand::random_range(0..8);
-                    *value = flipped.into();
-                }
-            }
-            let mut counts = self.tap.counts.lock();
-            counts.reads += 1;
+            let answer = self.inner.read(query, deadline).await?;
             let bytes = answer.values.iter().flatten().map(Bytes::len).sum();
             self.tap.bytes_read.fetch_add(bytes, Relaxed);
+            let mut counts = self.tap.counts.lock();
+            counts.reads += 1;
             counts.rows += answer.rows.len();
             Ok(answer)
         })
     }
 
-    fn commit(&self, mut transaction: Transaction) -> BoxFuture<'_, Result<bool, Fault>> {
-        let Transaction { checks, writes, .. } = &mut transaction;
-        let written = writes.len();
-        checks.iter_mut().chain(writes).for_each(|(key, _)| self.prefix(key));
-        let fate = self.tap.script.lock().pop_front();
+    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        let lost = |what| Fault::Unknown(format!("the {what} was lost"));
+        let fate = self.tap.script.lock().pop_front().unwrap_or(Fate::Pass);
+        *self.tap.last_command.lock() = command.clone();
         Box::pin(async move {
-            if matches!(fate, Some(Fate::Lose)) {
-                return Err(Fault::Unknown("the commit was lost".into()));
-            }
-            let lose_answer = matches!(fate, Some(Fate::LoseAnswer));
-            if let Some(Fate::Hold(arrive, released)) = fate {
-                let _ = arrive.send(());
-                if released.await.is_err() {
-                    std::future::pending::<()>().await;
+            match fate {
+                Fate::Pass => {}
+                Fate::Lose => return Err(lost("command")),
+                Fate::LoseAnswer => {
+                    return self.inner.execute(command, deadline).await.and(Err(lost("answer")));
+                }
+                Fate::Hold(arrive, released) => {
+                    let _ = arrive.send(());
+                    let wait = released.or_else(|_| std::future::pending::<Result<(), ()>>());
+                    let _ = timeout_at(deadline, wait).await.map_err(|_| lost("command"))?;
                 }
             }
-            let applied = self.inner.commit(transaction).await?;
-            if lose_answer {
-                return Err(Fault::Unknown("the answer was lost".into()));
-            }
-            let mut counts = self.tap.counts.lock();
-            counts.commits += 1;
-            counts.writes += if applied { written } else { 0 };
-            Ok(applied)
+            let answer = self.inner.execute(command, deadline).await?;
+            self.tap.counts.lock().commits += 1;
+            Ok(answer)
         })
     }
 
-    fn read_from_each(&self, query: Query) -> BoxFuture<'_, Vec<Opinion>> {
-        Box::pin(async move {
-            let opinions = self.inner.read_from_each(self.prefixed(query)).await.into_iter();
-            opinions
-                .map(|(server, answer)| (server, answer.map(|it| self.unprefixed(it))))
-                .collect()
-        })
+    fn export(
+        &self,
+        start: Bytes,
+        end: Bytes,
+        deadline: Instant,
+    ) -> BoxFuture<'_, Result<Export, Fault>> {
+        self.inner.export(start, end, deadline)
+    }
+
+    fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
+        self.inner.members()
     }
 }

@@ -1,0 +1,45 @@
+//! A shard that is nearly full.
+
+use std::time::Duration;
+
+use keelhaul_catalog::{BucketName, Error};
+use keelhaul_model::units::Size;
+use keelhaul_model::{ErrorKind, Outcome};
+
+use crate::harness::{BUCKET, Shards, World, eventually, key, new_key};
+use crate::multipart::{create_as, named, part, try_create};
+use crate::uploads::checkpointed;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_e_a_full_shard_refuses_new_objects_and_takes_what_frees_room() {
+    let world = World::on(Shards::start(1, 1)).await;
+    let gateway = world.gateway();
+    let saved = gateway.put("saved", key("k"), "bytes").await;
+    let id = create_as(&gateway, "a", new_key(), false).await.unwrap();
+    let slow = checkpointed(&gateway, "slow", new_key()).await;
+    world.shards.restart(0, |config| config.quota = Some(Size(1)));
+    let gateway = world.gateway();
+    let refusal = async || gateway.put("filler", new_key(), "bytes").await.err();
+    assert_eq!(eventually("the shard is full", refusal).await, Error::Full);
+    let told = keelhaul_model::Error::from(Error::Full);
+    assert_eq!((told.kind, told.outcome()), (ErrorKind::Unavailable, Outcome::Refused));
+
+    assert_eq!(gateway.put("new", key("new"), "bytes").await, Err(Error::Full));
+    assert_eq!(part(&gateway, &id, 1, new_key(), "part").await.finish().await, Err(Error::Full));
+    assert_eq!(try_create(&gateway, "b", new_key(), false).await, Err(Error::Full));
+    let other = BucketName { name: "other", ..BUCKET };
+    assert_eq!(gateway.buckets().create(other, new_key()).await, Err(Error::Full));
+    assert_eq!(gateway.version("new").await, None);
+
+    assert_eq!(gateway.put("saved", key("k"), "bytes").await, saved);
+    assert_eq!(gateway.remove("saved", new_key()).await, Ok(Some(1)));
+    gateway.multiparts().abort(named(&id), new_key()).await.unwrap();
+    gateway.collector().remove_notes(&gateway.notes().await).await.unwrap();
+    assert!(gateway.notes().await.is_empty() && gateway.purge_brief().await.receipts > 0);
+    gateway.update_map(gateway.map().await.as_ref().clone()).await.unwrap();
+    gateway.lead("keeper", "a", Duration::from_secs(60)).await;
+
+    world.shards.restart(0, |_| {});
+    assert_eq!(gateway.put("new", key("new"), "bytes").await.unwrap().size, 5);
+    slow.finish().await.unwrap();
+}
