@@ -63,7 +63,8 @@ impl State {
             crtime: UNIX_EPOCH,
             kind,
             perm: 0o700,
-            nlink: 1,
+            // The kernel refuses to link to a file that it believes to have no name.
+            nlink: if kind == FileType::Directory { 1 } else { self.image.links(number) },
             uid: 0,
             gid: 0,
             rdev: 0,
@@ -215,6 +216,12 @@ impl Filesystem for Server {
 
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         reply.opened(FileHandle(0), KEEP_CACHE);
+    }
+
+    fn link(&self, _: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let mut state = self.state.lock();
+        let linked = state.find_space().and_then(|()| state.image.link(inode.0, parent.0, name));
+        answer_entry(reply, linked.and_then(|()| state.hand_out(inode.0)));
     }
 
     fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {

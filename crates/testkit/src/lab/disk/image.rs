@@ -134,6 +134,25 @@ impl Image {
         Ok(number)
     }
 
+    /// Gives a file another name, which like any other is durable once its folder is synced.
+    pub(super) fn link(&mut self, file: u64, parent: u64, name: &OsStr) -> Result<(), Errno> {
+        self.file(file)?;
+        if self.find(parent, name).is_ok() {
+            return Err(Errno::EEXIST);
+        }
+        self.folder(parent)?.visible.insert(name.to_owned(), file);
+        Ok(())
+    }
+
+    /// How many names an inode has.
+    pub(super) fn links(&self, number: u64) -> u32 {
+        let names_in = |inode: &Inode| match inode {
+            Inode::Folder(folder) => folder.visible.values().filter(|it| **it == number).count(),
+            Inode::File(_) => 0,
+        };
+        self.inodes.values().map(names_in).sum::<usize>() as u32
+    }
+
     pub(super) fn remove(&mut self, parent: u64, name: &OsStr) -> Result<(), Errno> {
         let number = self.find(parent, name)?;
         if self.folder(number).is_ok_and(|folder| !folder.visible.is_empty()) {
@@ -178,4 +197,30 @@ fn synced_file(bytes: &[u8]) -> File {
     let changes = file.begin_sync();
     file.finish_sync(changes);
     file
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hard_link_survives_a_power_cut_only_if_its_own_folder_was_synced() {
+        let (mut image, name) = (Image::default(), OsStr::new("table"));
+        let sync = |image: &mut Image, number| {
+            let folder = image.folder(number).unwrap();
+            folder.durable = folder.visible.clone();
+        };
+        let file = image.create(ROOT, name, Inode::File(synced_file(b"rows"))).unwrap();
+        let copy = image.create(ROOT, "copy".as_ref(), Inode::Folder(Folder::default())).unwrap();
+        image.link(file, copy, name).unwrap();
+        assert_eq!(image.links(file), 2);
+        image.remove(ROOT, name).unwrap();
+        sync(&mut image, ROOT);
+        assert!(image.clone().after_power_cut(Loss::All).file(file).is_err());
+
+        sync(&mut image, copy);
+        let mut image = image.after_power_cut(Loss::All);
+        assert_eq!(image.find(copy, name).ok(), Some(file));
+        assert_eq!(image.file(file).unwrap().read(0, 9), b"rows");
+    }
 }
