@@ -244,6 +244,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
         let (mut applied, mut effects, mut trim) = (self.store.applied(), Vec::new(), None);
         for Entry { term, index, data, .. } in entries {
             assert_eq!(index, applied.position.index + 1, "entries are applied once, in order");
+            applied.include(&data);
             let payload = Payload::parse(data)?;
             applied.position = Position { term, index };
             applied.clock_ms = payload.clock_ms.unwrap_or(applied.clock_ms);

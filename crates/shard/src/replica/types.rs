@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Context, Effect, Evaluated, Keys};
+use keelhaul_model::checksum::crc32c;
 use raft::eraftpb::Entry;
 
 use super::{Message, Prefetched};
@@ -63,6 +64,17 @@ pub struct Applied {
     /// The shard's logical clock as of that entry.
     #[prost(uint64, tag = "2")]
     pub clock_ms: u64,
+    /// Of the data of all entries so far, in order. Members at one position must have the same.
+    #[prost(fixed32, tag = "3")]
+    pub checksum: u32,
+}
+
+impl Applied {
+    /// Adds the next entry's data to the checksum.
+    pub(super) fn include(&mut self, data: &[u8]) {
+        let both = u64::from(self.checksum) << 32 | u64::from(crc32c(data));
+        self.checksum = crc32c(&both.to_le_bytes());
+    }
 }
 
 /// The keys that committed entries have written. It need not sync: the log is what makes a write

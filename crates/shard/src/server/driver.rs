@@ -122,6 +122,7 @@ impl Driver {
         let (status, server) = (self.replica.status(), &self.run.server);
         let old = std::mem::replace(&mut *self.run.status.write(), status);
         server.metrics.applied_entries.set(status.applied.position.index as i64);
+        server.metrics.applied_checksum.set(status.applied.checksum.into());
         if (old.term, old.leader, old.waiting) == (status.term, status.leader, status.waiting) {
             return;
         }

@@ -10,6 +10,8 @@ pub(super) struct Metrics {
     pub(super) is_leader: Gauge,
     pub(super) term: Gauge,
     pub(super) applied_entries: Gauge,
+    pub(super) applied_checksum: Gauge,
+    pub(super) flushed_entries: Gauge,
     pub(super) keys: Gauge,
     pub(super) store_bytes: Gauge,
     pub(super) room_bytes: Gauge,
@@ -39,6 +41,16 @@ impl Metrics {
             is_leader: add!("is_leader", "1 if it leads its shard", gauge()),
             term: add!("term", "Raft's term, which rises with each election", gauge()),
             applied_entries: add!("applied_entries", "Log entries that it has applied", gauge()),
+            applied_checksum: add!(
+                "applied_checksum",
+                "A checksum of all the entries that it has applied",
+                gauge()
+            ),
+            flushed_entries: add!(
+                "flushed_entries",
+                "Log entries whose effects are in its store's files",
+                gauge()
+            ),
             keys: add!("keys", "Roughly how many keys its store holds", gauge()),
             store_bytes: add!("store_bytes", "The size of its store", gauge()),
             room_bytes: add!("room_bytes", "How much its store may grow until it is full", gauge()),

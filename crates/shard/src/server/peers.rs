@@ -78,6 +78,13 @@ impl Run {
         self.server.members.borrow()[id.0 as usize - 1].clone()
     }
 
+    /// The names of the members to which this one has no connection.
+    pub(super) fn unlinked_members(&self) -> Vec<String> {
+        let is_linked = |id| self.peers.connection(id).is_some_and(|it| it.is_usable());
+        let unlinked = self.server.settings.peers().filter(|id| !is_linked(*id));
+        unlinked.map(|id| self.member(id).name).collect()
+    }
+
     /// Resolves when the config no longer lists `member` as it is.
     async fn replaced(&self, member: &Member) {
         if self.server.members.clone().wait_for(|all| !all.contains(member)).await.is_err() {

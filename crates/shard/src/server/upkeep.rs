@@ -46,7 +46,11 @@ impl Run {
             if let Some(reason) = waiting.filter(|it| is_stuck && *it != Waiting::Entries) {
                 let file = self.folder.path().join(crate::disk::OVERRIDE);
                 let file = file.display();
-                tracing::warn!(%reason, "waiting; to go on at the risk of losing writes, create {file}");
+                let without = match self.unlinked_members().join(", ") {
+                    names if names.is_empty() => names,
+                    names => format!(" without hearing from {names}"),
+                };
+                tracing::warn!(%reason, "waiting; to go on{without}, at the risk of losing writes, create {file}");
                 complained = waiting;
             }
         }
@@ -70,8 +74,10 @@ impl Run {
         metrics.keys.set(store.figure("rocksdb.estimate-num-keys") as i64);
         let pending = store.figure("rocksdb.estimate-pending-compaction-bytes");
         metrics.compaction_backlog_bytes.set(pending as i64);
+        let flushed = store.flushed()?;
+        metrics.flushed_entries.set(flushed as i64);
         let log_limit = bytes.clamp(LEAST_LOG_LIMIT, MOST_LOG_LIMIT);
-        Ok(DiskUsage { flushed: store.flushed()?, log_limit, is_full: room == 0 })
+        Ok(DiskUsage { flushed, log_limit, is_full: room == 0 })
     }
 
     /// Reads the whole store again and again, so that damage is found while the other members are
