@@ -62,6 +62,7 @@ impl Kind {
         match self {
             Self::SlowDisk | Self::FullDisk | Self::FailedSync => has_disk(role),
             Self::FlippedBits | Self::LostDisk | Self::OldDisk => has_disk(role),
+            // Another card would change what every seed deals. Catalog members have their own test.
             Self::ClockSkew => role != "catalog",
             _ => true,
         }

@@ -18,7 +18,6 @@ use crate::load::{Load, reasons};
 use crate::watch::Watch;
 use crate::{Fault, Kind, Trends};
 
-const SHARD_MEMBERS: usize = 3;
 const WORKLOADS: [&str; 2] = ["contention", "mixed"];
 
 const CHANGE_POLL: Duration = Duration::from_millis(200);
@@ -279,12 +278,14 @@ impl<'a> Suite<'a> {
 
     /// Clients read from one member of a shard at a time, so they could miss a wrong one.
     fn wait_until_members_agree(&self) {
-        let revision = |member| self.lab.metric(member, "etcd_debugging_mvcc_current_revision");
+        let checksum =
+            |member: &String| self.lab.metric(member, "keelhaul_catalog_applied_checksum");
         let members = self.lab.names("catalog");
-        for shard in members.chunks(SHARD_MEMBERS) {
-            wait_until(&format!("{shard:?} are at the same revision"), || {
-                let first = revision(&shard[0]);
-                first > 0.0 && shard[1..].iter().all(|member| revision(member) == first)
+        // They are named `catalog-SHARD-MEMBER`.
+        for shard in members.chunk_by(|a, b| a.split('-').nth(1) == b.split('-').nth(1)) {
+            wait_until(&format!("{shard:?} have applied the same entries"), || {
+                let first = checksum(&shard[0]);
+                first > 0.0 && shard[1..].iter().all(|member| checksum(member) == first)
             });
         }
     }

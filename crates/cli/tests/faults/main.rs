@@ -1,6 +1,7 @@
 //! Real clusters under load, with faults of processes, power, disks, links and clocks. This is the
 //! short run of the fault suite; `make soak` is the long one.
 
+mod catalog;
 mod growth;
 mod seals;
 mod tools;
@@ -8,7 +9,7 @@ mod tools;
 use std::time::Duration;
 
 use keelhaul_faults::{Deck, Fault, Kind, Plan, Suite};
-use keelhaul_testkit::{Cluster, Lab, Loss};
+use keelhaul_testkit::{Cluster, Lab, Loss, wait_until};
 
 fn plan() -> Plan {
     Plan { round: Duration::from_secs(15), ..Plan::default() }
@@ -53,24 +54,30 @@ fn p1_b_every_storage_node_and_catalog_member_can_lose_its_disk_in_turn() {
     });
 }
 
-/// A member that is refilled with its leader's database swaps that for its own by a rename.
+/// A member that is refilled with another's store must not open its own again after a power cut.
 #[test]
 fn p1_a_a_power_cut_does_not_bring_back_the_database_that_a_refill_replaced() {
-    /// A leader that has more than this no longer has its log from the start.
-    const ENTRIES_KEPT: f64 = 10_500.0;
+    const LEAST_ENTRIES: f64 = 10_500.0;
     Lab::run(Cluster::builder().gateways(1).storage(3).busy(), |lab| {
         let workload = lab.dir().join("entries.toml").display().to_string();
         std::fs::write(&workload, include_str!("entries.toml")).expect("a workload file");
         lab.run(&["mb", "kh://precious"]);
-        let entries = || lab.metric("catalog-0-0", "etcd_server_proposals_committed_total");
-        while entries() < ENTRIES_KEPT {
+        let entries = || lab.metric("catalog-0-0", "keelhaul_catalog_applied_entries");
+        // A log is trimmed only as far as the store has been flushed, and until then needs no refill.
+        let has_flushed =
+            |name: &String| lab.metric(name, "keelhaul_catalog_flushed_entries") > 0.0;
+        while entries() < LEAST_ENTRIES || !lab.names("catalog").iter().all(has_flushed) {
             let before = entries();
             lab.run(&["bench", &workload]);
             assert!(entries() > before + 20.0, "the load does not lengthen the log");
         }
+        // Logs are trimmed when the shard's clock advances, and an idle shard writes nothing else.
+        let loaded = entries();
+        wait_until("the logs are trimmed", || entries() > loaded + 2.0);
         for member in lab.names("catalog") {
             lab.lose_disk(&member);
             lab.start_all();
+            assert!(lab.metric(&member, "keelhaul_catalog_refills_total") > 0.0, "{member}");
         }
         lab.cut_all_power(Loss::All);
         lab.start_all();

@@ -58,6 +58,9 @@ struct Args {
     /// How many gateways the cluster begins with
     #[arg(long, value_name = "N", default_value_t = 2)]
     gateways: usize,
+    /// How many members each catalog shard has
+    #[arg(long, value_name = "3|5", default_value_t = 3)]
+    catalog_members: usize,
     /// Set a config field, such as `keeper.retention=2m`; may be repeated
     #[arg(long, value_name = "ROLE.FIELD=VALUE")]
     set: Vec<String>,
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
 
     let mut plan = Plan { seed, out: Some(out), round: args.round, ..Plan::default() };
     let cluster = plan.cluster.catalog_shards(SHARDS).gateways(args.gateways);
+    let cluster = cluster.catalog_members(args.catalog_members);
     plan.cluster = args.set.iter().fold(cluster, |cluster, setting| cluster.set(setting));
     if !args.load.is_empty() {
         plan.loads = args.load.clone();
