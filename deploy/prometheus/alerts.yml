@@ -39,7 +39,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer"
       - alert: KeelhaulNodeNotReady
-        expr: keelhaul_ready == 0 or keelhaul_catalog_serving == 0
+        expr: keelhaul_ready == 0
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -92,7 +92,7 @@ groups:
   - name: keelhaul-catalog
     rules:
       - alert: KeelhaulCatalogHasNoLeader
-        expr: etcd_server_has_leader{job="keelhaul"} == 0
+        expr: keelhaul_catalog_has_leader == 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -104,8 +104,13 @@ groups:
         annotations:
           summary: "The p99 of a commit is {{ $value | humanizeDuration }}"
       - alert: KeelhaulCatalogNearlyFull
-        expr: etcd_mvcc_db_total_size_in_bytes{job="keelhaul"} / etcd_server_quota_backend_bytes > 0.8
+        expr: keelhaul_catalog_store_bytes / (keelhaul_catalog_store_bytes + keelhaul_catalog_room_bytes) > 0.8
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.node }} has used {{ $value | humanizePercentage }} of quota_bytes"
+          summary: "{{ $labels.node }} has used {{ $value | humanizePercentage }} of the room for its store"
+      - alert: KeelhaulCatalogDiskFailing
+        expr: increase(keelhaul_catalog_disk_failures_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has had a disk error, or has found its files damaged"
