@@ -7,22 +7,20 @@ GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod sdk/go/*/go
 # Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 
-# With one setting everywhere, Go compiles etcd once.
+# With one setting everywhere, Go compiles each package once.
 export CGO_ENABLED := 0
 
 .PHONY: bench build debug demo soak fuzz licences lint format setup clean
 .PHONY: test test-programs test-python test-s3 test-units
 
-## Leaves target/release/keelhaul, with keelhaul-catalog beside it.
+## Leaves target/release/keelhaul. It needs no Go.
 build: setup
 	$(CARGO) build --locked --release --package keelhaul
-	scripts/build-catalog $(TARGET)/release
-	scripts/check-no-defects $(TARGET)/release/keelhaul $(TARGET)/release/keelhaul-catalog
+	scripts/check-no-defects $(TARGET)/release/keelhaul
 
 ## The same in target/debug, with debug assertions. The end-to-end tests run these.
 debug: setup
 	$(CARGO) build --locked --package keelhaul
-	scripts/build-catalog $(TARGET)/debug
 
 demo: build
 	scripts/demo $(TARGET)/release/keelhaul
@@ -48,14 +46,13 @@ OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
 RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/*))))
 # The longest come first, so that none of them is left to run alone at the end.
-LONGEST_PARTS := test-rust/security test-go/catalog-node test-rust/keeper
+LONGEST_PARTS := test-rust/security test-rust/keeper
 TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \
 	$(GO_MODULES:%=test-go/%) test-python test-s3 test-units
 
 test-programs: setup
-	scripts/setup observers venv
+	scripts/setup go observers venv
 	$(CARGO_TEST) --no-run
-	scripts/build-catalog $(TARGET)/debug
 	scripts/build-checker $(TARGET)/debug
 	interop/install $(TARGET)
 	sdk/python/install $(TARGET) dev
@@ -79,6 +76,7 @@ test-units:
 
 ## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3
 soak: debug
+	scripts/setup go
 	$(CARGO) run --locked --package keelhaul-faults --bin soak -- --out=$(TARGET)/soak \
 		$(SEED:%=--seed=%) $(DURATION:%=--duration=%) $(FAULTS:%=--faults=%) $(SOAK)
 
@@ -86,12 +84,10 @@ soak: debug
 ## Go gets a count of runs instead, since it can take its own deadline for a failure.
 FUZZ_SECONDS ?= 10
 fuzz: setup
-	scripts/setup fuzz
+	scripts/setup go fuzz
 	@set -e; for target in $$($(CARGO) fuzz list); do \
 		$(CARGO) fuzz run --sanitizer none --debug-assertions $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -len_control=0 -verbosity=0 -print_funcs=0 -print_final_stats=1; done
-	go -C catalog-node test ./internal/batch -fuzz FuzzRequests -fuzztime $(FUZZ_SECONDS)000x
-	go -C catalog-node test ./internal/datadir -fuzz FuzzLabel -fuzztime $(FUZZ_SECONDS)0000x
 	go -C sdk/go test ./internal/frame -fuzz FuzzFrames -fuzztime $(FUZZ_SECONDS)0000x
 
 licences: setup
@@ -106,7 +102,7 @@ $(RUFF):
 	$(TARGET)/ruff/bin/pip install --quiet ruff==0.17.8
 
 lint: setup $(RUFF)
-	scripts/setup rustfmt clippy
+	scripts/setup go rustfmt clippy
 	scripts/check-layout
 	$(RUFF) format --check
 	$(RUFF) check

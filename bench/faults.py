@@ -148,7 +148,11 @@ def ask(node: dict, path: str) -> str:
 
 def is_in_charge(node: dict) -> bool:
     """Of a catalog shard's members only the leader is, and of other nodes every one."""
-    return node["role"] != "catalog" or json.loads(ask(node, "readyz"))["leader"] == node["name"]
+    if node["role"] != "catalog":
+        return True
+    # The second name is that of builds whose catalog was etcd, which are still run for comparison.
+    leads = re.compile(r"^(keelhaul_catalog|etcd_server)_is_leader 1$", re.MULTILINE)
+    return leads.search(ask(node, "metrics")) is not None
 
 
 def repaired_bytes(nodes: list[dict]) -> int:

@@ -9,16 +9,9 @@
 FROM rust:1.95-bookworm AS rust
 WORKDIR /source
 COPY . .
-RUN cargo build --locked --release --package keelhaul
-
-FROM golang:1.26-bookworm AS go
-WORKDIR /source
-COPY catalog-node catalog-node
-COPY scripts scripts
-RUN scripts/build-catalog /out
+RUN scripts/setup && cargo build --locked --release --package keelhaul
 
 FROM debian:bookworm-slim
 COPY --from=rust /source/target/release/keelhaul /usr/local/bin/
-COPY --from=go /out/keelhaul-catalog /usr/local/bin/
 USER 7400:7400
 CMD ["keelhaul", "--help"]

@@ -19,8 +19,9 @@ pub(crate) async fn start() -> Config {
     let dir: PathBuf = std::env::temp_dir().join("keelhaul-fuzz");
     let _ = std::fs::remove_dir_all(&dir);
     let (authority, signer) = (Authority::generate("c").unwrap(), Signer::generate().unwrap());
-    let [storage, gateway, member, keeper] = [Role::Storage, Role::Gateway, Role::Catalog, Role::Keeper]
-        .map(|role| authority.provision(&dir, role, role.as_str(), free_address()).unwrap());
+    let [storage, gateway, member, keeper] =
+        [Role::Storage, Role::Gateway, Role::Catalog, Role::Keeper]
+            .map(|role| authority.provision(&dir, role, role.as_str(), free_address()).unwrap());
     let (name, address) = (storage.name.clone(), storage.listen.to_string());
     let map = ClusterMap {
         cluster_id: "c".into(),

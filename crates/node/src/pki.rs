@@ -99,7 +99,7 @@ impl Authority {
     }
 
     /// Makes a key and a certificate for a node. Keelhaul verifies roles and names, so `hosts`
-    /// (addresses or DNS names) are needed only by catalog members, for etcd.
+    /// (addresses or DNS names) are needed only by other programs, which verify the host.
     pub fn issue(&self, role: Role, name: &str, hosts: &[String]) -> Result<Pem, Error> {
         check_name(name)?;
         if let Some(host) = hosts.iter().find(|host| host.to_lowercase().ends_with(".keelhaul")) {

@@ -13,27 +13,21 @@ const PROMISES: [(u32, char); 6] = [(1, 'g'), (2, 'f'), (3, 'h'), (4, 'h'), (5, 
 
 fn test_names() -> BTreeSet<String> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let files = ["crates", "catalog-node"].into_iter().flat_map(|dir| WalkDir::new(root.join(dir)));
     let mut names = BTreeSet::new();
-    for path in files.map(|file| file.unwrap().into_path()) {
-        let keyword = match path.extension().and_then(|extension| extension.to_str()) {
-            Some("rs") => "fn ",
-            Some("go") => "func ",
-            _ => continue,
-        };
+    let files = WalkDir::new(root.join("crates")).into_iter().map(|file| file.unwrap().into_path());
+    for path in files.filter(|path| path.extension().is_some_and(|extension| extension == "rs")) {
         let source = fs::read_to_string(path).unwrap();
-        let functions = source.split(keyword).filter_map(|rest| rest.split_once('('));
+        let functions = source.split("fn ").filter_map(|rest| rest.split_once('('));
         names.extend(functions.map(|(name, _)| name.to_owned()));
     }
     names
 }
 
-/// `p2_a_c_...` names P2.a and P2.c, and `TestP2a_...` names P2.a.
+/// `p2_a_c_...` names P2.a and P2.c.
 fn names_case(test: &str, promise: u32, case: char) -> bool {
-    let in_rust = test.split(&format!("p{promise}_")).skip(1).any(|rest| {
+    test.split(&format!("p{promise}_")).skip(1).any(|rest| {
         rest.split('_').take_while(|word| word.len() == 1).any(|word| word.starts_with(case))
-    });
-    in_rust || test.starts_with(&format!("TestP{promise}{case}_"))
+    })
 }
 
 #[test]

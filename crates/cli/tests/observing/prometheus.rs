@@ -47,8 +47,7 @@ impl Prometheus {
     pub(crate) fn check_that_the_rules_name_real_metrics(&self) {
         let rules = read("prometheus/alerts.yml");
         let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && !"_:".contains(c));
-        let is_metric =
-            |word: &&str| ["keelhaul_", "etcd_", "node:"].iter().any(|it| word.starts_with(it));
+        let is_metric = |word: &&str| ["keelhaul_", "node:"].iter().any(|it| word.starts_with(it));
         for name in words.filter(is_metric) {
             let exists = || self.query(name).is_some_and(|series| !series.is_empty());
             wait_until(&format!("{name} is exported"), exists);

@@ -49,7 +49,7 @@ fn the_runbooks_run() {
 fn every_test_that_the_threat_model_cites_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut sources = String::new();
-    for folder in ["crates", "catalog-node", "interop"] {
+    for folder in ["crates", "interop"] {
         for entry in walkdir::WalkDir::new(root.join(folder)).into_iter().map(Result::unwrap) {
             sources += &std::fs::read_to_string(entry.path()).unwrap_or_default();
         }

@@ -1,5 +1,0 @@
-//go:build !defects
-
-package member
-
-const oldDiskVotes = false
