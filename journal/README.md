@@ -27,6 +27,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [A catalog member with an old disk](catalog-rejoin.md) | It asks both others how far they are, and may not vote until it has caught up. |
 | [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
+| [Auditing the disks](audit-of-the-disks.md) | The catalog is held against the disks all the time, and a pass vouches only for the processes that it saw. |
+| [Failure domains that change](failure-domains.md) | Groups move until their copies are apart, and the report counts domains, not nodes. |
 | [Collection](collection.md) | Fence the upload first, then look for references. No clock decides. |
 | [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |

@@ -87,7 +87,7 @@ groups:
         expr: max(keelhaul_keeper_lost_chunks) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} chunks have no copy left; the leading keeper's log names their objects"
+          summary: "{{ $value }} chunks have no copy left; keelhaul admin status names their objects"
 
   - name: keelhaul-catalog
     rules:

@@ -146,6 +146,30 @@ impl Catalog {
         Ok(BucketPage { buckets, more: rows.len() > PAGE_BUCKETS })
     }
 
+    /// The tenant and the name of each bucket whose id is `wanted`. It reads every bucket's record.
+    pub async fn bucket_names(
+        &self,
+        wanted: impl Fn(u64) -> bool,
+    ) -> Result<HashMap<u64, (String, String)>> {
+        let parse = |position: &[u8]| {
+            let tenant = keys::unescape(position)?;
+            let name = keys::unescape(&position[keys::tuple(&[tenant.as_bytes()]).len()..])?;
+            Some((tenant, name))
+        };
+        let (mut names, mut next) = (HashMap::new(), Some(Vec::new()));
+        while let Some(from) = next {
+            let bounds =
+                Bounds { space: Space::Bucket, from: &from, until: None, limit: PAGE_BUCKETS };
+            let scan = self.scan(bounds, None, &mut self.patience()).await?;
+            for (position, record) in scan.rows {
+                let id = records::decode::<Bucket>(&record)?.id;
+                names.extend(parse(&position).filter(|_| wanted(id)).map(|name| (id, name)));
+            }
+            next = scan.next;
+        }
+        Ok(names)
+    }
+
     pub(crate) async fn resolve(
         &self,
         bucket: BucketName<'_>,

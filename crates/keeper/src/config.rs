@@ -1,5 +1,7 @@
 //! A keeper's config file.
 
+use std::num::NonZeroU32;
+
 use keelhaul_model::units::{Rate, Time};
 use keelhaul_node::CatalogConfig;
 use serde::Deserialize;
@@ -48,6 +50,11 @@ pub struct Config {
     /// Default: 100 MB/s.
     #[serde(default = "repair_rate")]
     pub repair_rate: Rate,
+    /// How many chunks a second the audit holds against the disks, when nothing suggests a loss.
+    /// After a storage node has started, and while chunks are lost, it may go 100 times as fast.
+    /// Default: 2,000.
+    #[serde(default = "audit_rate")]
+    pub audit_rate: NonZeroU32,
 }
 
 fn seconds<const COUNT: u64>() -> Time {
@@ -56,4 +63,8 @@ fn seconds<const COUNT: u64>() -> Time {
 
 fn repair_rate() -> Rate {
     Rate(100_000_000)
+}
+
+fn audit_rate() -> NonZeroU32 {
+    const { NonZeroU32::new(2000).unwrap() }
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Chunk, ChunkId, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Inventory, InventoryPage, Layout,
-    NodeStatus, Remove, Request, Status,
+    Chunk, ChunkId, DropGroup, Extent, Fence, Fetch, Fetched, Find, Found, GroupEpoch, Inventory,
+    InventoryPage, Layout, NodeStatus, Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Error, ErrorKind};
@@ -40,6 +40,8 @@ const LINK_IDLE: Duration = Duration::from_secs(20);
 const MAX_RESULT_BYTES: usize = 16 << 20;
 /// So many ids fit in a request.
 const IDS_PER_REMOVE: usize = 200;
+/// So many chunks fit in a request.
+pub(crate) const CHUNKS_PER_FIND: usize = 128;
 
 type Answer = (u32, Result<NodeStatus, Error>);
 
@@ -108,6 +110,16 @@ impl Fleet {
         self.ask(node, Operation::Inventory(page), TIMEOUT).await
     }
 
+    /// Whether the node has an undamaged copy of each of at most [`CHUNKS_PER_FIND`] chunks.
+    pub(crate) async fn find(
+        &self,
+        node: u32,
+        chunks: impl Iterator<Item = Chunk>,
+    ) -> Result<Vec<bool>, Error> {
+        let chunks = chunks.map(|chunk| Chunk { salt: 0, origin: 0, ..chunk }).collect();
+        Ok(self.ask::<Found>(node, Operation::Find(Find { chunks }), TIMEOUT).await?.held)
+    }
+
     pub(crate) async fn fence(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {
         let groups = vec![GroupEpoch { group, epoch }];
         self.ask(node, Operation::Fence(Fence { groups }), TIMEOUT).await
@@ -135,6 +147,11 @@ impl Fleet {
     /// Every chunk that `layout` names. It reads the layout's manifests, if there are any.
     pub(crate) async fn chunks(&self, layout: &Layout) -> Result<Vec<Chunk>, Error> {
         self.replicas.chunks(layout, &self.account).await
+    }
+
+    /// The extents that a manifest lists.
+    pub(crate) async fn manifest(&self, of: &Extent) -> Result<Vec<Extent>, Error> {
+        self.replicas.read_manifest(of, &self.account).await
     }
 
     /// Like [`chunks`](Self::chunks), but if a manifest cannot be read, only the layout's own.

@@ -18,6 +18,8 @@
 
 mod compare;
 mod config;
+mod domains;
+mod duty;
 mod fleet;
 mod founding;
 mod jobs;
@@ -35,6 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use config::Config;
+pub use domains::check_shard_domains;
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::now_ms;
@@ -84,10 +87,18 @@ pub async fn run(
     let maps = maps?;
     let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
     node.register(|registry| catalog.register(registry));
-    let (deleting, map_turn) = Default::default();
-    let moved = Default::default();
-    let keeper =
-        Arc::new(Keeper { config, node, catalog, maps, fleet, metrics, deleting, map_turn, moved });
+    let keeper = Arc::new(Keeper {
+        config,
+        node,
+        catalog,
+        maps,
+        fleet,
+        metrics,
+        deleting: Default::default(),
+        map_turn: Default::default(),
+        moved: Default::default(),
+        audit_progress: Default::default(),
+    });
     keeper.node.set_ready(true);
     let counting = shutdown.run_until_cancelled(jobs::count_time(&keeper));
     tokio::join!(server::serve(&keeper, listener, &shutdown), counting, async {
@@ -110,24 +121,50 @@ struct Keeper {
     map_turn: Mutex<()>,
     /// The epoch of each group's latest move that this keeper has seen to its end.
     moved: parking_lot::Mutex<HashMap<u32, u64>>,
+    audit_progress: duty::Progress,
 }
 
 impl Keeper {
     /// Runs the jobs whenever this keeper leads.
     async fn stand_for_office(self: &Arc<Self>, shutdown: &Shutdown) {
-        let election = || self.catalog.lead("keeper", self.node.name(), TERM);
+        let election = async || {
+            loop {
+                self.until_may_lead_is(true).await;
+                tokio::select! {
+                    leadership = self.catalog.lead("keeper", self.node.name(), TERM) => {
+                        return leadership;
+                    }
+                    () = self.until_may_lead_is(false) => {}
+                }
+            }
+        };
         while let Some(leadership) = shutdown.run_until_cancelled(election()).await {
             tracing::info!("leading");
             self.metrics.leading.set(1);
+            self.audit_progress.expect_after(Duration::ZERO);
             tokio::select! {
                 () = jobs::run_all(self) => {}
                 () = leadership.lost() => {}
+                () = self.until_may_lead_is(false) => {}
                 () = shutdown.cancelled() => {}
             }
             tracing::info!("no longer leading");
+            self.audit_progress.expect_none();
             self.metrics.step_down();
             leadership.resign().await;
         }
+    }
+
+    /// A keeper may lead if the roster lists it, or will once this keeper has enrolled its own. One
+    /// that was drained may not: it is about to be stopped, and no health report asks after it.
+    async fn until_may_lead_is(&self, wanted: bool) {
+        let (name, own) = (self.node.name(), &self.config.roster);
+        let may_lead = |map: &ClusterMap| {
+            map.keepers.iter().any(|keeper| keeper.name == name)
+                || own.keepers.contains_key(name) && own.check(map).is_ok()
+        };
+        // The catalog holds the sender, so the wait cannot fail.
+        let _ = self.maps.clone().wait_for(|map| may_lead(map) == wanted).await;
     }
 
     /// The latest map that this process has seen.

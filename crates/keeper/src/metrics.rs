@@ -20,6 +20,8 @@ pub(crate) struct Metrics {
     pub(crate) passes: ByJob,
     pub(crate) failures: ByJob,
     pub(crate) last_pass_seconds: ByJob<Gauge<f64, AtomicU64>>,
+    pub(crate) audits: Counter,
+    pub(crate) audited_chunks: Counter,
     pub(crate) repaired_chunks: Counter,
     pub(crate) repaired_bytes: Counter,
     pub(crate) collected_chunks: Counter,
@@ -42,6 +44,8 @@ impl Metrics {
             let took = metrics.last_pass_seconds.clone();
             registry.register("last_pass_seconds", "How long a job's latest pass took", took);
             for (name, help, counter) in [
+                ("audits", "Complete audits of the catalog against the disks", &metrics.audits),
+                ("audited_chunks", "Chunks that audits have looked for", &metrics.audited_chunks),
                 ("repaired_chunks", "Copies made by repairs and moves", &metrics.repaired_chunks),
                 ("repaired_bytes", "The size of those copies", &metrics.repaired_bytes),
                 ("collected_chunks", "Chunks deleted for garbage notes", &metrics.collected_chunks),

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
 
 use keelhaul_model::cluster::{ClusterMap, Group};
 
+use crate::domains::Domains;
 use crate::{Error, Roster};
 
 /// How many groups each node starts out in. With more, a dead node's work spreads over more
@@ -53,7 +54,7 @@ fn groups_for(nodes: usize, copies: usize) -> usize {
 }
 
 /// Begins the moves that are due: all of those off dead nodes, and then, if the cluster is calm, a
-/// few that drain nodes or even out their loads.
+/// few that separate members which share a failure domain, drain nodes, or even out their loads.
 ///
 /// To begin a move is to swap a member for a newcomer, list it as a leaver, and raise the epoch.
 /// The repair job does the rest.
@@ -76,6 +77,7 @@ pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(u32) -> Standi
     if map.storage_nodes.iter().any(|node| standing(node.id) == Standing::Silent) {
         return;
     }
+    separate(&mut map.groups, &mut loads, &standing);
     even_out(&mut map.groups, &mut loads, &standing);
 
     // A cluster that has grown needs more groups. They are made last, and empty, so that new nodes
@@ -88,8 +90,28 @@ pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(u32) -> Standi
     }
 }
 
-/// Takes groups from the heaviest nodes, keeping about one move under way for each node. A move
-/// costs a look at one node's groups, not at all of them.
+/// Replaces members that share a failure domain, as they may after the roster has changed a node's
+/// domain. A group that has all three in one domain takes two moves, one after the other.
+fn separate(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
+    let mut room = loads.room_for_moves(groups);
+    for group in groups.iter_mut().filter(|group| group.leavers.is_empty()) {
+        if room == 0 {
+            return;
+        }
+        let crowded = loads.domains.sharers(&group.members);
+        let is_going = |node| matches!(standing(node), Standing::Draining | Standing::Dead);
+        if let Some(from) = crowded.max_by_key(|&node| (is_going(node), loads.groups.get(&node)))
+            && let Some(to) =
+                loads.best_partner(&others(group, from), |node| standing(node) == Standing::Fit)
+        {
+            loads.replace(group, from, to);
+            room -= 1;
+        }
+    }
+}
+
+/// Takes groups from the heaviest nodes. A move costs a look at one node's groups, not at all of
+/// them.
 fn even_out(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
     let weight = |loads: &Loads, node| match standing(node) {
         Standing::Draining => usize::MAX,
@@ -102,8 +124,7 @@ fn even_out(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> S
         group.members.iter().for_each(|&node| groups_of.entry(node).or_default().push(number));
     }
     let mut heaviest: BinaryHeap<_> = groups_of.keys().map(|&n| (weight(loads, n), n)).collect();
-    let moving = groups.iter().filter(|group| !group.leavers.is_empty()).count();
-    let mut room = loads.groups.len().max(8).saturating_sub(moving);
+    let mut room = loads.room_for_moves(groups);
     while room > 0
         && let Some((_, from)) = heaviest.pop()
     {
@@ -134,7 +155,7 @@ fn others(group: &Group, member: u32) -> Vec<u32> {
 
 /// How many groups each node is a member of, and how many each pair of nodes shares.
 struct Loads {
-    domains: HashMap<u32, String>,
+    domains: Domains,
     groups: HashMap<u32, usize>,
     by_load: BTreeSet<(usize, u32)>,
     shared: HashMap<(u32, u32), usize>,
@@ -144,7 +165,7 @@ impl Loads {
     fn of(map: &ClusterMap) -> Self {
         let nodes = || map.storage_nodes.iter();
         let mut loads = Self {
-            domains: nodes().map(|node| (node.id, node.domain.clone())).collect(),
+            domains: Domains::of(map),
             groups: nodes().map(|node| (node.id, 0)).collect(),
             by_load: nodes().map(|node| (0, node.id)).collect(),
             shared: HashMap::new(),
@@ -157,11 +178,17 @@ impl Loads {
         loads
     }
 
+    /// How many more moves may begin, so that about one is under way for each node.
+    fn room_for_moves(&self, groups: &[Group]) -> usize {
+        let moving = groups.iter().filter(|group| !group.leavers.is_empty()).count();
+        self.groups.len().max(8).saturating_sub(moving)
+    }
+
     /// The least loaded node in a domain that `members` lack. Among equals it is the one that
     /// shares least with them, so that a failure's repair work falls on many nodes.
     fn best_partner(&self, members: &[u32], eligible: impl Fn(u32) -> bool) -> Option<u32> {
-        let taken: Vec<_> = members.iter().map(|member| self.domains.get(member)).collect();
-        let apart = |node| !taken.contains(&self.domains.get(&node));
+        let taken: Vec<_> = members.iter().map(|&member| self.domains.get(member)).collect();
+        let apart = |node| !taken.contains(&self.domains.get(node));
         let shared = |node| -> usize {
             members.iter().filter_map(|&member| self.shared.get(&pair(node, member))).sum()
         };
@@ -226,7 +253,7 @@ mod tests {
     fn loads(map: &ClusterMap) -> Vec<usize> {
         let loads = Loads::of(map);
         for group in &map.groups {
-            let domains: HashSet<_> = group.members.iter().map(|m| &loads.domains[m]).collect();
+            let domains: HashSet<_> = group.members.iter().map(|&m| loads.domains.get(m)).collect();
             assert_eq!((group.members.len(), domains.len()), (3, 3), "{group:?}");
         }
         map.storage_nodes.iter().map(|node| loads.groups[&node.id]).collect()
@@ -293,6 +320,19 @@ mod tests {
         assert_eq!(loads(&map), [20; 6]);
         assert_eq!(settle(&mut map, only(1, Standing::Draining)), 20);
         assert_eq!(loads(&map), [0, 24, 24, 24, 24, 24]);
+    }
+
+    #[test]
+    fn p1_h_members_move_apart_when_their_domains_are_merged() {
+        for (nodes, domains) in [(4, 3), (9, 3), (10, 4), (300, 3), (300, 20)] {
+            let mut map = first_map("c", &roster(nodes, nodes)).unwrap();
+            roster(nodes, domains).enrol(&mut map);
+            settle(&mut map, |_| Standing::Fit);
+            let loads = loads(&map);
+            if nodes % domains == 0 {
+                assert!(loads.iter().all(|load| load.abs_diff(GROUPS_PER_NODE) <= 1), "{loads:?}");
+            }
+        }
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! Operators take `healthy` as leave to stop the next node, so it must never be left over from
 //! before the last one stopped. Nothing here is cached: every node, and the map, is read after
-//! the request arrived. That also lets a standby answer as well as the leader.
+//! the request arrived. That also lets a standby answer as well as the leader. The audit's findings
+//! are older, so they count only while the storage nodes are the processes that it audited.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -19,6 +20,8 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::compare::Comparison;
+use crate::domains::Domains;
+use crate::duty::Duty;
 use crate::placement::{self, Standing};
 use crate::survey::{Sighting, Survey, agree, ids};
 use crate::walk::Copies;
@@ -41,12 +44,16 @@ const MAX_GAP_TO_LIST: u64 = 200;
 
 #[derive(Default, Serialize)]
 pub(crate) struct Report {
-    /// Every node is up and caught up, and every chunk has all its copies.
+    /// Every node is up and caught up, and every chunk has all its copies, each in its own
+    /// failure domain. A keeper leads, and has audited the storage nodes that run now.
     healthy: bool,
-    /// Copies on nodes that are down do not count. When it is large, it is an estimate.
+    /// Copies on nodes that are down do not count, and those in one failure domain count as one.
+    /// When it is large, it is an estimate.
     under_replicated_chunks: u64,
-    /// Those of them that have no copy at all. The leading keeper's log names their objects.
+    /// Those of them that have no undamaged copy at all.
     lost_chunks: u64,
+    /// The objects that those belong to, or the first of them if there are many.
+    lost_objects: Vec<LostObject>,
     /// The catalog was restored, and what its backup did not know of is still on the disks.
     collection_held: bool,
     /// Why it is not healthy, for people.
@@ -66,11 +73,24 @@ pub(crate) struct Report {
 }
 
 #[derive(Serialize)]
+struct LostObject {
+    tenant: String,
+    bucket: String,
+    name: String,
+}
+
+#[derive(Serialize)]
 struct NodeReport {
     name: String,
     role: Role,
     address: String,
     up: bool,
+    /// Of a storage node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    domain: Option<String>,
+    /// This is the keeper that runs the jobs.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    leads: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     problem: Option<String>,
     #[serde(flatten)]
@@ -103,20 +123,22 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
 
-    if survey.may_have_lost_chunks() {
-        problems.push("disks were replaced together, and the audit has yet to end".to_owned());
+    if !nodes.iter().any(|node| node.leads) {
+        problems.push("no keeper leads, so nothing is repaired or audited".to_owned());
     }
-    if map.restored.is_some_and(|restored| !restored.audited) {
-        problems.push("the catalog was restored, and the audit has yet to end".to_owned());
-    }
-    if map.lost_chunks > 0 {
-        problems.push(format!("{} chunks have no copy left", map.lost_chunks));
+    problems.extend(audit_problems(&survey));
+    let domains = Domains::of(&map);
+    if let crowded @ 1.. = domains.crowded_groups(&map) {
+        problems.push(format!(
+            "{crowded} groups have members that share a failure domain; they move apart while \
+             every storage node answers, and other domains have room"
+        ));
     }
 
     let sightings = survey.sightings();
     // With a node down the verdict is known, and only the count is wanted.
     let lenience = if problems.is_empty() { LENIENCE } else { Duration::ZERO };
-    let (short, unverified) = count_short(keeper, &sightings, lenience).await;
+    let (short, unverified) = count_short(keeper, &domains, &sightings, lenience).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies"));
     }
@@ -128,6 +150,9 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.lost_chunks,
         lost_chunks: map.lost_chunks,
+        lost_objects: (map.lost_objects.iter().cloned())
+            .map(|it| LostObject { tenant: it.tenant, bucket: it.bucket, name: it.name })
+            .collect(),
         collection_held: map.restored.is_some(),
         problems,
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
@@ -141,6 +166,23 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         reported_by: keeper.node.name().to_owned(),
         nodes,
     }
+}
+
+/// What the audit has found, and what it has yet to look into.
+fn audit_problems(survey: &Survey) -> Vec<String> {
+    let mut problems = Vec::new();
+    if let lost @ 1.. = survey.map.lost_chunks {
+        problems.push(format!(
+            "{lost} chunks have no undamaged copy left; bring back their disks, or write again or \
+             delete the objects in lost_objects"
+        ));
+    }
+    let events = survey.unaudited_events(&survey.map);
+    if let [first, others @ ..] = &events[..] {
+        let others = if others.is_empty() { "" } else { ", among other changes" };
+        problems.push(format!("{first}{others}, and the audit of the disks has yet to end"));
+    }
+    problems
 }
 
 /// Whether the leader is about to move or add groups.
@@ -160,7 +202,8 @@ fn groups_are_due(survey: &Survey) -> bool {
 impl NodeReport {
     fn new(name: &str, role: Role, address: &str, why_down: Option<String>) -> Self {
         let (name, address) = (name.to_owned(), address.to_owned());
-        Self { name, role, address, up: why_down.is_none(), problem: why_down, disk: None }
+        let (up, problem) = (why_down.is_none(), why_down);
+        Self { name, role, address, up, domain: None, leads: false, problem, disk: None }
     }
 }
 
@@ -172,7 +215,10 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
         let dialled =
             timeout(PROBE_TIMEOUT, dialer.dial(address, &server_name, Bytes::new())).await;
         let why_down = match dialled.map(|dialled| dialled.map_err(stream_error)) {
-            Ok(Ok(_)) => None,
+            Ok(Ok((_, welcome))) => {
+                let Duty { leads, problem } = Duty::decode(&welcome);
+                return NodeReport { leads, problem, ..NodeReport::new(name, role, address, None) };
+            }
             // The keeper has no token, and only a gateway that serves would say so.
             Ok(Err(error)) if error.kind == ErrorKind::Unauthenticated => None,
             Ok(Err(error)) => Some(error.reason),
@@ -199,6 +245,7 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
     let answer = survey.statuses.get(&node.id).and_then(|answer| answer.as_ref().err());
     let why_down = answer.map(|error| error.reason.clone());
     let report = NodeReport::new(&node.name, Role::Storage, &node.address, why_down);
+    let report = NodeReport { domain: Some(node.domain.clone()), ..report };
     let Some(status) = survey.status(node.id) else { return report };
     let problem = match status.health() {
         _ if status.map_epoch == 0 => Some("it has not read the cluster map"),
@@ -218,11 +265,16 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
 }
 
 /// How many chunks are short of copies, and in how many groups that is only a guess.
-async fn count_short(keeper: &Keeper, sightings: &[Sighting], lenience: Duration) -> (u64, usize) {
+async fn count_short(
+    keeper: &Keeper,
+    domains: &Domains,
+    sightings: &[Sighting],
+    lenience: Duration,
+) -> (u64, usize) {
     let started = Instant::now();
     let count = async |sighting| {
-        let estimate = estimate_short(sighting);
-        let listing = list_short(keeper, sighting, estimate, started + lenience);
+        let estimate = estimate_short(domains, sighting);
+        let listing = list_short(keeper, domains, sighting, estimate, started + lenience);
         match timeout_at(started + COUNT_TIMEOUT, listing).await {
             Ok(Ok(short)) => (short, 0),
             _ => (estimate, 1),
@@ -237,13 +289,14 @@ async fn count_short(keeper: &Keeper, sightings: &[Sighting], lenience: Duration
 /// it and it stays until the members have theirs. So a move by itself is no ill health.
 async fn list_short(
     keeper: &Keeper,
+    domains: &Domains,
     sighting: &Sighting,
     estimate: u64,
     lenient_until: Instant,
 ) -> Result<u64, keelhaul_model::Error> {
     let wanted = sighting.group.members.len();
     let counted = ids(sighting.members.iter().chain(&sighting.leavers));
-    if counted.len() < wanted || estimate > MAX_GAP_TO_LIST {
+    if domains.count(counted.iter().copied()) < wanted || estimate > MAX_GAP_TO_LIST {
         return Ok(estimate);
     }
     let holders: Vec<_> = sighting.holders().copied().collect();
@@ -252,7 +305,7 @@ async fn list_short(
     }
     let holders = ids(&holders);
     let is_short =
-        |copies: &Copies| copies.intact().filter(|n| counted.contains(n)).count() < wanted;
+        |copies: &Copies| domains.count(copies.intact().filter(|n| counted.contains(n))) < wanted;
     let pauses = || {
         let [first, rest @ ..] = PAUSES;
         std::iter::once(first)
@@ -266,12 +319,43 @@ async fn list_short(
     Ok(short)
 }
 
-/// From counts alone: how many more chunks the fullest node has than the last of those needed.
-fn estimate_short(sighting: &Sighting) -> u64 {
+/// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
+/// failure domains that are needed.
+fn estimate_short(domains: &Domains, sighting: &Sighting) -> u64 {
     let most = sighting.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
-    let counted = sighting.members.iter().chain(&sighting.leavers);
-    let mut counts: Vec<_> = counted.map(|(_, digest)| digest.chunks).collect();
+    let mut by_domain = HashMap::new();
+    for (node, digest) in sighting.members.iter().chain(&sighting.leavers) {
+        let fullest = by_domain.entry(domains.get(*node)).or_default();
+        *fullest = digest.chunks.max(*fullest);
+    }
+    let mut counts: Vec<_> = by_domain.into_values().collect();
     counts.sort_unstable_by(|a, b| b.cmp(a));
     let least = counts.get(sighting.group.members.len().saturating_sub(1));
     most.unwrap_or(0) - least.unwrap_or(&0)
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::chunk::GroupDigest;
+    use keelhaul_model::cluster::Group;
+
+    use super::*;
+    use crate::roster::tests::roster;
+
+    #[test]
+    fn p1_h_a_leavers_copy_counts_only_in_a_domain_that_has_no_other() {
+        // Nodes 1 and 4 share a domain, and so do 3 and 6. Member 3 is new, and has nothing yet.
+        let domains = Domains::of(&placement::first_map("c", &roster(6, 3)).unwrap());
+        let short_with = |leaver| {
+            let holds = |node, chunks| (node, GroupDigest { chunks, ..GroupDigest::default() });
+            let group = Group { epoch: 2, members: vec![1, 2, 3], leavers: vec![leaver] };
+            let (members, leavers) =
+                (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver, 9)]);
+            estimate_short(
+                &domains,
+                &Sighting { number: 0, group, members, leavers, strays: vec![] },
+            )
+        };
+        assert_eq!((short_with(6), short_with(4)), (0, 9));
+    }
 }

@@ -10,6 +10,7 @@ use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, StorageNode};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::domains::{Domains, check_shard_domains};
 
 /// The nodes of a cluster, by name. The first keeper to start makes the cluster map from its own.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -24,6 +25,9 @@ pub struct Roster {
     /// the end must run until its keys have moved.
     #[serde(default)]
     pub shards: Vec<Vec<String>>,
+    /// The failure domain of each of those addresses. One that is left out is alone in its own.
+    #[serde(default)]
+    pub catalog_domains: BTreeMap<String, String>,
     /// Their addresses.
     pub gateways: BTreeMap<String, String>,
     /// Their addresses.
@@ -62,9 +66,35 @@ impl Roster {
         } else if self.shards.iter().any(Vec::is_empty) {
             "a shard has no members".to_owned()
         } else {
-            return Ok(());
+            return self.check_shards().map_err(Error::Roster);
         };
         Err(Error::Roster(problem))
+    }
+
+    fn check_shards(&self) -> Result<(), String> {
+        let of_storage = self.storage.values().map(|node| &node.domain);
+        let known: HashSet<_> = of_storage.chain(self.catalog_domains.values()).collect();
+        (0..).zip(&self.shards).try_for_each(|(shard, members)| {
+            let domains = members.iter().map(|it| &**self.catalog_domains.get(it).unwrap_or(it));
+            check_shard_domains(shard, domains, known.len())
+        })
+    }
+
+    /// Checks and enrols a roster that an operator has sent.
+    ///
+    /// It may repeat the revision in force only if it changes nothing. The leading keeper may have
+    /// that revision in its config, and would then undo the change.
+    pub(crate) fn apply(&self, map: &mut ClusterMap) -> Result<(), Error> {
+        self.check(map)?;
+        let before = map.clone();
+        self.enrol(map);
+        if self.revision == before.roster_revision && *map != before {
+            let revision = self.revision;
+            return Err(Error::Roster(format!(
+                "revision {revision} is in force, and differs from this; give this a higher one"
+            )));
+        }
+        Ok(())
     }
 
     /// Brings the map's nodes into line with this roster, unless it has had a later one.
@@ -131,6 +161,9 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
         |node: &&StorageNode| node.leaving || node.draining && holders.contains(&node.id);
     changes
         .extend(map.storage_nodes.iter().filter(draining).map(|it| format!("{} drains", it.name)));
+    if Domains::of(map).crowded_groups(map) > 0 {
+        changes.push("copies that share a failure domain are to move apart".to_owned());
+    }
     if groups_are_due || map.groups.iter().any(|group| !group.leavers.is_empty()) {
         changes.push("groups are moving".to_owned());
     }
@@ -169,7 +202,8 @@ pub(crate) mod tests {
         };
         let one = BTreeMap::from([("one".to_owned(), String::new())]);
         let (gateways, keepers, storage) = (one.clone(), one, (0..nodes).map(node).collect());
-        Roster { revision: 1, copies: 3, shards: Vec::new(), gateways, keepers, storage }
+        let (shards, catalog_domains) = Default::default();
+        Roster { revision: 1, copies: 3, shards, catalog_domains, gateways, keepers, storage }
     }
 
     #[test]

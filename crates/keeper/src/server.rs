@@ -12,6 +12,7 @@ use keelhaul_node::{Peer, Role, Shutdown};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+use crate::duty::Duty;
 use crate::{Keeper, Roster, report};
 
 /// A report asks something of every node. Requests cannot share one, since each is owed a view
@@ -37,7 +38,7 @@ impl Service for Reporter {
     fn admit(&self, hello: &Hello) -> Result<Admitted<()>, (Code, Bytes)> {
         match hello.certificate.as_ref().map(Peer::from_certificate) {
             Some(Ok(Peer { role: Role::Gateway | Role::Keeper, name })) => {
-                Ok(Admitted { tenant: name, session: (), welcome: Bytes::new() })
+                Ok(Admitted { tenant: name, session: (), welcome: Duty::of(&self.keeper).encode() })
             }
             _ => Err(Error::new(ErrorKind::Forbidden, "for gateways and keepers").encode()),
         }
@@ -69,7 +70,7 @@ impl Reporter {
         let roster: Roster = serde_json::from_slice(json)
             .map_err(|error| crate::Error::Roster(error.to_string()))?;
         self.keeper.catalog.refresh_map().await?;
-        self.keeper.edit_map(|map| roster.check(map).map(|()| roster.enrol(map))).await
+        self.keeper.edit_map(|map| roster.apply(map)).await
     }
 
     async fn send_report(&self, stream: &Stream) -> Result<(), Error> {

@@ -57,13 +57,24 @@ impl Survey {
             })
     }
 
-    /// Whether enough disks have been replaced, since every chunk was last accounted for, to have
-    /// held all the copies of one.
-    pub(crate) fn may_have_lost_chunks(&self) -> bool {
-        let replaced = self.map.storage_nodes.iter().filter(|node| {
-            node.disk_id != 0 && self.status(node.id).is_some_and(|it| it.disk_id != node.disk_id)
+    /// What has happened since the last complete audit began that could have lost chunks.
+    ///
+    /// A disk can be wiped or swapped for an older copy only while its node is stopped, so every
+    /// start counts. A node that was removed may have taken the last copy of a chunk with it.
+    pub(crate) fn unaudited_events(&self, map: &ClusterMap) -> Vec<String> {
+        let audited = &map.audited_incarnations;
+        let started = map.storage_nodes.iter().filter(|node| {
+            self.status(node.id).is_some_and(|it| audited.get(&node.id) != Some(&it.incarnation))
         });
-        replaced.count() >= self.map.write_quorum as usize
+        let mut events: Vec<_> = started.map(|node| format!("{} has started", node.name)).collect();
+        let remaining = map.storage_nodes.iter().filter(|node| audited.contains_key(&node.id));
+        if remaining.count() < audited.len() {
+            events.push("a storage node was removed".to_owned());
+        }
+        if map.restored.is_some_and(|restored| !restored.audited) {
+            events.push("the catalog was restored".to_owned());
+        }
+        events
     }
 
     /// One for each group, in order.
@@ -93,12 +104,6 @@ impl Survey {
 }
 
 impl Sighting {
-    /// Whether every member and every leaver answered.
-    pub(crate) fn is_complete(&self) -> bool {
-        self.members.len() + self.leavers.len()
-            == self.group.members.len() + self.group.leavers.len()
-    }
-
     /// How many chunks the fullest node has.
     pub(crate) fn chunks(&self) -> u64 {
         self.holders().map(|(_, digest)| digest.chunks).max().unwrap_or(0)
@@ -136,4 +141,27 @@ pub(crate) fn agree(digests: &[(u32, GroupDigest)]) -> bool {
 
 pub(crate) fn ids<'a>(digests: impl IntoIterator<Item = &'a (u32, GroupDigest)>) -> Vec<u32> {
     digests.into_iter().map(|(node, _)| *node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::first_map;
+    use crate::roster::tests::roster;
+
+    #[test]
+    fn p1_h_a_start_or_a_removal_calls_for_an_audit_and_a_silence_does_not() {
+        let mut map = first_map("c", &roster(4, 4)).unwrap();
+        map.audited_incarnations = (1..=4).map(|node| (node, 7)).collect();
+        // The incarnations of the nodes that answer, from node 1 on.
+        let events = |map: &ClusterMap, incarnations: &[u64]| {
+            let status = |&incarnation| Ok(NodeStatus { incarnation, ..NodeStatus::default() });
+            let statuses = (1..).zip(incarnations.iter().map(status)).collect();
+            Survey { map: Arc::new(map.clone()), statuses }.unaudited_events(map)
+        };
+        assert!(events(&map, &[7, 7, 7]).is_empty());
+        assert_eq!(events(&map, &[7, 8, 7, 7]), ["s0001 has started"]);
+        map.storage_nodes.pop();
+        assert_eq!(events(&map, &[7, 7, 7]), ["a storage node was removed"]);
+    }
 }

@@ -152,7 +152,11 @@ impl Replicas {
 
     /// The extents that a manifest lists. They are less deep and cover the same span, so a
     /// descent always ends.
-    async fn read_manifest(&self, of: &Extent, account: &Account) -> Result<Vec<Extent>, Error> {
+    pub async fn read_manifest(
+        &self,
+        of: &Extent,
+        account: &Account,
+    ) -> Result<Vec<Extent>, Error> {
         let chunk = chunk_of(of)?;
         let mut bytes = Vec::new();
         while bytes.len() < chunk.size as usize {

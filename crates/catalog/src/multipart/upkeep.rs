@@ -42,8 +42,8 @@ impl Catalog {
     }
 
     /// Scans the parts of all multipart uploads.
-    pub async fn parts(&self, cursor: &Cursor) -> Result<Page<Part>> {
-        self.page(Space::Part, cursor, |_, _, value, _| Part::decode(value)).await
+    pub async fn parts(&self, cursor: &Cursor) -> Result<Page<(Owner, Part)>> {
+        self.page(Space::Part, cursor, |owner, _, value, _| Ok((owner, Part::decode(value)?))).await
     }
 
     /// Aborts an upload, unless it has made progress since it was `seen`. Then, if it has ended,

@@ -22,7 +22,7 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show whether every node is up and every chunk has all its copies
+    /// Show whether every node is up and every chunk has all its copies, and fail if not
     Status {
         /// Print one line of JSON
         #[arg(long)]
@@ -87,11 +87,18 @@ fn run_for_each(command: &str, topology: &Topology, nodes: &[&Node]) -> anyhow::
 async fn status(client: &Client, json: bool) -> anyhow::Result<()> {
     let status = client.admin_status().await?;
     let status: Map<_, _> = serde_json::from_str(&status).context("the status is not JSON")?;
+    let is_healthy = status.get("healthy") == Some(&Value::Bool(true));
     if json {
-        return Ok(output::line(Value::Object(status))?);
+        output::line(Value::Object(status))?;
+    } else {
+        print_status(&status)?;
     }
+    ensure!(is_healthy, "the cluster is not healthy");
+    Ok(())
+}
 
-    // The keeper decides what there is to tell, so this shows whatever it sends.
+/// The keeper decides what there is to tell, so this shows whatever it sends.
+fn print_status(status: &Map<String, Value>) -> anyhow::Result<()> {
     let (lists, facts): (Vec<_>, Vec<_>) = status.iter().partition(|(_, value)| value.is_array());
     for (name, value) in facts {
         output::line(format!("{:<26} {}", name.replace('_', " "), plain(value)))?;

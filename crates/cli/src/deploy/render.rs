@@ -104,6 +104,9 @@ pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
         revision: last.map_or(0, |last| last.revision),
         copies: topology.copies(),
         shards: shard_endpoints(topology),
+        catalog_domains: (topology.staying(Role::Catalog))
+            .map(|member| (topology.address(member), topology.domain(member).to_owned()))
+            .collect(),
         gateways: addresses(Role::Gateway),
         keepers: addresses(Role::Keeper),
         storage: storage.collect(),

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{anyhow, bail, ensure};
+use keelhaul_keeper::check_shard_domains;
 use keelhaul_model::units::Size;
 use keelhaul_node::Role;
 use keelhaul_node::config::Override;
@@ -180,11 +181,9 @@ impl Topology {
                 "shard {shard} cannot be drained: only the last ones can, whole, and not the root"
             );
             ensure!(shard == expected, "there is a shard {shard}, but no shard {expected}");
-            ensure!(
-                members.len() == SHARD_MEMBERS
-                    && self.count_domains(members.into_iter()) == SHARD_MEMBERS,
-                "shard {shard} needs {SHARD_MEMBERS} members, each in a different failure domain"
-            );
+            ensure!(members.len() == SHARD_MEMBERS, "shard {shard} needs {SHARD_MEMBERS} members");
+            let of_members = members.iter().map(|member| self.domain(member));
+            check_shard_domains(shard, of_members, domains).map_err(anyhow::Error::msg)?;
         }
         Ok(())
     }

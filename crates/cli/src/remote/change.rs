@@ -1,9 +1,10 @@
 //! Changing a running cluster, through a gateway: what `admin` and `cluster` commands share.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use keelhaul_client::Client;
 use keelhaul_node::{Role, files};
 use serde::Deserialize;
@@ -19,6 +20,13 @@ struct Report {
     problems: Vec<String>,
     roster_revision: u64,
     changes: Vec<String>,
+    nodes: Vec<NodeReport>,
+}
+
+#[derive(Deserialize)]
+struct NodeReport {
+    name: String,
+    domain: Option<String>,
 }
 
 /// Gives the cluster the roster that was generated into `dir`. Returns its revision.
@@ -32,28 +40,41 @@ pub(crate) async fn apply(client: &Client, dir: &Path) -> anyhow::Result<u64> {
 /// Waits until all the moves that a roster calls for have ended.
 pub(crate) async fn await_settled(client: &Client, revision: u64) -> anyhow::Result<()> {
     await_nothing(client, |report| match report.roster_revision >= revision {
-        true => report.changes,
+        true => report.changes.clone(),
         false => vec!["no keeper that answers has the roster".to_owned()],
     })
     .await
+    .map(drop)
 }
 
-/// Waits until any one failure domain may be stopped.
-pub(crate) async fn await_healthy(client: &Client) -> anyhow::Result<()> {
-    await_nothing(client, |report| report.problems).await
+/// Waits until any one of the topology's failure domains may be stopped. The cluster keeps copies
+/// apart only by the domains that it has been told of, so those must be the same.
+async fn await_healthy(client: &Client, topology: &Topology) -> anyhow::Result<()> {
+    let report = await_nothing(client, |report| report.problems.clone()).await?;
+    let known: HashMap<_, _> =
+        report.nodes.iter().filter_map(|it| Some((&it.name, it.domain.as_deref()?))).collect();
+    for node in topology.of(Role::Storage) {
+        let (name, domain) = (&node.name, topology.domain(node));
+        ensure!(
+            known.get(name).is_none_or(|known| *known == domain),
+            "the cluster does not know that {name} is in failure domain {domain:?}; \
+             apply the topology first"
+        );
+    }
+    Ok(())
 }
 
-/// Waits until `obstacles` finds none in a report, and meanwhile shows them.
+/// Waits until `obstacles` finds none in a report, and meanwhile shows them. Gives that report.
 async fn await_nothing(
     client: &Client,
-    obstacles: impl Fn(Report) -> Vec<String>,
-) -> anyhow::Result<()> {
+    obstacles: impl Fn(&Report) -> Vec<String>,
+) -> anyhow::Result<Report> {
     let mut shown = Vec::new();
     loop {
-        let report = client.admin_status().await?;
-        let obstacles = obstacles(serde_json::from_str(&report).context("a bad report")?);
+        let report = serde_json::from_str(&client.admin_status().await?).context("a bad report")?;
+        let obstacles = obstacles(&report);
         if obstacles.is_empty() {
-            return Ok(());
+            return Ok(report);
         }
         if obstacles != shown {
             eprintln!("waiting: {}", obstacles.join("; "));
@@ -75,12 +96,12 @@ pub(crate) async fn restart_in_turn(
     let is_first = |batch: &Vec<&Node>| from.is_none_or(|it| batch.iter().any(|n| n.name == it));
     let first = batches.iter().position(is_first).context("there is no such node")?;
     for batch in &batches[first..] {
-        await_healthy(client).await?;
+        await_healthy(client, topology).await?;
         let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();
         eprintln!("restarting {}", names.join(" "));
         restart(batch)?;
     }
-    await_healthy(client).await
+    await_healthy(client, topology).await
 }
 
 /// A domain has at most one copy of a chunk and one member of a shard, so its nodes of those roles

@@ -9,7 +9,7 @@ use walkdir::WalkDir;
 const GUARANTEES: &str = include_str!("../../../../docs/guarantees.md");
 
 /// Each promise, and its last case.
-const PROMISES: [(u32, char); 6] = [(1, 'g'), (2, 'f'), (3, 'h'), (4, 'h'), (5, 'k'), (6, 'c')];
+const PROMISES: [(u32, char); 6] = [(1, 'h'), (2, 'f'), (3, 'h'), (4, 'h'), (5, 'k'), (6, 'c')];
 
 fn test_names() -> BTreeSet<String> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");

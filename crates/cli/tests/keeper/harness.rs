@@ -159,3 +159,10 @@ pub(crate) fn files_under(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).expect("a folder").map(|entry| entry.expect("an entry").path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
+
+/// Whether the status is unhealthy, with a problem that has these words in it.
+pub(crate) fn has_problem(status: &Value, words: &str) -> bool {
+    let mut problems = status["problems"].as_array().into_iter().flatten();
+    status["healthy"] == false
+        && problems.any(|it| it.as_str().is_some_and(|it| it.contains(words)))
+}

@@ -1,7 +1,11 @@
 //! The keeper, on real clusters.
 
+#![allow(clippy::unwrap_used)]
+
 mod collection;
+mod domains;
 mod founding;
 mod harness;
+mod losses;
 mod repair;
 mod report;

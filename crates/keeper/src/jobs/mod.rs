@@ -37,7 +37,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
     tokio::join!(
         run(keeper, watch),
         run(keeper, place::Place::new(observations.clone())),
-        run(keeper, audit::Audit { observations: observations.clone() }),
+        run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),

@@ -31,7 +31,10 @@ impl Place {
     }
 
     fn update(&mut self, map: &mut ClusterMap, seen: &Observation, config: &Config) {
-        config.roster.enrol(map);
+        // If it is not just older than the one in force, the health report says what is wrong.
+        if config.roster.check(map).is_ok() {
+            config.roster.enrol(map);
+        }
         roster::see_off(map);
         let mut standings = HashMap::new();
         for node in &mut map.storage_nodes {

@@ -99,7 +99,7 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
     }
     let mut scan = Scan::start();
     while let Some(page) = scan.next(|at| async move { catalog.parts(&at).await }).await? {
-        for part in page {
+        for (_, part) in page {
             keys(keeper, &part.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
         }
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Fence, GroupEpoch, Inventory, NodeStatus, Remove, Status};
+use keelhaul_model::chunk::{
+    Fence, Find, Found, GroupEpoch, Inventory, NodeStatus, Remove, Status,
+};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Stream;
 use prost::Message;
@@ -28,6 +30,9 @@ impl StorageService {
                     false => self.store.inventory(group, after, limit as usize).await?,
                 };
                 send_result(stream, page).await
+            }
+            Operation::Find(Find { chunks }) => {
+                send_result(stream, Found { held: self.store.find(&chunks) }).await
             }
             Operation::Fence(Fence { groups }) => {
                 let mut fences = BTreeMap::new();

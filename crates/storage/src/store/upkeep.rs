@@ -115,6 +115,19 @@ impl Store {
         }
     }
 
+    /// Whether each of `chunks` is here, with that size and checksum, and not known to be damaged.
+    pub(crate) fn find(&self, chunks: &[Chunk]) -> Vec<bool> {
+        let index = self.core.index.read();
+        let holds = |chunk: &Chunk| {
+            let sealed = Key::try_from(chunk.id).ok().and_then(|key| index.get(chunk.group, key));
+            sealed.is_some_and(|Sealed { key, size, checksum, .. }| {
+                (size, checksum) == (chunk.size, chunk.checksum)
+                    && !index.is_damaged(chunk.group, key)
+            })
+        };
+        chunks.iter().map(holds).collect()
+    }
+
     /// Durably refuses seals from before each group's epoch, and waits for those under way.
     pub(crate) async fn fence(&self, fences: BTreeMap<u32, u64>) -> Result<(), Error> {
         self.blocking(move |core| core.fence(&fences)).await

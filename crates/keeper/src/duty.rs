@@ -1,0 +1,63 @@
+//! What a keeper says of itself, in its welcome to whoever dials it.
+//!
+//! That a keeper answers does not show that any keeper is at work. They may all be standing by,
+//! because the root shard takes no writes, or the leader's audit may have stopped getting anywhere.
+//! The health report dials every keeper anyway, and so learns this afresh each time (P1.h).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::Keeper;
+
+/// The audit is stuck when it is this late. It allows for a storage request that times out, and
+/// for another attempt.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Default, Deserialize, Serialize)]
+pub(crate) struct Duty {
+    pub(crate) leads: bool,
+    pub(crate) problem: Option<String>,
+}
+
+impl Duty {
+    pub(crate) fn of(keeper: &Keeper) -> Self {
+        let expected = *keeper.audit_progress.0.lock();
+        let (roster, map) = (&keeper.config.roster, keeper.map());
+        let problem = if expected.is_some_and(|expected| expected.elapsed() > STUCK_AFTER) {
+            Some("its audit is stuck, so a loss would go unnoticed; its log says why".to_owned())
+        } else if roster.revision >= map.roster_revision {
+            roster.check(&map).err().map(|error| format!("its config has a {error}"))
+        } else {
+            None
+        };
+        Self { leads: expected.is_some(), problem }
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).unwrap_or_default().into()
+    }
+
+    /// A keeper that cannot be understood does not count as leading.
+    pub(crate) fn decode(welcome: &[u8]) -> Self {
+        serde_json::from_slice(welcome).unwrap_or_default()
+    }
+}
+
+/// When the audit should next get something done. It has no value while this keeper stands by.
+#[derive(Default)]
+pub(crate) struct Progress(Mutex<Option<Instant>>);
+
+impl Progress {
+    /// The audit has got something done, and goes on after `rest`.
+    pub(crate) fn expect_after(&self, rest: Duration) {
+        *self.0.lock() = Some(Instant::now() + rest);
+    }
+
+    pub(crate) fn expect_none(&self) {
+        *self.0.lock() = None;
+    }
+}

@@ -1,0 +1,120 @@
+//! The audit holds the catalog against the disks, to find chunks of which no copy is left (P1.h).
+//!
+//! Comparing nodes with each other cannot find them: the nodes agree perfectly about a chunk that
+//! none of them has. So the audit reads the whole catalog, and looks for each chunk that it names.
+//!
+//! One pass follows another, at `audit_rate`. A pass is *urgent*, and much faster, if something
+//! [may have lost chunks](Survey::unaudited_events) or some are known to be lost. A complete pass
+//! records in the cluster map what it found, and which process each storage node was when it began.
+//! The health report compares that record with the nodes as they are now. So no keeper has to
+//! witness an event, and a record that a former leader writes late vouches for nothing newer.
+
+mod findings;
+mod pass;
+mod search;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use tokio::time::{Instant, sleep};
+
+use self::pass::Pass;
+use super::watch::Observations;
+use super::{Job, REST_AFTER_FAILURE, pause_point};
+use crate::survey::Survey;
+use crate::{Error, Keeper};
+
+/// The rest between passes, unless an event cuts it short. While chunks are lost every pass is
+/// urgent, so the rest is also no shorter than the pass, which halves the load on the catalog.
+const REST: Duration = Duration::from_secs(5);
+
+pub(super) struct Audit {
+    observations: Observations,
+    rest_until: Instant,
+}
+
+impl Job for Audit {
+    const NAME: &str = "audit";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        let (seen, map) = (self.observations.next().await, keeper.map());
+        keeper.audit_progress.expect_after(Duration::ZERO);
+        keeper.metrics.lost_chunks.set(map.lost_chunks as i64);
+        let events = seen.survey.unaudited_events(&map);
+        if events.is_empty() && Instant::now() < self.rest_until {
+            return Ok(Duration::ZERO);
+        }
+        if let Some(first) = events.first() {
+            tracing::info!(first, events = events.len(), "auditing the disks at once");
+        }
+        pause_point("AuditBegun").await;
+
+        let (started, pass) = (Instant::now(), Pass::new(keeper, !events.is_empty()));
+        tokio::select! {
+            () = pass.run() => {}
+            () = self.supervise(keeper, &pass) => return Ok(Duration::ZERO),
+        }
+        let incarnations = incarnations(&map, &seen.survey);
+        let record = |next: &mut ClusterMap| {
+            next.audited_incarnations.clone_from(&incarnations);
+            if map.restored.is_some() {
+                next.restored.iter_mut().for_each(|restored| restored.audited = true);
+            }
+        };
+        persist(|| pass.findings.publish(keeper, record)).await;
+        keeper.metrics.audits.inc();
+        let rest = if pass.findings.chunks() > 0 { started.elapsed().max(REST) } else { REST };
+        self.rest_until = Instant::now() + rest;
+        Ok(Duration::ZERO)
+    }
+}
+
+impl Audit {
+    pub(super) fn new(observations: Observations) -> Self {
+        Self { observations, rest_until: Instant::now() }
+    }
+
+    /// Publishes losses while `pass` is still finding them, since it may take hours. Returns when
+    /// an event calls for a new pass, unless this one was begun for an event too: nodes that kept
+    /// restarting would otherwise keep the end of the catalog from ever being audited.
+    async fn supervise(&mut self, keeper: &Keeper, pass: &Pass<'_>) {
+        loop {
+            let (seen, map) = (self.observations.next().await, keeper.map());
+            keeper.metrics.lost_chunks.set(map.lost_chunks as i64);
+            if pass.findings.chunks() > map.lost_chunks
+                && let Err(error) = pass.findings.publish(keeper, |_| {}).await
+            {
+                tracing::warn!(%error, "cannot record lost chunks yet");
+            }
+            if !pass.follows_event && !seen.survey.unaudited_events(&map).is_empty() {
+                return;
+            }
+        }
+    }
+}
+
+/// Which process each storage node is. A silent one is taken to be the same as at the last audit,
+/// and if it is not, that shows when it answers again.
+fn incarnations(map: &ClusterMap, survey: &Survey) -> BTreeMap<u32, u64> {
+    let incarnation = |node: &StorageNode| {
+        let now = survey.status(node.id).map(|status| status.incarnation);
+        (node.id, now.or(map.audited_incarnations.get(&node.id).copied()).unwrap_or(0))
+    };
+    map.storage_nodes.iter().map(incarnation).collect()
+}
+
+/// Tries until it succeeds. A pass is too long to begin again for one failure, and may not skip
+/// anything. If the failure lasts, the health report says that the audit is stuck.
+async fn persist<T, F: Future<Output = Result<T, impl Into<Error>>>>(attempt: impl Fn() -> F) -> T {
+    let mut rest = REST_AFTER_FAILURE / 8;
+    loop {
+        match attempt().await.map_err(Into::into) {
+            Ok(result) => return result,
+            Err(error) => tracing::warn!(%error, "the audit cannot go on yet"),
+        }
+        sleep(rest).await;
+        rest = (2 * rest).min(REST_AFTER_FAILURE);
+    }
+}

@@ -1,0 +1,211 @@
+//! One pass over the catalog. It holds a batch of chunks at a time, whatever the catalog's size.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::mpsc;
+use futures::{SinkExt, StreamExt, TryStreamExt, stream};
+use keelhaul_catalog::{Catalog, Cursor, Page};
+use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use super::findings::Findings;
+use super::persist;
+use super::search::{self, Presence};
+use crate::fleet::CHUNKS_PER_FIND;
+use crate::reclaim::PARALLEL_PROOFS;
+use crate::walk::Key;
+use crate::{Error, Keeper};
+
+/// An urgent pass may go this many times as fast as `audit_rate`.
+const URGENT_SPEED_UP: f64 = 100.0;
+
+/// Each has one read under way, so clients never wait behind more than that.
+const PARALLEL_RANGES: usize = 16;
+
+/// A batch fills about one request to each storage node, up to this many chunks. A pass holds two
+/// batches: about 10 MiB, and another 32 MiB if every name is as long as names can be.
+const MAX_BATCH: usize = 1 << 14;
+
+/// Each lists up to 64 extents, so this many make a batch of 4,096 at most.
+const PARALLEL_MANIFESTS: usize = 64;
+
+/// The records that name chunks. A lost part or checkpoint matters as much as a lost object,
+/// because its upload can still commit.
+#[derive(Clone, Copy)]
+enum Records {
+    Checkpoints,
+    Parts,
+    Objects,
+}
+
+/// A chunk that a record names, directly or through manifests.
+struct Reference {
+    owner: Arc<Owner>,
+    /// The chunk in the record itself that leads to this one.
+    root: Key,
+    extent: Extent,
+}
+
+pub(super) struct Pass<'a> {
+    keeper: &'a Keeper,
+    /// Something has happened that could have lost chunks.
+    pub(super) follows_event: bool,
+    /// The map listed lost chunks when this pass began.
+    follows_loss: bool,
+    pub(super) findings: Findings,
+}
+
+impl<'a> Pass<'a> {
+    pub(super) fn new(keeper: &'a Keeper, follows_event: bool) -> Self {
+        let follows_loss = keeper.map().lost_chunks > 0;
+        Self { keeper, follows_event, follows_loss, findings: Findings::default() }
+    }
+
+    pub(super) async fn run(&self) {
+        // In the order in which a chunk can move, so that one which moves meanwhile is still seen.
+        for records in [Records::Checkpoints, Records::Parts, Records::Objects] {
+            self.audit(records).await;
+        }
+    }
+
+    async fn audit(&self, records: Records) {
+        let catalog = &self.keeper.catalog;
+        let mut ranges = persist(|| catalog.cursors()).await;
+        // So that leaders which do not last for a whole pass do not all audit the same ranges.
+        ranges.shuffle(&mut rand::rng());
+        let nodes = self.keeper.map().storage_nodes.len();
+        let batch = (nodes * CHUNKS_PER_FIND).clamp(1, MAX_BATCH);
+        // The catalog works on one batch while the storage nodes work on the last.
+        let (sender, references) = mpsc::channel(batch);
+        let scans = stream::iter(ranges).for_each_concurrent(PARALLEL_RANGES, move |range| {
+            records.scan(catalog, range, sender.clone())
+        });
+        tokio::join!(scans, references.chunks(batch).for_each(|batch| self.check(batch)));
+    }
+
+    /// Checks these chunks, and all that the manifests among them list.
+    async fn check(&self, batch: Vec<Reference>) {
+        let (started, count) = (Instant::now(), batch.len());
+        let (manifests, data): (Vec<_>, _) = batch.into_iter().partition(|it| it.extent.depth > 0);
+        persist(|| self.record_losses(&data)).await;
+        drop(data);
+        self.keep_pace(count, started).await;
+        for manifests in manifests.chunks(PARALLEL_MANIFESTS) {
+            let reads = manifests.iter().map(|manifest| persist(|| self.listed_by(manifest)));
+            let listed = futures::future::join_all(reads).await;
+            Box::pin(self.check(listed.into_iter().flatten().collect())).await;
+        }
+    }
+
+    /// Rests for what remains of the time that `count` chunks are given.
+    async fn keep_pace(&self, count: usize, started: Instant) {
+        let is_urgent = self.follows_event || self.follows_loss || self.findings.chunks() > 0;
+        let speed_up = if is_urgent { URGENT_SPEED_UP } else { 1.0 };
+        let rate = f64::from(self.keeper.config.audit_rate.get()) * speed_up;
+        let rest = Duration::from_secs_f64(count as f64 / rate).saturating_sub(started.elapsed());
+        self.keeper.metrics.audited_chunks.inc_by(count as u64);
+        self.keeper.audit_progress.expect_after(rest);
+        sleep(rest).await;
+    }
+
+    /// The chunks that a manifest lists; none if it is lost, or has been collected.
+    async fn listed_by(&self, manifest: &Reference) -> Result<Vec<Reference>, Error> {
+        let Reference { owner, root, extent } = manifest;
+        match self.keeper.fleet.manifest(extent).await {
+            Ok(extents) => {
+                let reference = |extent| Reference { owner: owner.clone(), root: *root, extent };
+                Ok(extents.into_iter().map(reference).collect())
+            }
+            Err(error) => match self.record_losses(std::slice::from_ref(manifest)).await? {
+                0 => Err(error.into()),
+                _ => Ok(Vec::new()),
+            },
+        }
+    }
+
+    /// Looks for these chunks, and adds the lost ones to the findings. Says how many were not
+    /// found, whether lost or collected. If it fails, it has added nothing.
+    async fn record_losses(&self, references: &[Reference]) -> Result<usize, Error> {
+        let chunks: Vec<_> = references.iter().map(Reference::chunk).collect();
+        let presences = search::find(self.keeper, &chunks).await?;
+        let mut unfound = BTreeMap::<_, Vec<_>>::new();
+        for (reference, presence) in references.iter().zip(presences) {
+            if presence != Presence::Held {
+                let Owner { bucket_id, name } = &*reference.owner;
+                unfound.entry((bucket_id, name)).or_default().push((reference, presence));
+            }
+        }
+        let verdicts: Vec<_> = unfound.values().map(|of_name| self.lost_among(of_name)).collect();
+        let lost = stream::iter(verdicts).buffer_unordered(PARALLEL_PROOFS).try_concat().await?;
+        for Reference { owner, .. } in lost {
+            // Passes that only look at known losses again would fill the log.
+            if self.follows_event || !self.follows_loss {
+                tracing::error!(
+                    owner.bucket_id,
+                    owner.name,
+                    "no copy is left of part of an object"
+                );
+            }
+            self.findings.add_chunk_of(owner);
+        }
+        Ok(unfound.values().map(Vec::len).sum())
+    }
+
+    /// Judges the chunks of one name that were not found. A chunk is collected only after its last
+    /// record has gone. So one that was absent, and is still named afterwards, is lost.
+    async fn lost_among<'r>(
+        &self,
+        unfound: &[(&'r Reference, Presence)],
+    ) -> Result<Vec<&'r Reference>, Error> {
+        let Some((Reference { owner, .. }, _)) = unfound.first() else { return Ok(Vec::new()) };
+        let uploads: Vec<_> = unfound.iter().map(|(it, _)| it.root.upload()).collect();
+        let layouts = self.keeper.catalog.references(owner, &uploads).await?;
+        let roots = layouts.iter().flat_map(|layout| &layout.extents).filter_map(|it| it.chunk);
+        let roots: HashSet<_> = roots.map(|chunk| Key::of(&chunk)).collect();
+        let still_named = unfound.iter().filter(|(reference, _)| roots.contains(&reference.root));
+        let judge = |(reference, presence): &(&'r Reference, Presence)| match presence {
+            Presence::Unknown(error) => Err(error.clone().into()),
+            _ => Ok(*reference),
+        };
+        still_named.map(judge).collect()
+    }
+}
+
+impl Reference {
+    fn chunk(&self) -> Chunk {
+        self.extent.chunk.unwrap_or_default()
+    }
+}
+
+impl Records {
+    /// Sends every chunk that these records name in one range of the catalog.
+    async fn scan(self, catalog: &Catalog, range: Cursor, mut sender: mpsc::Sender<Reference>) {
+        let mut next = Some(range);
+        while let Some(cursor) = next {
+            let page = persist(|| self.page(catalog, &cursor)).await;
+            for (owner, layout) in page.items {
+                let owner = Arc::new(owner);
+                for extent in layout.extents {
+                    let root = Key::of(&extent.chunk.unwrap_or_default());
+                    let reference = Reference { owner: owner.clone(), root, extent };
+                    let _ = sender.feed(reference).await; // The receiver outlasts us.
+                }
+            }
+            next = page.next;
+        }
+    }
+
+    async fn page(self, catalog: &Catalog, at: &Cursor) -> Result<Page<(Owner, Layout)>, Error> {
+        fn map<T, U>(page: Page<T>, convert: impl Fn(T) -> U) -> Page<U> {
+            Page { items: page.items.into_iter().map(convert).collect(), next: page.next }
+        }
+        Ok(match self {
+            Self::Checkpoints => map(catalog.checkpoints(at).await?, |it| (it.owner, it.layout)),
+            Self::Parts => map(catalog.parts(at).await?, |(owner, it)| (owner, it.layout)),
+            Self::Objects => map(catalog.objects(at).await?, |(owner, it)| (owner, it.layout)),
+        })
+    }
+}

@@ -1,0 +1,102 @@
+//! Asks storage nodes whether any of them has an undamaged copy of a chunk.
+//!
+//! One copy is enough here. Chunks that have too few show in the digests that nodes are compared by.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use keelhaul_model::chunk::{Chunk, Status};
+use keelhaul_model::cluster::ClusterMap;
+
+use crate::fleet::{CHUNKS_PER_FIND, Fleet};
+use crate::survey::{Survey, ids};
+use crate::{Error, Keeper};
+
+const PARALLEL_FINDS: usize = 32;
+
+#[derive(Clone, PartialEq)]
+pub(super) enum Presence {
+    Held,
+    /// Every node that could have it has said that it does not.
+    Absent,
+    /// It is on none of the nodes that answered, and this is why another did not.
+    Unknown(keelhaul_model::Error),
+}
+
+/// The presence of each of `chunks`, in order.
+pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presence>, Error> {
+    // Nearly every chunk is on the first member that is asked, and its checksum spreads that work.
+    let map = keeper.map();
+    let down: HashSet<_> = map.storage_nodes.iter().filter(|it| it.down).map(|it| it.id).collect();
+    let members = |chunk: &Chunk| {
+        let group = map.groups.get(chunk.group as usize);
+        let mut nodes = group.map_or_else(Vec::new, |group| group.members.clone());
+        nodes.retain(|node| !down.contains(node));
+        let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
+        nodes.rotate_left(first as usize);
+        nodes
+    };
+    let mut presences = ask_in_turn(&keeper.fleet, chunks, members).await;
+
+    let doubtful: Vec<_> =
+        (0..chunks.len()).filter(|&at| presences[at] != Presence::Held).collect();
+    if !doubtful.is_empty() {
+        let chunks: Vec<_> = doubtful.iter().map(|&at| chunks[at]).collect();
+        let holders = all_holders(keeper, keeper.catalog.refresh_map().await?).await;
+        let holders = |it: &Chunk| holders.get(it.group as usize).cloned().unwrap_or_default();
+        let second_look = ask_in_turn(&keeper.fleet, &chunks, holders).await;
+        doubtful.into_iter().zip(second_look).for_each(|(at, presence)| presences[at] = presence);
+    }
+    Ok(presences)
+}
+
+/// For each group, every node that may hold its chunks. The members come last: a chunk leaves the
+/// others only when the members have it, so one that moves while they are asked is not missed.
+async fn all_holders(keeper: &Keeper, map: Arc<ClusterMap>) -> Vec<Vec<u32>> {
+    let digests = Status { digests: true, ..Status::default() };
+    let sightings = Survey::take(&keeper.fleet, map, &digests).await.sightings().into_iter();
+    sightings.map(|it| [ids(&it.strays), it.group.leavers, it.group.members].concat()).collect()
+}
+
+/// Asks each chunk's `nodes` one after another until one has it. In each round, the chunks that are
+/// for the same node share requests.
+async fn ask_in_turn(
+    fleet: &Fleet,
+    chunks: &[Chunk],
+    nodes: impl Fn(&Chunk) -> Vec<u32>,
+) -> Vec<Presence> {
+    let mut presences = vec![Presence::Absent; chunks.len()];
+    for round in 0.. {
+        let mut by_node = HashMap::<_, Vec<_>>::new();
+        for (at, chunk) in chunks.iter().enumerate() {
+            if presences[at] != Presence::Held
+                && let Some(&node) = nodes(chunk).get(round)
+            {
+                by_node.entry(node).or_default().push(at);
+            }
+        }
+        if by_node.is_empty() {
+            break;
+        }
+        let mut requests = Vec::new();
+        for (&node, places) in &by_node {
+            requests.extend(places.chunks(CHUNKS_PER_FIND).map(|places| async move {
+                (places, fleet.find(node, places.iter().map(|&at| chunks[at])).await)
+            }));
+        }
+        let mut answers = futures::stream::iter(requests).buffer_unordered(PARALLEL_FINDS);
+        while let Some((places, answer)) = answers.next().await {
+            match answer {
+                Ok(held) => {
+                    let found = places.iter().zip(held).filter(|(_, held)| *held);
+                    found.for_each(|(&at, _)| presences[at] = Presence::Held);
+                }
+                Err(error) => {
+                    places.iter().for_each(|&at| presences[at] = Presence::Unknown(error.clone()));
+                }
+            }
+        }
+    }
+    presences
+}
