@@ -1,0 +1,227 @@
+//! One catalog shard of real processes, with no gateway, keeper or storage node.
+
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelhaul_catalog::engine::{Cluster, Engine, Remote, Role as MemberRole};
+use keelhaul_catalog::{Body, BucketName, Catalog, Error, WriteKey, WriteRequest};
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::now_ms;
+use keelhaul_model::object::{IdempotencyKey, Written};
+use keelhaul_mux::tls;
+use keelhaul_node::Role;
+use keelhaul_node::pki::Authority;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+pub(crate) const BUCKET: BucketName<'static> = BucketName { tenant: "farm", name: "videos" };
+const CLUSTER_ID: &str = "test";
+/// Only a shard that is stuck makes a wait last this long.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Its members are killed when it is dropped.
+pub(crate) struct Shard {
+    pub(crate) members: Vec<Member>,
+    pub(crate) authority: Authority,
+    /// Lines that every member's config begins with.
+    pub(crate) settings: String,
+    folder: TempDir,
+}
+
+pub(crate) struct Member {
+    pub(crate) name: String,
+    /// Its metrics are on the next port.
+    pub(crate) address: SocketAddr,
+    pub(crate) config: PathBuf,
+    pub(crate) data_dir: PathBuf,
+    pub(crate) log: PathBuf,
+    process: Option<Child>,
+}
+
+impl Shard {
+    /// Writes the members' configs and certificates, and neither creates nor starts them.
+    pub(crate) fn plan(size: usize, settings: &str) -> Self {
+        let (folder, authority) = (TempDir::new().unwrap(), Authority::generate(CLUSTER_ID).unwrap());
+        let member = |index| {
+            let name = format!("catalog-{index}");
+            authority.issue(Role::Catalog, &name, &[]).unwrap().save(folder.path(), &name).unwrap();
+            let [config, data_dir, log] =
+                [".toml", "", ".log"].map(|suffix| folder.path().join(format!("{name}{suffix}")));
+            Member { name, address: free_address(), config, data_dir, log, process: None }
+        };
+        let members = (0..size).map(member).collect();
+        let shard = Self { members, authority, settings: settings.to_owned(), folder };
+        shard.write_configs();
+        shard
+    }
+
+    /// A new shard that serves, with a cluster map and [`BUCKET`].
+    pub(crate) async fn start(size: usize, settings: &str) -> Self {
+        let mut shard = Self::plan(size, settings);
+        shard.members.iter().for_each(Member::create);
+        shard.members.iter_mut().for_each(Member::start);
+        shard.wait_until_healthy().await;
+        let catalog = shard.catalog();
+        catalog.create_map(ClusterMap::default()).await.unwrap();
+        catalog.buckets().create(BUCKET, new_key()).await.unwrap();
+        shard
+    }
+
+    /// Brings every config up to date with `members` and `settings`.
+    pub(crate) fn write_configs(&self) {
+        let listed = |it: &Member| format!("{{ name = '{}', address = '{}' }}", it.name, it.address);
+        let members = self.members.iter().map(listed).collect::<Vec<_>>().join(", ");
+        for member in &self.members {
+            let Member { name, address, data_dir, .. } = member;
+            let (settings, metrics, data_dir) = (&self.settings, member.metrics(), data_dir.display());
+            let text = format!(
+                "{settings}\nshard = 0\ndata_dir = '{data_dir}'\nmembers = [{members}]\n[node]\n\
+                 name = '{name}'\ncluster_id = '{CLUSTER_ID}'\nlisten = '{address}'\n\
+                 metrics = '{metrics}'\nca = 'ca.pem'\ncertificate = '{name}.pem'\nkey = '{name}.key'\n"
+            );
+            let draft = self.folder.path().join("draft");
+            std::fs::write(&draft, text).unwrap();
+            std::fs::rename(draft, &member.config).unwrap();
+        }
+    }
+
+    /// The shards as a node of this role would reach them, with connections of its own.
+    pub(crate) fn connect(&self, role: Role) -> Remote {
+        let pem = self.authority.issue(role, "caller", &[]).unwrap();
+        let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes());
+        let trust = tls::Trust::from_pem(pem.ca.as_bytes()).unwrap();
+        let tls = tls::client_config(&trust, Some(&identity.unwrap())).unwrap();
+        Remote::new(self.members.iter().map(|it| it.address.to_string()).collect(), &tls)
+    }
+
+    /// The catalog as a new gateway would see it.
+    pub(crate) fn catalog(&self) -> Catalog {
+        Catalog::new(Arc::new(self.connect(Role::Gateway)), Default::default())
+    }
+
+    pub(crate) fn engine(&self) -> Arc<dyn Engine> {
+        self.connect(Role::Keeper).root()
+    }
+
+    /// Waits until every member that has been started has caught up, and returns the leader's index.
+    pub(crate) async fn wait_until_healthy(&self) -> usize {
+        let (engine, began) = (self.engine(), Instant::now());
+        loop {
+            let statuses = engine.members().await;
+            let mut states = self.members.iter().zip(&statuses);
+            let leader = statuses.iter().position(|it| it.state == Ok(MemberRole::Leader));
+            match leader {
+                Some(leader) if states.all(|(it, status)| !it.is_up() || status.state.is_ok()) => {
+                    return leader;
+                }
+                _ => assert!(began.elapsed() < TIMEOUT, "{statuses:#?}"),
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+impl Member {
+    pub(crate) fn command(&self) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+        let log = std::fs::File::options().create(true).append(true).open(&self.log).unwrap();
+        command.args(["catalog", "--config"]).arg(&self.config).stderr(log);
+        command
+    }
+
+    pub(crate) fn create(&self) {
+        assert!(self.command().arg("--create").status().unwrap().success());
+    }
+
+    pub(crate) fn start(&mut self) {
+        self.start_as(self.command());
+    }
+
+    pub(crate) fn start_as(&mut self, mut command: Command) {
+        assert!(!self.is_up());
+        self.process = Some(command.spawn().unwrap());
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub(crate) fn pid(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// Ends it with `signal`, and waits until it has gone.
+    pub(crate) fn stop(&mut self, signal: Signal) {
+        self.signal(signal);
+        self.process.take().unwrap().wait().unwrap();
+    }
+
+    fn metrics(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port() + 1)
+    }
+
+    /// The value of `keelhaul_NAME`, if the member answers.
+    pub(crate) fn metric(&self, name: &str) -> Option<f64> {
+        let (mut socket, mut page) = (TcpStream::connect(self.metrics()).ok()?, String::new());
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+        socket.read_to_string(&mut page).ok()?;
+        let prefix = format!("keelhaul_{name} ");
+        page.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        if self.is_up() {
+            self.stop(Signal::KILL);
+        }
+        if std::thread::panicking() {
+            let log = std::fs::read_to_string(&self.log).unwrap_or_default();
+            let last: Vec<_> = log.lines().rev().take(40).collect();
+            last.iter().rev().for_each(|line| eprintln!("{}: {line}", self.name));
+        }
+    }
+}
+
+/// Each member has a loopback address of its own, so tests never compete for ports.
+pub(crate) fn free_address() -> SocketAddr {
+    let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+    SocketAddr::new(Ipv4Addr::new(127, a, b, c).into(), 7300)
+}
+
+/// A key that a library has just made.
+pub(crate) fn new_key() -> WriteKey {
+    let key = IdempotencyKey { id: rand::random::<[u8; 16]>().into(), issued_ms: now_ms() };
+    WriteKey::new(&["encoder"], &key).unwrap()
+}
+
+/// Commits a new version of `name`, of one chunk that exists on no storage node.
+pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<Written, Error> {
+    let upload = UploadId { started_ms: now_ms(), random: rand::random() };
+    let request = WriteRequest {
+        bucket: BUCKET,
+        name,
+        key: new_key(),
+        condition: None,
+        metadata: None,
+        source: None,
+        based_on: None,
+        upload,
+    };
+    let (id, size) = (Some(ChunkId { upload: Some(upload), sequence: 0 }), 20_000);
+    let (group, checksum, salt) = (rand::random_range(0..1024), rand::random(), rand::random());
+    let chunk = Some(Chunk { id, group, size, checksum, salt, origin: 0 });
+    let layout = Layout { extents: vec![Extent { chunk, ..Extent::default() }], ..Layout::default() };
+    let sum = BodySum { size: size.into(), checksum: rand::random() };
+    catalog.objects().begin(request).await?.commit(Body { sum, layout, ..Body::default() }).await
+}
