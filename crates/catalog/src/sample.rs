@@ -69,7 +69,7 @@ impl Sample {
             checksum: rand::random(),
             modified_ms,
             brief: true,
-            ..Receipt::lasting(&key, DAY_MS - age_ms)
+            ..Receipt::lasting(&key, 0)
         };
         let record =
             Record::new(&key, &receipt, Layout { extents, ..Layout::default() }, None, None);

@@ -75,7 +75,8 @@ pub(crate) fn time_copy(data_dir: &Path, target: &Path) -> Duration {
 }
 
 fn store_of(data_dir: &Path) -> PathBuf {
-    let is_store = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("store");
+    let is_store =
+        |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("store");
     files(data_dir).find(is_store).unwrap()
 }
 

@@ -125,7 +125,9 @@ impl Load {
                 put(gateway, &name).await.is_ok()
             }
             Operation::OneName => put(gateway, "state").await.is_ok(),
-            Operation::Get => gateway.objects().get(BUCKET, &name).await.is_ok_and(|it| it.is_some()),
+            Operation::Get => {
+                gateway.objects().get(BUCKET, &name).await.is_ok_and(|it| it.is_some())
+            }
             Operation::List => {
                 let (bucket, start_after) = (BUCKET.name.into(), name.clone());
                 let request = List { bucket, start_after, limit: 100, ..List::default() };

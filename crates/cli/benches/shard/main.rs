@@ -116,6 +116,9 @@ async fn main() {
             machine::peak_memory_mib(member.pid()),
         );
     }
+    // The upkeep's thread must not outlive the runtime.
+    drop(bench);
+    std::process::exit(0);
 }
 
 impl Bench {
@@ -144,6 +147,7 @@ impl Bench {
         let count = outcome.waits_us.len();
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|it| outcome.waits_us.value_at_quantile(it) as f64 / 1e3);
+        // A member that was killed took its count with it, so those steps report less.
         let [members, clients] =
             [0, 1].map(|it| after[it].saturating_sub(before[it]).as_micros() / u128::from(count));
         println!(
@@ -180,7 +184,8 @@ impl Bench {
         // The objects were never in the log, so the log must have been trimmed.
         sleep(self.args.duration.0).await;
         self.shard.members[member].stop(Signal::KILL);
-        let (own, leaders) = (self.shard.members[member].data_dir.clone(), &self.shard.members[leader]);
+        let (own, leaders) =
+            (self.shard.members[member].data_dir.clone(), &self.shard.members[leader]);
         std::fs::remove_dir_all(&own).unwrap();
 
         machine::evict(&leaders.data_dir);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use futures::{StreamExt, stream};
 use keelhaul_catalog::{Catalog, Cursor, Retention};
 use parking_lot::Mutex;
@@ -23,8 +24,12 @@ pub(crate) struct Upkeep {
 impl Upkeep {
     pub(crate) fn start(catalog: Catalog, grace: Duration) -> Arc<Mutex<Self>> {
         let tally = Arc::<Mutex<Self>>::default();
-        tokio::spawn(collect(catalog.clone(), grace, tally.clone()));
-        tokio::spawn(purge(catalog, grace, tally.clone()));
+        let (runtime, shared) = (tokio::runtime::Handle::current(), tally.clone());
+        // The keeper runs its jobs on one thread too.
+        std::thread::spawn(move || {
+            runtime
+                .block_on(join(collect(&catalog, grace, &shared), purge(&catalog, grace, &shared)))
+        });
         tally
     }
 
@@ -37,8 +42,7 @@ impl Upkeep {
     }
 }
 
-async fn collect(catalog: Catalog, grace: Duration, tally: Arc<Mutex<Upkeep>>) {
-    let (catalog, tally) = (&catalog, &tally);
+async fn collect(catalog: &Catalog, grace: Duration, tally: &Mutex<Upkeep>) {
     loop {
         sleep(grace / 4).await;
         let pages = stream::unfold(Some(Cursor::default()), |cursor| async move {
@@ -57,10 +61,11 @@ async fn collect(catalog: Catalog, grace: Duration, tally: Arc<Mutex<Upkeep>>) {
     }
 }
 
-async fn purge(catalog: Catalog, window: Duration, tally: Arc<Mutex<Upkeep>>) {
+async fn purge(catalog: &Catalog, window: Duration, tally: &Mutex<Upkeep>) {
     loop {
         sleep(window / 4).await;
-        if let Ok(purged) = catalog.purge(Retention { brief: window, lasting: 100 * window }).await {
+        if let Ok(purged) = catalog.purge(Retention { brief: window, lasting: 100 * window }).await
+        {
             let mut tally = tally.lock();
             (tally.receipts, tally.overdue) = (tally.receipts + purged.receipts, purged.old);
         }

@@ -47,7 +47,8 @@ pub(crate) struct Member {
 impl Shard {
     /// Writes the members' configs and certificates, and neither creates nor starts them.
     pub(crate) fn plan(size: usize, settings: &str) -> Self {
-        let (folder, authority) = (TempDir::new().unwrap(), Authority::generate(CLUSTER_ID).unwrap());
+        let (folder, authority) =
+            (TempDir::new().unwrap(), Authority::generate(CLUSTER_ID).unwrap());
         let member = |index| {
             let name = format!("catalog-{index}");
             authority.issue(Role::Catalog, &name, &[]).unwrap().save(folder.path(), &name).unwrap();
@@ -75,11 +76,13 @@ impl Shard {
 
     /// Brings every config up to date with `members` and `settings`.
     pub(crate) fn write_configs(&self) {
-        let listed = |it: &Member| format!("{{ name = '{}', address = '{}' }}", it.name, it.address);
+        let listed =
+            |it: &Member| format!("{{ name = '{}', address = '{}' }}", it.name, it.address);
         let members = self.members.iter().map(listed).collect::<Vec<_>>().join(", ");
         for member in &self.members {
             let Member { name, address, data_dir, .. } = member;
-            let (settings, metrics, data_dir) = (&self.settings, member.metrics(), data_dir.display());
+            let (settings, metrics, data_dir) =
+                (&self.settings, member.metrics(), data_dir.display());
             let text = format!(
                 "{settings}\nshard = 0\ndata_dir = '{data_dir}'\nmembers = [{members}]\n[node]\n\
                  name = '{name}'\ncluster_id = '{CLUSTER_ID}'\nlisten = '{address}'\n\
@@ -221,7 +224,8 @@ pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<Written, Error>
     let (id, size) = (Some(ChunkId { upload: Some(upload), sequence: 0 }), 20_000);
     let (group, checksum, salt) = (rand::random_range(0..1024), rand::random(), rand::random());
     let chunk = Some(Chunk { id, group, size, checksum, salt, origin: 0 });
-    let layout = Layout { extents: vec![Extent { chunk, ..Extent::default() }], ..Layout::default() };
+    let layout =
+        Layout { extents: vec![Extent { chunk, ..Extent::default() }], ..Layout::default() };
     let sum = BodySum { size: size.into(), checksum: rand::random() };
     catalog.objects().begin(request).await?.commit(Body { sum, layout, ..Body::default() }).await
 }

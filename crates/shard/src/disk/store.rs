@@ -118,17 +118,29 @@ impl RocksStore {
     }
 
     pub(crate) fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        Ok(self.db.get_opt(key, &tier.options())?.map(Bytes::from))
+        self.get_with(tier, &tier.options(), key)
+    }
+
+    fn get_with(
+        &self,
+        tier: Tier,
+        options: &ReadOptions,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, ReadError> {
+        match self.db.get_opt(key, options)? {
+            // On some of its paths, RocksDB gives an empty value for a key that *may* be on the disk.
+            Some(value) if value.is_empty() && tier == Tier::Memory => Err(ReadError::NotInMemory),
+            value => Ok(value.map(Bytes::from)),
+        }
     }
 
     /// Answers `query` as of one instant.
     pub(crate) fn query(&self, tier: Tier, query: &Query) -> Result<Found, ReadError> {
-        let snapshot = query.span.is_some().then(|| self.db.snapshot());
-        let mut options = tier.options();
-        snapshot.iter().for_each(|snapshot| options.set_snapshot(snapshot));
-        let mut found = Found::default();
-        for value in self.db.multi_get_opt(&query.keys, &options) {
-            found.values.push(Value { bytes: value?.map(Bytes::from) });
+        let (snapshot, mut options, mut found) =
+            (self.db.snapshot(), tier.options(), Found::default());
+        options.set_snapshot(&snapshot);
+        for key in &query.keys {
+            found.values.push(Value { bytes: self.get_with(tier, &options, key)? });
         }
         let Some(Span { start, end, limit }) = query.span.as_ref().filter(|it| it.start < it.end)
         else {
@@ -317,4 +329,25 @@ fn options(cache: &Cache) -> Options {
     options.set_keep_log_file_num(2);
     options.set_max_manifest_file_size(4 << 20);
     options
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn p4_a_a_key_that_is_only_on_the_disk_is_neither_absent_nor_empty() {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = Arc::new(Folder::open(folder.path()).unwrap());
+        let store = RocksStore::open_current(&folder, &Cache::new_lru_cache(1 << 20)).unwrap();
+        let key = |number: u32| Bytes::from(format!("o{number:06}"));
+        store.load((0..10_000).map(|number| (key(number), Bytes::from("value")))).unwrap();
+
+        let query = Query { keys: vec![key(5000), key(5001)], span: None };
+        assert!(matches!(store.query(Tier::Memory, &query), Err(ReadError::NotInMemory)));
+        for tier in [Tier::Disk, Tier::Memory] {
+            let Ok(found) = store.query(tier, &query) else { panic!("the read failed") };
+            assert!(found.values.iter().all(|it| it.bytes.as_deref() == Some(b"value")));
+        }
+    }
 }
