@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{anyhow, bail, ensure};
+use keelhaul_keeper::check_shard_domains;
 use keelhaul_model::units::Size;
 use keelhaul_node::Role;
 use keelhaul_node::config::Override;
@@ -174,10 +175,9 @@ impl Topology {
             ensure!(shard == expected, "there is a shard {shard}, but no shard {expected}");
             let size = members.len();
             let is_allowed = if self.single_process { size == 1 } else { matches!(size, 3 | 5) };
-            ensure!(
-                is_allowed && self.count_domains(members.into_iter()) == size,
-                "shard {shard} needs 3 or 5 members, each in a different failure domain"
-            );
+            ensure!(is_allowed, "shard {shard} needs 3 or 5 members");
+            let of_members = members.iter().map(|member| self.domain(member));
+            check_shard_domains(shard, of_members, domains).map_err(anyhow::Error::msg)?;
         }
         Ok(())
     }
