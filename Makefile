@@ -10,7 +10,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 # With one setting everywhere, Go compiles each package once.
 export CGO_ENABLED := 0
 
-.PHONY: bench build debug demo soak fuzz licences lint format setup clean
+.PHONY: bench build debug demo sim sim-mutants soak fuzz licences lint format setup clean
 .PHONY: test test-programs test-python test-s3 test-units
 
 ## Leaves target/release/keelhaul. It needs no Go.
@@ -44,7 +44,7 @@ TEST_JOBS ?= 4
 OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 # Always the same packages, or Cargo would choose other features, and build everything again.
 CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
-RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/*))))
+RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/* testing/*/tests/*))))
 # The longest come first, so that none of them is left to run alone at the end.
 LONGEST_PARTS := test-rust/security test-rust/keeper
 TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \
@@ -79,6 +79,16 @@ soak: debug
 	scripts/setup go
 	$(CARGO) run --locked --package keelhaul-faults --bin soak -- --out=$(TARGET)/soak \
 		$(SEED:%=--seed=%) $(DURATION:%=--duration=%) $(FAULTS:%=--faults=%) $(SOAK)
+
+## Simulates a catalog shard under faults, once for each seed: make sim SEEDS=100000 SEED=0
+## One seed prints its trace. SIM may hold further arguments, such as --threads=8.
+sim: setup
+	$(CARGO) run --locked --release --package keelhaul-sim -- \
+		$(SEED:%=--seed=%) $(SEEDS:%=--seeds=%) $(SIM)
+
+## Takes each safeguard out of a copy of the source, and fails unless the simulator notices.
+sim-mutants: setup
+	scripts/sim-mutants $(TARGET)/mutants $(SEEDS:%=--seeds=%) $(SIM) $(MUTANTS)
 
 ## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers.
 ## Go gets a count of runs instead, since it can take its own deadline for a failure.
