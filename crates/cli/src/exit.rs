@@ -1,19 +1,18 @@
 //! The exit codes that scripts rely on.
 
 use std::io;
-use std::process::ExitCode;
 
 use keelhaul_model::ErrorKind;
 
 /// 3 for "not found", 4 for a failed condition or a reused idempotency key, and otherwise 1.
-pub(crate) fn code(error: &anyhow::Error) -> ExitCode {
+pub(crate) fn code(error: &anyhow::Error) -> u8 {
     if error.is::<Interrupted>() {
-        return 130.into();
+        return 130;
     }
     match error.chain().find_map(kind) {
-        Some(ErrorKind::NotFound | ErrorKind::BucketNotFound) => 3.into(),
-        Some(ErrorKind::ConditionFailed | ErrorKind::KeyReused) => 4.into(),
-        _ => ExitCode::FAILURE,
+        Some(ErrorKind::NotFound | ErrorKind::BucketNotFound) => 3,
+        Some(ErrorKind::ConditionFailed | ErrorKind::KeyReused) => 4,
+        _ => 1,
     }
 }
 

@@ -9,8 +9,6 @@ mod remote;
 mod runtime;
 mod watch;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
 /// Object storage for programs that share a few connections among many streams.
@@ -26,16 +24,17 @@ struct Cli {
     command: commands::Command,
 }
 
-fn main() -> ExitCode {
+fn main() {
     let command = Cli::parse().command;
     keelhaul_node::process::init_logging(command.log_level());
     keelhaul_node::process::raise_file_limit();
-    match command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if exit::is_broken_pipe(&error) => exit::BROKEN_PIPE.into(),
+    let code = match command.run() {
+        Ok(()) => 0,
+        Err(error) if exit::is_broken_pipe(&error) => exit::BROKEN_PIPE,
         Err(error) => {
             eprintln!("keelhaul: {error:#}");
             exit::code(&error)
         }
-    }
+    };
+    keelhaul_node::process::exit(code)
 }

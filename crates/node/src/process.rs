@@ -1,6 +1,6 @@
 //! What a server process does once, at its start: logs, limits and signals.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -38,6 +38,13 @@ pub fn raise_file_limit() {
     }
 }
 
+/// Ends the process without running the C library's exit handlers. Those destroy RocksDB's global
+/// objects while its threads may still use them, which aborts the process.
+pub fn exit(code: u8) -> ! {
+    io::stdout().flush().ok();
+    signal_hook::low_level::exit(code.into())
+}
+
 /// A [`Shutdown`] that SIGTERM or SIGINT cancels. A second signal ends the process at once.
 pub fn shutdown_on_signal() -> io::Result<Shutdown> {
     let mut terminate = signal(SignalKind::terminate())?;
@@ -56,7 +63,7 @@ pub fn shutdown_on_signal() -> io::Result<Shutdown> {
         sd_notify::notify(&[sd_notify::NotifyState::Stopping]).ok();
         trigger.cancel();
         next().await;
-        std::process::exit(130);
+        exit(130);
     });
     Ok(shutdown)
 }

@@ -52,13 +52,20 @@ async fn an_object_that_is_written_again_while_the_keeper_is_paused_is_spared() 
     for name in ["tmp/again", "tmp/once"] {
         farm.put(name, &"old".into()).await;
     }
-    tokio::time::sleep(std::time::Duration::from_millis(10)).await; // Until both are too old.
+    // Ages go by the catalog's clock. Once a younger object has expired, both are too old.
+    farm.put("younger", &"old".into()).await;
+    farm.admin(&["expire", "kh://farm/younger", "--after=1ms"]);
+    until("it expires", async || farm.read("younger").await == Err(ErrorKind::NotFound)).await;
+    farm.admin(&["expire", "kh://farm/younger", "--never"]);
+    let passes = || crate::passes(&farm.cluster, "expiry_rules");
+    let before = passes();
+    until("no pass has that rule", async || passes() > before).await;
+
     std::fs::write(&hold, "").unwrap();
     farm.admin(&["expire", "kh://farm/tmp/", "--after=1ms"]);
     until("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
     farm.put("tmp/again", &"new".into()).await;
     farm.admin(&["expire", "kh://farm/tmp/", "--never"]);
-    let passes = || crate::passes(&farm.cluster, "expiry_rules");
     let before = passes();
     std::fs::remove_file(hold).unwrap();
     until("the pass has ended", async || passes() > before).await;

@@ -37,6 +37,8 @@ pub(super) struct Member {
     connection: Mutex<Option<Connection>>,
     /// What it said last, unless it has failed to answer since.
     status: Mutex<Option<Status>>,
+    /// Why it could not be dialled, if that was so at the last attempt.
+    dial_failure: Mutex<Option<String>>,
     is_probing: AtomicBool,
 }
 
@@ -70,6 +72,7 @@ impl Members {
             address: address.clone(),
             connection: Mutex::default(),
             status: Mutex::default(),
+            dial_failure: Mutex::default(),
             is_probing: AtomicBool::default(),
         };
         let all = addresses.iter().map(member).collect();
@@ -92,7 +95,10 @@ impl Members {
             match route {
                 Some(route) => return Ok(route),
                 None if Instant::now() >= give_up => {
-                    return Err(Fault::Unavailable("a shard has no leader that answers".into()));
+                    let failures = self.all.iter().filter_map(|it| it.dial_failure.lock().clone());
+                    let summary = "a shard has no leader that answers".to_owned();
+                    let why: Vec<_> = std::iter::once(summary).chain(failures).collect();
+                    return Err(Fault::Unavailable(why.join("; ")));
                 }
                 None => drop(timeout(PROBE_SPACING, routes.changed()).await),
             }
@@ -149,9 +155,11 @@ impl Members {
         let mut probe = std::pin::pin!(async {
             if member.connection().is_none() {
                 let dialled = self.dialer.dial(&member.address, SERVER_NAME, Bytes::new()).await;
-                let (connection, _) = dialled.map_err(|error| {
+                let dialled = dialled.map_err(|error| member.describe(&error.to_string()));
+                *member.dial_failure.lock() = dialled.as_ref().err().cloned();
+                let (connection, _) = dialled.map_err(|why| {
                     self.learn(index, None);
-                    Fault::Unavailable(member.describe(&error.to_string()))
+                    Fault::Unavailable(why)
                 })?;
                 *member.connection.lock() = Some(connection);
             }
