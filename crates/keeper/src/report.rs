@@ -5,13 +5,13 @@
 //! the request arrived. That also lets a standby answer as well as the leader. The audit's findings
 //! are older, so they count only while the storage nodes are the processes that it audited.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
-use keelhaul_catalog::engine::MemberStatus;
+use keelhaul_catalog::engine::{self, MemberStatus};
 use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::{Health, Status};
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
@@ -70,7 +70,18 @@ pub(crate) struct Report {
     /// What remains to be done before the cluster is as that roster says, and evenly loaded.
     changes: Vec<String>,
     reported_by: String,
+    shards: Vec<ShardReport>,
     nodes: Vec<NodeReport>,
+}
+
+#[derive(Default, Serialize)]
+struct ShardReport {
+    shard: u32,
+    /// The address of its leader, if one answers.
+    leader: Option<String>,
+    members: usize,
+    /// Those that answer, and have caught up.
+    members_up: usize,
 }
 
 #[derive(Serialize)]
@@ -89,6 +100,9 @@ struct NodeReport {
     /// Of a storage node.
     #[serde(skip_serializing_if = "Option::is_none")]
     domain: Option<String>,
+    /// Of a catalog member that is up: `leader` or `follower`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<&'static str>,
     /// This is the keeper that runs the jobs.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     leads: bool,
@@ -117,9 +131,12 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     let (survey, mut nodes, members) = tokio::join!(
         Survey::take(&keeper.fleet, map.clone(), &digests),
         probe_servers(keeper, &map),
-        probe_catalog(keeper),
+        keeper.catalog.probe_members(),
     );
-    nodes.extend(members);
+    let shards = shard_reports(&members);
+    let leaderless = shards.iter().filter(|shard| shard.leader.is_none());
+    problems.extend(leaderless.map(|it| format!("shard {} has no leader that answers", it.shard)));
+    nodes.extend(members.into_iter().map(member_report));
     nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
@@ -165,6 +182,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         roster_revision: map.roster_revision,
         changes: roster::changes_under_way(&map, groups_are_due(&survey)),
         reported_by: keeper.node.name().to_owned(),
+        shards,
         nodes,
     }
 }
@@ -204,7 +222,17 @@ impl NodeReport {
     fn new(name: &str, role: Role, address: &str, why_down: Option<String>) -> Self {
         let (name, address) = (name.to_owned(), address.to_owned());
         let (up, problem) = (why_down.is_none(), why_down);
-        Self { name, role, address, up, domain: None, leads: false, problem, disk: None }
+        Self {
+            name,
+            role,
+            address,
+            up,
+            domain: None,
+            state: None,
+            leads: false,
+            problem,
+            disk: None,
+        }
     }
 }
 
@@ -232,14 +260,27 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
     join_all(gateways.chain(keepers).map(probe)).await
 }
 
-/// A member that can answer a linearizable read has a leader, and has caught up with it.
-async fn probe_catalog(keeper: &Keeper) -> Vec<NodeReport> {
-    let members = keeper.catalog.probe_members().await.into_iter();
-    let report = |(shard, MemberStatus { address, state }): (u32, MemberStatus)| {
-        let why_down = state.err();
-        NodeReport::new(&format!("shard {shard} at {address}"), Role::Catalog, &address, why_down)
-    };
-    members.map(report).collect()
+fn shard_reports(members: &[(u32, MemberStatus)]) -> Vec<ShardReport> {
+    let mut reports = BTreeMap::new();
+    for (shard, MemberStatus { address, state }) in members {
+        let report =
+            reports.entry(shard).or_insert(ShardReport { shard: *shard, ..Default::default() });
+        report.members += 1;
+        report.members_up += usize::from(state.is_ok());
+        if *state == Ok(engine::Role::Leader) {
+            report.leader = Some(address.clone());
+        }
+    }
+    reports.into_values().collect()
+}
+
+fn member_report((shard, MemberStatus { address, state }): (u32, MemberStatus)) -> NodeReport {
+    let role = state.as_ref().ok().map(|role| match role {
+        engine::Role::Leader => "leader",
+        engine::Role::Follower => "follower",
+    });
+    let name = format!("shard {shard} at {address}");
+    NodeReport { state: role, ..NodeReport::new(&name, Role::Catalog, &address, state.err()) }
 }
 
 fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {

@@ -42,7 +42,17 @@ pub(super) struct Report {
     pub(super) problems: Vec<String>,
     pub(super) under_replicated_chunks: u64,
     pub(super) moving_groups: u64,
+    pub(super) shards: Vec<Shard>,
     pub(super) nodes: Vec<Node>,
+}
+
+#[derive(Clone, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub(super) struct Shard {
+    pub(super) shard: u32,
+    pub(super) leader: Option<String>,
+    pub(super) members: u64,
+    pub(super) members_up: u64,
 }
 
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -52,6 +62,7 @@ pub(super) struct Node {
     pub(super) role: String,
     pub(super) address: String,
     pub(super) up: bool,
+    pub(super) state: Option<String>,
     pub(super) problem: Option<String>,
     pub(super) capacity_bytes: u64,
     pub(super) used_bytes: u64,

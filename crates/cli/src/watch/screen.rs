@@ -27,11 +27,12 @@ pub(crate) enum Section {
     Tenants,
     Connections,
     Streams,
+    Shards,
     Nodes,
 }
 
 impl Section {
-    /// The nodes are too many, and too dull while they are up, to share a screen.
+    /// The shards and the nodes are too many, and too dull while they are up, to share a screen.
     pub(crate) const OVERVIEW: [Self; 5] =
         [Self::Gateways, Self::Disks, Self::Tenants, Self::Connections, Self::Streams];
 }
@@ -112,6 +113,7 @@ fn table(picture: &Picture, section: Section) -> Vec<Row> {
         Section::Tenants => tenants(picture),
         Section::Connections => connections(picture),
         Section::Streams => streams(picture),
+        Section::Shards => shards(picture),
         Section::Nodes => nodes(picture),
     };
     [vec![(Tone::Heading, titles.split('|').map(str::to_owned).collect())], rows].concat()
@@ -178,11 +180,20 @@ fn streams(picture: &Picture) -> Table {
     ("STREAM|CLIENT|>MEMORY|>MOVED|WAITING FOR|>SINCE|REQUEST", rows.collect())
 }
 
+fn shards(picture: &Picture) -> Table {
+    let rows = picture.cluster.shards.iter().map(|shard| {
+        let up = format!("{} of {}", shard.members_up, shard.members);
+        let leader = shard.leader.as_deref().unwrap_or("none");
+        row(shard.members_up < shard.members, &[&shard.shard, &up, &leader])
+    });
+    (">SHARD|MEMBERS UP|LEADER", rows.collect())
+}
+
 fn nodes(picture: &Picture) -> Table {
     let rows = picture.cluster.nodes.iter().map(|node| {
         let [used, capacity] = [node.used_bytes, node.capacity_bytes]
             .map(|amount| if node.capacity_bytes > 0 { size(amount) } else { String::new() });
-        let state = node.problem.as_deref().unwrap_or("up");
+        let state = node.problem.as_deref().or(node.state.as_deref()).unwrap_or("up");
         row(
             node.problem.is_some(),
             &[&node.name, &node.role, &node.address, &used, &capacity, &state],

@@ -65,7 +65,7 @@ fn choose(key: KeyCode) -> Option<&'static [Section]> {
         't' => &[Section::Tenants],
         'c' => &[Section::Connections],
         's' => &[Section::Streams],
-        'n' => &[Section::Nodes],
+        'n' => &[Section::Shards, Section::Nodes],
         _ => return None,
     })
 }

@@ -63,6 +63,32 @@ fn it_is_not_healthy_when_the_nodes_agree_only_because_every_copy_is_gone() {
     cluster.verify();
 }
 
+#[test]
+fn it_names_each_shards_leader_and_says_when_there_is_none() {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(2).start();
+    let leader = || {
+        let mut members = cluster.nodes().into_iter().filter(|it| it.name.starts_with("catalog-1"));
+        members.find(|it| it.metric("keelhaul_catalog_is_leader") == Some(1.0))
+    };
+    for members_up in [3, 2] {
+        let status = cluster.wait_status("it names the member that leads", |status| {
+            let shard = &status["shards"][1];
+            shard["members_up"] == members_up
+                && leader().is_some_and(|leader| shard["leader"] == leader.address)
+        });
+        let nodes = status["nodes"].as_array().unwrap();
+        let count = |state: &str| nodes.iter().filter(|node| node["state"] == state).count();
+        assert_eq!((count("leader"), count("follower")), (2, members_up + 1), "{status:#}");
+        let address = status["shards"][1]["leader"].as_str().unwrap();
+        let row = format!("1  {members_up} of 3      {address}");
+        wait_until("top shows it too", || cluster.run(&["top", "--once"]).contains(&row));
+        cluster.kill(&cluster.nodes().iter().find(|node| node.address == address).unwrap().name);
+    }
+    cluster.wait_status("it says that no member leads", |status| {
+        status["problems"][0] == "shard 1 has no leader that answers"
+    });
+}
+
 /// With this many nodes, the keeper asks every second one, and that asks the one before it.
 #[test]
 fn a_node_that_asks_for_another_neither_hides_its_death_nor_takes_it_along() {

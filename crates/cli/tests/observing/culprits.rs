@@ -40,7 +40,7 @@ fn a_stalled_client_and_a_slow_disk_are_both_named() {
             prometheus.check_that_every_curve_of_the_dashboard_has_data();
         }
         the_page_names_them(lab);
-        for node in ["gateway-0", "storage-0", "keeper-0"] {
+        for node in ["gateway-0", "storage-0", "keeper-0", "catalog-0-0"] {
             prometheus::check_names(&lab.get(node, "/metrics").unwrap());
         }
 
@@ -109,6 +109,8 @@ fn the_page_names_them(lab: &Lab) {
             && markup.contains(&format!("<em>stalled client</em> <strong>{STALLED_CLIENT}<"))
             && markup.matches("<strong>").count() == 2
             && markup.contains("&lt;b&gt;master")
+            && markup.contains("<td>3 of 3</td>")
+            && markup.matches("<small>leader</small>").count() == 1
     });
 }
 

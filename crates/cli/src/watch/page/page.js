@@ -183,9 +183,17 @@ function drawClients({ tenants, connections, streams }) {
   }));
 }
 
+function drawShards({ cluster }) {
+  show("shards", table(cluster.shards, (it) => it.members_up < it.members, {
+    Shard: (it) => `${it.shard}`,
+    "Members up": (it) => `${it.members_up} of ${it.members}`,
+    Leader: (it) => it.leader ?? "none",
+  }));
+}
+
 function drawNodes({ cluster }) {
   const detail = (node) =>
-    node.problem ?? (node.capacity_bytes ? `${bytes(node.used_bytes)} of ${bytes(node.capacity_bytes)}` : node.role);
+    node.problem ?? (node.capacity_bytes ? `${bytes(node.used_bytes)} of ${bytes(node.capacity_bytes)}` : node.state ?? node.role);
   const tile = (node) =>
     html("div", { class: node.problem ? "tile bad" : "tile", title: node.address }, node.name, html("small", {}, detail(node)));
   show("nodes", cluster.nodes.map(tile));
@@ -202,7 +210,7 @@ async function refresh() {
     const response = await fetch("picture.json", { headers: { Authorization: `Bearer ${location.hash.slice(1)}` } });
     if (!response.ok) throw new Error(await response.text());
     const picture = await response.json();
-    for (const draw of [drawSummary, drawCharts, drawGateways, drawDisks, drawClients, drawNodes]) draw(picture);
+    for (const draw of [drawSummary, drawCharts, drawGateways, drawDisks, drawClients, drawShards, drawNodes]) draw(picture);
     document.body.classList.remove("stale");
   } catch (error) {
     document.body.classList.add("stale");
