@@ -48,7 +48,9 @@ impl Folder {
     /// The log's folder, which is made if there is none.
     pub(crate) fn log(&self) -> io::Result<PathBuf> {
         let path = numbered(&self.path, "log")?.pop().map_or_else(|| self.fresh("log"), |it| it.1);
-        create_durably(&path)?;
+        fs::create_dir_all(&path)?;
+        // Even if it was there, since the process that made it may have died before its own sync.
+        sync(&self.path)?;
         Ok(path)
     }
 
@@ -58,6 +60,8 @@ impl Folder {
             numbered(&self.path, "store")?.into_iter().map(|it| it.1).collect();
         let current = stores.iter().rposition(|store| store.join(COMPLETE).exists());
         let current = current.map(|index| stores.remove(index));
+        // The process that chose it may have died before that choice was on the disk.
+        current.iter().try_for_each(|store| sync(store))?;
         stores.iter().chain([&self.path.join(SCRATCH)]).try_for_each(|path| remove(path))?;
         fs::create_dir(self.path.join(SCRATCH))?;
         Ok(current)

@@ -54,6 +54,8 @@ impl DiskLog {
             ..raft_engine::Config::default()
         };
         let engine = Arc::new(guarded(DiskError::Damaged, || Engine::open(config))?);
+        // raft-engine syncs the folder when it moves on to a new file, but not for its first one.
+        File::open(path)?.sync_all()?;
         Ok(Self { engine, recycling: Arc::default() })
     }
 
