@@ -89,12 +89,13 @@ impl Rejoin {
             self.bound = terms.map(|terms| terms.fold(own_term, u64::max));
         }
         let Some(bound) = self.bound else { return };
+        let fence = bound + 1;
         // The fence is a term like any other, so a majority must first reach the one before it.
-        let next = if self.witnesses(bound).is_some() { bound + 1 } else { bound };
+        let next = if self.witnesses(bound).is_some() { fence } else { bound };
         self.request.term = self.request.term.max(next);
         // Each set of witnesses proves enough by itself, so the latest replaces the earlier ones.
         // Keeping the best log ever seen would wait for ever once its only holder had lost it.
-        if let Some(witnesses) = self.witnesses(bound + 1) {
+        if let Some(witnesses) = self.witnesses(fence) {
             let intact = witnesses.into_iter().filter(|reply| reply.is_intact);
             self.logs = Some(intact.map(|reply| reply.log).collect());
         }
@@ -104,7 +105,9 @@ impl Rejoin {
     fn witnesses(&self, term: u64) -> Option<Vec<RejoinReply>> {
         let mut usable: Vec<_> = self.usable().filter(|reply| reply.term >= term).collect();
         if self.is_overridden {
-            return (usable.len() == self.replies.len()).then_some(usable);
+            // With fewer it could not serve anyway, and its fence might miss a leader that is alive.
+            let is_enough = usable.len() + 1 >= self.majority;
+            return (is_enough && usable.len() == self.replies.len()).then_some(usable);
         }
         usable.sort_by_key(|reply| std::cmp::Reverse(reply.round));
         let oldest = usable.get(self.majority - 1)?.round;

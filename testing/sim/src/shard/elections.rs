@@ -25,8 +25,9 @@ pub(super) struct Elections {
 struct Voter {
     /// The latest term that has ever been on its disk.
     term: u64,
-    /// The index of the last entry that was committed before its last bad start.
-    committed_at_loss: u64,
+    /// The latest term of any entry that has ever been on its disk, and that as of its last bad start.
+    entry_term: u64,
+    forgotten_term: u64,
     /// Since its start: who has replied to it, and the worst that each member's log has been.
     witnesses: BTreeSet<Seat>,
     worst_logs: Vec<Position>,
@@ -57,7 +58,7 @@ impl World {
         (voter.witnesses, voter.worst_logs, voter.caught_up_at) =
             (BTreeSet::new(), worst_logs, None);
         if self.members[seat].loss.is_some() {
-            voter.committed_at_loss = self.oracle.last().position.index;
+            voter.forgotten_term = voter.entry_term;
         }
         self.on_synced(seat);
     }
@@ -76,6 +77,7 @@ impl World {
         let (member, voter) = (&mut self.members[seat], &mut self.elections.voters[seat]);
         let disk = member.disk.borrow();
         voter.term = voter.term.max(disk.log.state.term);
+        voter.entry_term = voter.entry_term.max(disk.log.end().term);
         if voter.caught_up_at.is_some_and(|position| testimony >= position) {
             member.loss = None;
         }
@@ -169,9 +171,9 @@ impl World {
         require!(is_only, LemmaOneVote, "m{id} votes twice in term {term}");
 
         let offered = self.elections.candidates[&(term, candidate)];
-        let needed = self.oracle.at(self.elections.voters[seat].committed_at_loss);
-        let is_informed = offered >= needed.position || term <= needed.in_term;
-        let needed = needed.position;
+        let needed =
+            self.oracle.last_before(term.min(self.elections.voters[seat].forgotten_term + 1));
+        let is_informed = offered >= needed;
         require!(is_informed, LemmaInformedVote, "m{id} votes for {offered:?}, below {needed:?}");
         Ok(())
     }

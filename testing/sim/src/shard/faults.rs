@@ -67,7 +67,8 @@ impl World {
         let (until, timeout) = (self.now + self.fault_time(), self.plan.timeout);
         trace!(self, "FAULT {fault:?} at m{} until {until:?}", seat + 1);
         let delay = self.rng.up_to(timeout);
-        let harm = self.rng.pick(&[Harm::Drop, Harm::Drop, Harm::Hold, Harm::Delay(delay)]);
+        let harm =
+            self.rng.pick(&[Harm::Drop, Harm::Drop, Harm::Hold, Harm::Repeat, Harm::Delay(delay)]);
         let (obstacle, bits) = (Obstacle { until, kind: None, harm }, self.rng.u32(..));
         let bit = |index: usize| bits >> index & 1 == 1;
         match fault {
@@ -95,12 +96,7 @@ impl World {
                 let struck = self.members.iter_mut().enumerate().filter(|(seat, _)| bit(*seat));
                 struck.for_each(|(_, member)| member.full_until = until);
             }
-            Fault::HandOver => {
-                if let Some(process) = &mut self.members[seat].process {
-                    process.replica.hand_over();
-                    self.wake(seat, self.now);
-                }
-            }
+            Fault::HandOver => self.hand_over(seat),
             Fault::Ambush => self.ambush = Some(Ambush(self.rng.pick(&Kind::ALL[..8]))),
         }
     }
@@ -144,6 +140,13 @@ impl World {
         struck.into_iter().for_each(|(from, to)| self.network.obstruct(from, to, obstacle));
     }
 
+    pub(super) fn hand_over(&mut self, seat: Seat) {
+        if let Some(process) = &mut self.members[seat].process {
+            process.replica.hand_over();
+            self.wake(seat, self.now);
+        }
+    }
+
     /// Stops the driver. Its disk goes on, and readers still see the status that it last published.
     fn pause(&mut self, seat: Seat, until: Duration) {
         if let Some(process) = &mut self.members[seat].process {
@@ -167,11 +170,7 @@ impl World {
             return Ok(());
         }
         let loss = self.rng.pick(&[Loss::Old, Loss::Empty]);
-        let others = self.seats().filter(|other| *other != seat);
-        let losses: Vec<_> = others.filter_map(|it| self.members[it].loss).chain([loss]).collect();
-        let is_allowed = self.is_faulty && self.plan.bad_disks.allow(self.plan.size, &losses);
-        if is_allowed && self.rng.chance(self.plan.bad_start) {
-            self.counts.note_times(Count::TwoEmptyDisks, losses == [Loss::Empty; 2]);
+        if self.may_spoil(seat, loss) && self.rng.chance(self.plan.bad_start) {
             self.spoil_disk(seat, loss);
         }
         self.start(seat)?;
@@ -183,19 +182,33 @@ impl World {
         Ok(())
     }
 
+    /// Whether the fault model allows a member to start with such a disk now.
+    pub(super) fn may_spoil(&self, seat: Seat, loss: Loss) -> bool {
+        let others = self.seats().filter(|other| *other != seat);
+        let losses: Vec<_> = others.filter_map(|it| self.members[it].loss).chain([loss]).collect();
+        self.is_faulty && self.plan.bad_disks.allow(self.plan.size, &losses)
+    }
+
     pub(super) fn spoil_disk(&mut self, seat: Seat, loss: Loss) {
         trace!(self, "FAULT the disk of m{} is {loss:?}", seat + 1);
         let member = &mut self.members[seat];
-        let disk = match loss {
+        let mut disk = match loss {
             Loss::Empty => Disk::default(),
             Loss::Old => {
                 let (latest, any) =
                     (member.backups.len() - 1, self.rng.usize(..member.backups.len()));
-                member.backups[self.rng.pick(&[latest, any])].clone()
+                member.backups[self.rng.pick(&[latest, latest, any])].clone()
             }
         };
+        // The log and the store are separate folders, so the log may go bad alone.
+        let store = member.disk.borrow().store.clone();
+        if self.rng.chance(0.2) && store.applied.position >= disk.store.applied.position {
+            disk.store = store;
+        }
         member.backups.push(member.disk.replace(disk));
         member.loss = Some(loss);
         self.counts.note(if loss == Loss::Old { Count::OldDisk } else { Count::EmptyDisk });
+        let empty = self.members.iter().filter(|member| member.loss == Some(Loss::Empty)).count();
+        self.counts.note_times(Count::TwoEmptyDisks, self.is_faulty && empty == 2);
     }
 }

@@ -2,8 +2,8 @@
 //! disks, links, clocks and clients.
 //!
 //! - `plan` draws the shard, its load and its kinds of fault from the seed.
-//! - `scenario` is the course of a history: random faults, and then an ending that must bring the
-//!   service back.
+//! - `scenario` is the course of a history: random `faults` and `attacks`, and then an ending that
+//!   must bring the service back.
 //! - `world` holds the queue of events. `member`, `disk`, `network` and `clients` handle them.
 //! - `oracle` and `elections` see everything, and judge it.
 
@@ -27,6 +27,7 @@ macro_rules! require {
     };
 }
 
+mod attacks;
 mod clients;
 mod counts;
 mod disk;
@@ -104,13 +105,13 @@ pub enum Check {
     Recovery,
     /// A slow leader hands over.
     HandOver,
-    /// A shard that has lost most of its disks waits for an operator.
+    /// A member with too few sound witnesses waits for an operator.
     WaitsForOperator,
     /// A member with an empty disk, or behind all its witnesses, catches up before it votes.
     CatchesUpFirst,
     /// No member votes for two candidates in one term, whatever it has forgotten.
     LemmaOneVote,
-    /// A member that has forgotten votes only for a log with all that was committed by its start.
+    /// A member that has forgotten votes only for a log with all that it may have helped to commit.
     LemmaInformedVote,
     /// No member enters a term until a majority has reached the one before.
     LemmaTermOrder,

@@ -62,6 +62,8 @@ pub(super) enum Harm {
     Drop,
     /// They arrive after the fault has ended, in any order.
     Hold,
+    /// They arrive as usual, and again after the fault has ended.
+    Repeat,
     Delay(Duration),
 }
 
@@ -123,7 +125,7 @@ impl World {
             Some(Obstacle { harm: Harm::Drop, .. }) => None,
             Some(Obstacle { harm: Harm::Hold, until, .. }) => Some(until - self.now),
             Some(Obstacle { harm: Harm::Delay(delay), .. }) => Some(delay),
-            None => Some(Duration::ZERO),
+            Some(Obstacle { harm: Harm::Repeat, .. }) | None => Some(Duration::ZERO),
         };
         let Some(delay) = delay else { return self.counts.note(Count::LostMessage) };
 
@@ -135,6 +137,10 @@ impl World {
             let most = timeout * self.rng.pick(&[1, 8, 64]) / 8;
             let later = self.rng.up_to(most);
             self.schedule(delay + later, Event::Arrival(packet.clone()));
+        }
+        if let Some(Obstacle { harm: Harm::Repeat, until, .. }) = obstacle {
+            let later = until - self.now + self.travel_time();
+            self.schedule(later, Event::Arrival(packet.clone()));
         }
         let travel = self.travel_time();
         self.schedule(delay + travel, Event::Arrival(packet));

@@ -73,6 +73,8 @@ pub(super) enum Ending {
     SlowLeader,
     /// Most members lose their disks.
     LostMajority,
+    /// So many members die for good that one which starts again has too few witnesses.
+    TooFewWitnesses,
 }
 
 /// The state of the links and the disks between faults.
@@ -118,6 +120,8 @@ pub(super) struct Plan {
     pub(super) faults_for: Duration,
     /// The chance that the next fault waits until the shard has a leader again.
     pub(super) wait_for_leader: f64,
+    /// The chance of an [attack](super::attacks) in place of a fault.
+    pub(super) attack: f64,
     /// The chance that a start has a bad disk, if [`Self::bad_disks`] allows one.
     pub(super) bad_start: f64,
     pub(super) bad_disks: BadDisks,
@@ -139,11 +143,12 @@ impl Plan {
         let mut faults = Fault::ALL.to_vec();
         rng.shuffle(&mut faults);
         faults.truncate(rng.usize(2..=faults.len()));
-        let endings = [Ending::LostTail, Ending::SlowLeader, Ending::LostMajority];
+        let endings =
+            [Ending::LostTail, Ending::SlowLeader, Ending::LostMajority, Ending::TooFewWitnesses];
         let ending = match rng.usize(..10) {
             _ if size == 1 || bad_disks != BadDisks::Promised => Ending::Calm,
-            index @ 0..3 => endings[index],
-            3..7 if size == 5 => Ending::OneStaysDown,
+            index @ 0..4 => endings[index],
+            4..8 if size == 5 => Ending::OneStaysDown,
             _ => Ending::Calm,
         };
         Self {
@@ -160,6 +165,7 @@ impl Plan {
             fault_gap: timeout * rng.pick(&[1, 2, 4, 8]) / 2,
             faults_for: timeout * rng.u32(15..60),
             wait_for_leader: rng.pick(&[0.0, 0.3, 0.9]),
+            attack: rng.pick(&[0.0, 0.0, 0.1, 0.5]),
             bad_start: rng.pick(&[0.0, 0.3, 0.9, 0.9]),
             bad_disks,
             ending,

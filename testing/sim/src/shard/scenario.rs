@@ -28,7 +28,11 @@ impl World {
             let gap = self.rng.up_to(self.plan.fault_gap);
             self.run_for(gap)?;
             let fault = self.rng.pick(&self.plan.faults);
-            self.inject(fault);
+            if self.rng.chance(self.plan.attack) {
+                self.attack()?;
+            } else {
+                self.inject(fault);
+            }
         }
         match self.plan.ending {
             Ending::Calm if self.plan.bad_disks == BadDisks::AnyEmpty => self.recover().map(drop),
@@ -37,6 +41,7 @@ impl World {
             Ending::LostTail => self.lost_tail(),
             Ending::SlowLeader => self.slow_leader(),
             Ending::LostMajority => self.lost_majority(),
+            Ending::TooFewWitnesses => self.too_few_witnesses(),
         }?;
         self.counts.note_times(Count::DiskRead, self.oracle.disk_reads.get());
         Ok(())
@@ -76,7 +81,7 @@ impl World {
     }
 
     /// The latest leader, if it is serving.
-    fn serving(&self) -> Option<Seat> {
+    pub(super) fn serving(&self) -> Option<Seat> {
         let is_serving = |seat: &Seat| self.members[*seat].status().is_some_and(|it| it.is_serving);
         self.elections.latest_leader().filter(is_serving)
     }
@@ -135,9 +140,7 @@ impl World {
     /// The leader keeps its disk, so the override loses nothing, and the other checks still hold.
     fn lost_majority(&mut self) -> Verdict {
         let (leader, timeout) = (self.settle()?, self.plan.timeout);
-        let mut lost: Vec<_> = self.seats().filter(|seat| *seat != leader).collect();
-        self.rng.shuffle(&mut lost);
-        lost.truncate(self.plan.size / 2 + 1);
+        let mut lost = self.most_followers(leader);
         trace!(self, "ENDING most members lose their disks");
         let is_power_cut = self.rng.bool();
         self.seats().filter(|it| is_power_cut || lost.contains(it)).for_each(|it| self.crash(it));
@@ -152,9 +155,43 @@ impl World {
         let is_still = self.oracle.last().position == committed;
         require!(is_waiting && is_still, WaitsForOperator, "the shard has gone on by itself");
 
-        self.elections.is_overridden = true;
         lost.truncate(self.rng.usize(1..=lost.len()));
-        lost.into_iter().for_each(|seat| self.tell(seat, Input::ProceedWithoutProof));
+        self.proceed_without_proof(&lost)
+    }
+
+    fn too_few_witnesses(&mut self) -> Verdict {
+        let (leader, timeout) = (self.settle()?, self.plan.timeout);
+        let struck = self.most_followers(leader);
+        let seat = struck[0];
+        trace!(self, "ENDING most followers crash, and only m{} returns", seat + 1);
+        for other in struck {
+            self.crash(other);
+            self.members[other].stays_down = other != seat;
+        }
+        let loss = self.rng.pick(&[None, Some(Loss::Old), Some(Loss::Empty)]);
+        loss.into_iter().for_each(|loss| self.spoil_disk(seat, loss));
+        self.start(seat)?;
+
+        // An impatient operator may act before any member has replied.
+        let wait = self.rng.pick(&[Duration::ZERO, timeout * 4]);
+        self.run_for(wait)?;
+        let waiting = self.process(seat).status.waiting;
+        let is_waiting = matches!(waiting, Some(Waiting::Members(_)));
+        require!(is_waiting, WaitsForOperator, "m{} is at {waiting:?}", seat + 1);
+        self.proceed_without_proof(&[seat])
+    }
+
+    /// A majority of the shard that does not include its leader.
+    fn most_followers(&mut self, leader: Seat) -> Vec<Seat> {
+        let mut followers: Vec<_> = self.seats().filter(|seat| *seat != leader).collect();
+        self.rng.shuffle(&mut followers);
+        followers.truncate(self.plan.size / 2 + 1);
+        followers
+    }
+
+    fn proceed_without_proof(&mut self, seats: &[Seat]) -> Verdict {
+        self.elections.is_overridden = true;
+        seats.iter().for_each(|seat| self.tell(*seat, Input::ProceedWithoutProof));
         self.require_recovery()?;
         self.counts.note(Count::Override);
         Ok(())
