@@ -14,13 +14,13 @@ const CONTENTION: &str = include_str!("../../../../workloads/contention.toml");
 const MIB: usize = 1 << 20;
 
 /// A client with one connection, for a test that blocks.
-struct User {
-    client: Client,
-    runtime: Runtime,
+pub(crate) struct User {
+    pub(crate) client: Client,
+    pub(crate) runtime: Runtime,
 }
 
 impl User {
-    fn of(cluster: &Cluster) -> Self {
+    pub(crate) fn of(cluster: &Cluster) -> Self {
         let runtime = Runtime::new().unwrap();
         let config = Config { connections: 1, ..Config::load(cluster.client_config()).unwrap() };
         let client = runtime.block_on(async { Client::builder(config).build().unwrap() });
@@ -28,13 +28,13 @@ impl User {
         Self { client, runtime }
     }
 
-    fn put(&self, name: &str, body: &Bytes, limit: Duration) -> Result<(), ErrorKind> {
+    pub(crate) fn put(&self, name: &str, body: &Bytes, limit: Duration) -> Result<(), ErrorKind> {
         let client = self.client.with_deadline(Instant::now() + limit);
         let put = client.put(BUCKET, name, body.clone(), PutOptions::default());
         self.runtime.block_on(put).map(drop).map_err(|error| error.kind())
     }
 
-    fn holds(&self, name: &str, body: &Bytes) -> bool {
+    pub(crate) fn holds(&self, name: &str, body: &Bytes) -> bool {
         let get =
             async { self.client.get(BUCKET, name, GetOptions::default()).await?.bytes().await };
         self.runtime.block_on(get).unwrap() == body

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cases;
+mod clocks;
 mod coverage;
 // A release build has no defects to plant.
 #[cfg(debug_assertions)]
