@@ -56,6 +56,8 @@ struct Inode {
     /// Sectors that the cache takes for clean, though a failed sync never wrote them.
     lying: BTreeSet<usize>,
     allocated: BTreeSet<usize>,
+    /// Sectors that the medium cannot give back.
+    unreadable: BTreeSet<usize>,
 }
 
 impl SimulatedDisk {
@@ -119,6 +121,13 @@ impl SimulatedDisk {
         let inode = &mut state.inodes[state.names[name]];
         inode.cache[offset] ^= 4;
         inode.durable[offset] ^= 4;
+    }
+
+    /// Makes every read of the sector at `offset` fail, or succeed again.
+    pub(crate) fn set_unreadable(&self, name: &str, offset: usize, is_unreadable: bool) {
+        let state = &mut *self.state();
+        let (sectors, sector) = (&mut state.inodes[state.names[name]].unreadable, offset / SECTOR);
+        _ = if is_unreadable { sectors.insert(sector) } else { sectors.remove(&sector) };
     }
 
     /// The file and offset at which `bytes` are stored.
@@ -302,6 +311,9 @@ impl File for SimulatedFile {
         let mut start = offset as usize;
         for buffer in buffers {
             let range = start..start + buffer.len();
+            if inode.unreadable.range(sectors(range.clone())).next().is_some() {
+                return Err(Errno::IO.into());
+            }
             if reach == Reach::PastCache {
                 inode.evict(sectors(range.clone()));
             }

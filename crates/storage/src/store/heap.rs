@@ -68,9 +68,17 @@ pub(super) struct Heap {
     files: Mutex<BTreeMap<u32, HeapFile>>,
 }
 
+/// A bit for each slot of a file.
+type Bitmap = [u64; FILE_SLOTS as usize / 64];
+
+fn is_set(bitmap: &Bitmap, index: u32) -> bool {
+    bitmap[index as usize / 64] & (1 << (index % 64)) != 0
+}
+
 struct HeapFile {
-    /// A bit for each slot.
-    live: Box<[u64; FILE_SLOTS as usize / 64]>,
+    live: Box<Bitmap>,
+    /// See [`Heap::spare_garbage`].
+    spared: Option<Box<Bitmap>>,
     live_slots: u32,
     /// Slots that have been written, are not live, and still take space.
     garbage_slots: u32,
@@ -114,6 +122,15 @@ impl Heap {
             }
         }
         all_exist
+    }
+
+    /// Keeps for good every slot that no record has claimed so far, since a record that could not
+    /// be read may name it. Slots that are freed later are garbage as usual.
+    pub(super) fn spare_garbage(&self) {
+        for file in self.files.lock().values_mut().filter(|file| file.garbage_slots > 0) {
+            file.spared = Some(Box::new(file.live.map(|word| !word)));
+            file.garbage_slots = 0;
+        }
     }
 
     /// Adds an empty file. The one that was growing no longer is.
@@ -197,7 +214,9 @@ impl Heap {
     /// A file that has nothing live in it.
     pub(super) fn dead_file(&self) -> Option<Garbage> {
         let files = self.files.lock();
-        let is_dead = |f: &HeapFile| f.live_slots == 0 && !f.is_growing && f.written == f.end;
+        let is_dead = |f: &HeapFile| {
+            f.live_slots == 0 && f.spared.is_none() && !f.is_growing && f.written == f.end
+        };
         let (&number, file) = files.iter().find(|(_, file)| is_dead(file))?;
         Some(Garbage { file: number, slots: file.garbage_slots, holes: None })
     }
@@ -225,6 +244,7 @@ impl HeapFile {
     fn new() -> Self {
         Self {
             live: Box::new([0; _]),
+            spared: None,
             live_slots: 0,
             garbage_slots: 0,
             end: 0,
@@ -235,7 +255,7 @@ impl HeapFile {
     }
 
     fn is_live(&self, index: u32) -> bool {
-        self.live[index as usize / 64] & (1 << (index % 64)) != 0
+        is_set(&self.live, index)
     }
 
     /// Returns whether that changed anything.
@@ -248,10 +268,11 @@ impl HeapFile {
         true
     }
 
-    /// The byte ranges between live slots.
+    /// The byte ranges between the slots that are live or spared.
     fn holes(&self) -> Vec<Range<u64>> {
         let mut holes: Vec<Range<u64>> = Vec::new();
-        for index in (0..self.written).filter(|&index| !self.is_live(index)) {
+        let is_spared = |index| self.spared.as_ref().is_some_and(|it| is_set(it, index));
+        for index in (0..self.written).filter(|&index| !self.is_live(index) && !is_spared(index)) {
             let start = u64::from(index) * SLOT_BYTES;
             match holes.last_mut() {
                 Some(hole) if hole.end == start => hole.end += SLOT_BYTES,

@@ -32,6 +32,7 @@ mod reclaim;
 mod record;
 mod recover;
 mod run;
+mod salvage;
 mod scrub;
 mod segment;
 mod shelf;

@@ -11,8 +11,9 @@ use super::Core;
 use super::files::{FileId, Kind};
 use super::index::{Sealed, SegmentUse};
 use super::record;
+use super::salvage::{Salvage, is_damage};
 use super::segment::{self, Table};
-use crate::disk::{File, Reach};
+use crate::disk::Reach;
 
 /// Enough to keep a solid-state disk busy.
 const THREADS: usize = 8;
@@ -22,6 +23,8 @@ const THREADS: usize = 8;
 struct Findings {
     groups: BTreeMap<u32, Vec<Sealed>>,
     damaged: Vec<(u32, Sealed)>,
+    /// The segments that could not be read in full.
+    unreadable: Vec<FileId>,
 }
 
 pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
@@ -31,15 +34,24 @@ pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
         files.iter().partition(|id| id.kind == Kind::Heap);
     files.iter().for_each(|id| core.files.skip_past(id.number));
     for id in heap_files {
-        let file = core.files.writer(id)?;
-        core.heap.adopt(id.number, file.size()?, file.footprint()?);
+        match core.files.writer(id).and_then(|file| Ok((file.size()?, file.footprint()?))) {
+            Ok((size, footprint)) => core.heap.adopt(id.number, size, footprint),
+            // Its chunks are found to be damaged, as if it were gone.
+            Err(error) if is_damage(&error) => {
+                tracing::error!(file = id.name(), %error, "cannot open")
+            }
+            Err(error) => return Err(error),
+        }
     }
 
-    let findings = Mutex::default();
+    let findings = Mutex::<Findings>::default();
     let next = AtomicUsize::new(0);
     let scan_some = || {
         while let Some(&id) = segments.get(next.fetch_add(1, Ordering::Relaxed)) {
-            scan(core, id, &findings)?;
+            match scan(core, id, &findings) {
+                Err(error) if is_damage(&error) => findings.lock().unreadable.push(id),
+                scanned => scanned?,
+            }
         }
         io::Result::Ok(())
     };
@@ -50,12 +62,29 @@ pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     })?;
-    build_index(core, findings.into_inner())?;
+    let mut findings = findings.into_inner();
+    let unreadable = std::mem::take(&mut findings.unreadable);
+    unreadable.iter().for_each(|&id| preserve(core, id));
+    build_index(core, findings)?;
 
     let (live, garbage) = core.heap.usage();
     core.space.overdraw(live + garbage);
+    if unreadable.iter().any(|id| id.kind == Kind::Large) {
+        core.heap.spare_garbage();
+    }
     core.space.observe(core.files.disk.free_bytes()?);
     Ok(())
+}
+
+/// Keeps a segment from being compacted or removed. Its unreadable chunks are missing from the
+/// index, so repair replaces them. But the error may pass, and theirs may be the last copies.
+fn preserve(core: &Core, id: FileId) {
+    tracing::error!(segment = id.name(), "a segment cannot be read in full; replace this disk");
+    let mut index = core.index.write();
+    let usage = index.segments.entry(id).or_default();
+    // This stands for the unknown chunks, which nothing can delete.
+    usage.live += 1;
+    usage.pinned = true;
 }
 
 fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
@@ -68,11 +97,12 @@ fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
     let usage = SegmentUse { size, closed: true, ..SegmentUse::default() };
     core.index.write().segments.insert(id, usage);
 
-    let mut table = Table::read(&*file, core.disk_id, id.number)?;
+    let reader = &mut Salvage::new(&*file);
+    let mut table = Table::read(reader, core.disk_id, id.number)?;
     if table.chunks.last().is_some_and(|(_, sealed)| sealed.entry >= table.synced) {
         // The last batch may have failed its sync, and be whole only in the cache.
         file.evict()?;
-        table = Table::read(&*file, core.disk_id, id.number)?;
+        table = Table::read(reader, core.disk_id, id.number)?;
     }
     let Table { chunks, synced, lost } = table;
     if lost > 0 {
@@ -81,7 +111,7 @@ fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
     }
     // Records of large chunks are all needed, to learn which slots are live.
     let to_read = |sealed: &Sealed| !sealed.is_small() || sealed.entry >= synced;
-    let records = Records::read(&*file, chunks.iter().map(|(_, s)| s).filter(|s| to_read(s)))?;
+    let records = Records::read(reader, chunks.iter().map(|(_, s)| s).filter(|s| to_read(s)))?;
 
     let (mut found, mut damaged) = (Vec::with_capacity(chunks.len()), Vec::new());
     for (group, sealed) in chunks {
@@ -101,6 +131,7 @@ fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
     }
     let mut findings = findings.lock();
     findings.damaged.append(&mut damaged);
+    findings.unreadable.extend(reader.has_gaps().then_some(id));
     found.into_iter().for_each(|(group, s)| findings.groups.entry(group).or_default().push(s));
     Ok(())
 }
@@ -165,14 +196,17 @@ struct Records {
 }
 
 impl Records {
-    fn read<'a>(file: &dyn File, chunks: impl Iterator<Item = &'a Sealed>) -> io::Result<Self> {
+    fn read<'a>(
+        file: &mut Salvage<'_>,
+        chunks: impl Iterator<Item = &'a Sealed>,
+    ) -> io::Result<Self> {
         let (mut start, mut end) = (u64::MAX, 0);
         for sealed in chunks {
             start = start.min(sealed.offset.into());
             end = end.max(u64::from(sealed.offset) + record::length(sealed) as u64);
         }
         let bytes = match end.min(file.size()?).checked_sub(start) {
-            Some(length) => file.read_vec(start, length as usize, Reach::Device)?,
+            Some(length) => file.read(start, length as usize, Reach::Device)?,
             None => Vec::new(),
         };
         Ok(Self { start, bytes })

@@ -30,6 +30,7 @@ use super::chunk::Key;
 use super::files::FileId;
 use super::index::{Sealed, SegmentUse};
 use super::record::{self, Record};
+use super::salvage::Salvage;
 use super::{Core, Error};
 use crate::disk::{File, Mode, Reach};
 
@@ -176,7 +177,7 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub(super) fn read(file: &dyn File, disk_id: u64, segment: u32) -> io::Result<Self> {
+    pub(super) fn read(file: &mut Salvage<'_>, disk_id: u64, segment: u32) -> io::Result<Self> {
         let mut table = Self::default();
         let mut readable = Vec::new();
         let mut floor = file.size()?;
@@ -185,7 +186,7 @@ impl Table {
             let start = entry_offset(number);
             let length = (floor - start).min(start.clamp(SCAN_BYTES.0, SCAN_BYTES.1)) as usize;
             // A deletion that failed its sync may have left marks in the cache that the disk lacks.
-            let window = file.read_vec(start, length, Reach::PastCache)?;
+            let window = file.read(start, length, Reach::PastCache)?;
             for bytes in window.chunks_exact(ENTRY_BYTES) {
                 if let Some(entry) = Entry::decode(bytes, disk_id, segment, number) {
                     table.synced = table.synced.max(entry.synced);

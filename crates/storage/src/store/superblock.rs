@@ -15,6 +15,7 @@ use keelhaul_model::checksum::crc32c;
 use prost::Message;
 
 use super::OpenError;
+use super::salvage::Salvage;
 use crate::disk::{Disk, Mode, Reach};
 
 pub(crate) const NAME: &str = "superblock";
@@ -59,7 +60,7 @@ impl Superblock {
             }
             opened => opened?,
         };
-        let bytes = file.read_vec(0, file.size()? as usize, Reach::Device)?;
+        let bytes = Salvage::new(&*file).read(0, file.size()? as usize, Reach::Device)?;
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let (format, payload) =
             unwrap(first).or_else(|| unwrap(second)).ok_or(OpenError::BadSuperblock)?;
@@ -141,6 +142,16 @@ mod tests {
     fn data_with_no_superblock_is_not_adopted() {
         let claimed = Superblock::claim(&SimulatedDisk::new(0), "ours", "storage-0", true);
         assert!(matches!(claimed, Err(OpenError::BadSuperblock)));
+    }
+
+    #[test]
+    fn an_unreadable_half_is_mended() {
+        let disk = SimulatedDisk::new(0);
+        let original = claim(&disk).unwrap();
+        for offset in [0, 4096] {
+            disk.set_unreadable(NAME, offset, true);
+            assert_eq!(claim(&disk).unwrap(), original);
+        }
     }
 
     #[test]

@@ -21,7 +21,9 @@ pub fn disk(input: &[u8]) {
         }
     }
     file.write_slice(&bytes, 0).expect("a simulated write");
-    for (_, sealed) in Table::read(&*file, 0, 0).expect("a simulated read").chunks {
+    for (_, sealed) in
+        Table::read(&mut Salvage::new(&*file), 0, 0).expect("a simulated read").chunks
+    {
         let start = sealed.offset as usize;
         let Some(bytes) = bytes.get_mut(start..start + record::length(&sealed)) else { continue };
         record::is_intact(&sealed, bytes);

@@ -1,4 +1,4 @@
-//! Flipped bits and missing files.
+//! Flipped bits, unreadable sectors and missing files.
 
 use super::*;
 
@@ -121,4 +121,46 @@ async fn chunks_whose_heap_file_is_gone_do_not_count_as_copies() {
     samples[0].put(&store, 1).await.unwrap();
     samples[1].remove(&store).await.unwrap();
     assert_eq!(counts(&store), (1, 1));
+}
+
+#[tokio::test]
+async fn an_unreadable_sector_of_a_table_costs_only_the_entries_in_its_page() {
+    let (disk, store) = fresh();
+    let samples: Vec<_> = (1..=100).map(|number| Sample::new(number, 40)).collect();
+    for sample in &samples {
+        sample.put(&store, 1).await.unwrap();
+    }
+    drop(store);
+    let (name, offset) = disk.find(&samples[0].label.key.0);
+    disk.set_unreadable(&name, offset, true);
+    let store = open(&disk);
+    assert_eq!((counts(&store), store.metrics().damage_found.get()), ((36, 0), 64));
+    samples[99].read_all(&store).await.unwrap();
+
+    // This is what repair does.
+    samples[0].put(&store, 1).await.unwrap();
+    samples[0].read_all(&cut_power(&disk, store)).await.unwrap();
+}
+
+/// The error may come from a cable, and this copy may be the last.
+#[tokio::test]
+async fn nothing_is_reclaimed_that_an_unreadable_sector_may_name() {
+    for (size, is_in_table) in [(KIB, true), (400 * KIB, true), (400 * KIB, false)] {
+        let (disk, store) = fresh();
+        let samples = stock(&store, size).await;
+        drop(store);
+        let Label { key, owner, .. } = &samples[0].label;
+        let (name, offset) = disk.find(if is_in_table { &key.0 } else { owner.name.as_bytes() });
+        disk.set_unreadable(&name, offset, true);
+        let store = open(&disk);
+        assert!(samples[0].read_all(&store).await.is_err());
+        store.core.space.note_refusal();
+        reclaim_all(&store).await;
+
+        disk.set_unreadable(&name, offset, false);
+        let store = cut_power(&disk, store);
+        for sample in &samples {
+            sample.read_all(&store).await.unwrap();
+        }
+    }
 }
