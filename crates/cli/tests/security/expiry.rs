@@ -1,6 +1,7 @@
 //! Expiry rules.
 
 use bytes::Bytes;
+use futures::StreamExt;
 use keelhaul_client::{Config, ErrorKind, PutOptions};
 
 use crate::support::{BUCKET, Farm};
@@ -64,4 +65,27 @@ async fn an_object_that_is_written_again_while_the_keeper_is_paused_is_spared() 
     until("the pass has ended", async || passes() > before).await;
     assert_eq!(farm.read("tmp/once").await, Err(ErrorKind::NotFound));
     farm.assert_holds("tmp/again", b"new").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_with_many_objects_does_not_keep_another_waiting() {
+    let points = tempfile::tempdir().unwrap();
+    let cluster = keelhaul_testkit::Cluster::builder().gateways(1).storage(3);
+    let cluster = cluster.env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap()).start();
+    let (farm, hold) = (Farm::on(cluster, |_| {}).await, points.path().join("ExpiryListed"));
+    // Eight pages of a list, and two.
+    let names =
+        (0..8000).map(|n| format!("a/{n:04}")).chain((0..2000).map(|n| format!("b/{n:04}")));
+    let put = async |name: String| _ = farm.put(&name, &Bytes::new()).await;
+    futures::stream::iter(names).for_each_concurrent(64, put).await;
+    tokio::time::sleep(std::time::Duration::from_millis(10)).await; // Until all are too old.
+
+    std::fs::write(&hold, "").unwrap();
+    farm.admin(&["expire", "kh://farm/a/", "--after=1ms"]);
+    until("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    farm.admin(&["expire", "kh://farm/b/", "--after=1ms"]);
+    std::fs::remove_file(hold).unwrap();
+    let is_gone = async |name| farm.read(name).await == Err(ErrorKind::NotFound);
+    until("the first rule is done", async || is_gone("a/7999").await).await;
+    assert!(is_gone("b/1999").await);
 }

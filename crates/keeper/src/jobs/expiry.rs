@@ -2,6 +2,9 @@
 //!
 //! Each delete is conditional on the version that was seen to be old. So an object that is written
 //! again meanwhile is spared, however long the keeper is paused.
+//!
+//! The rules take turns, a page each, so a rule that has many objects or that keeps failing does not
+//! hold up the others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +16,7 @@ use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, IdempotencyKey, List};
 use tokio::time::Instant;
 
-use super::{Job, pause_point, rest_after_scan, rest_for};
+use super::{Job, REST_AFTER_FAILURE, pause_point, rest_after_scan, rest_for};
 use crate::{Error, Keeper, now_ms};
 
 const PARALLEL_DELETES: usize = 64;
@@ -23,8 +26,18 @@ const POLL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Expiry {
-    /// The rules that have been applied lately, and when each is due again.
-    resting: Vec<(ExpiryRule, Instant)>,
+    walks: Vec<Walk>,
+}
+
+/// How far one rule has got through its objects.
+struct Walk {
+    rule: ExpiryRule,
+    /// When its next page may be read.
+    due: Instant,
+    /// Empty at the start.
+    cursor: Vec<u8>,
+    /// How many objects have been too young since the start.
+    spared: u64,
 }
 
 impl Job for Expiry {
@@ -36,46 +49,69 @@ impl Job for Expiry {
         if map.restored.is_some() {
             return Ok(POLL);
         }
-        self.resting.retain(|(rule, due)| *due > Instant::now() && map.expiry_rules.contains(rule));
+        self.walks.retain(|walk| map.expiry_rules.contains(&walk.rule));
         for rule in &map.expiry_rules {
-            if self.resting.iter().all(|(resting, _)| resting != rule) {
-                let spared = apply(keeper, rule).await?;
-                let rest =
-                    rest_for(Duration::from_millis(rule.after_ms)).max(rest_after_scan(spared));
-                self.resting.push((rule.clone(), Instant::now() + rest));
+            if self.walks.iter().all(|walk| walk.rule != *rule) {
+                self.walks.push(Walk::new(rule.clone(), Duration::ZERO));
             }
         }
-        Ok(POLL)
+        let mut has_failed = false;
+        for walk in self.walks.iter_mut().filter(|walk| walk.due <= Instant::now()) {
+            if let Err(error) = walk.step(keeper).await {
+                let ExpiryRule { tenant, bucket, .. } = &walk.rule;
+                tracing::warn!(tenant, bucket, %error, "an expiry rule failed");
+                (walk.due, has_failed) = (Instant::now() + REST_AFTER_FAILURE, true);
+            }
+        }
+        // Returning the error would make every rule rest.
+        keeper.metrics.failures.get_or_create(&[("task", Self::NAME)]).inc_by(has_failed.into());
+        let is_busy = self.walks.iter().any(|walk| walk.due <= Instant::now());
+        Ok(if is_busy { Duration::ZERO } else { POLL })
     }
 }
 
-/// Goes through a rule's objects once, and says how many were too young.
-async fn apply(keeper: &Keeper, rule: &ExpiryRule) -> Result<u64, Error> {
-    let (bucket, prefix) = (rule.bucket.clone(), rule.prefix.clone());
-    let (mut list, mut spared) = (List { bucket, prefix, ..List::default() }, 0);
-    loop {
-        let cutoff_ms = now_ms().saturating_sub(rule.after_ms);
-        let page = match keeper.catalog.list(&rule.tenant, &list).await {
-            Err(catalog::Error::BucketNotFound) => return Ok(spared),
-            page => page?,
-        };
-        // Asked afterwards, so that whatever is deleted was too old while the rule was in force.
-        if !keeper.catalog.refresh_map().await?.expiry_rules.contains(rule) {
-            return Ok(spared);
-        }
-        pause_point("ExpiryListed").await;
-        let objects = page.entries.into_iter().filter_map(|it| Some((it.name, it.object?)));
-        let (old, young): (Vec<_>, Vec<_>) =
-            objects.partition(|(_, it)| it.modified_ms < cutoff_ms);
-        spared += young.len() as u64;
-        let deletes =
-            futures::stream::iter(old).map(|(name, it)| delete(keeper, rule, name, it.version));
-        deletes.buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
-        if page.next.is_empty() {
-            return Ok(spared);
-        }
-        list.cursor = page.next;
+impl Walk {
+    fn new(rule: ExpiryRule, rest: Duration) -> Self {
+        Self { rule, due: Instant::now() + rest, cursor: Vec::new(), spared: 0 }
     }
+
+    /// Goes through one page. After the last, it rests, and then starts again.
+    async fn step(&mut self, keeper: &Keeper) -> Result<(), Error> {
+        let (spared, next) = apply(keeper, &self.rule, self.cursor.clone()).await?;
+        (self.spared, self.cursor) = (self.spared + spared, next);
+        if self.cursor.is_empty() {
+            let rest = rest_for(Duration::from_millis(self.rule.after_ms));
+            *self = Self::new(self.rule.clone(), rest.max(rest_after_scan(self.spared)));
+        }
+        Ok(())
+    }
+}
+
+/// Deletes the old objects in the page at `cursor`. It says how many were too young, and gives the
+/// next cursor, which is empty if there is no more to do.
+async fn apply(
+    keeper: &Keeper,
+    rule: &ExpiryRule,
+    cursor: Vec<u8>,
+) -> Result<(u64, Vec<u8>), Error> {
+    let (bucket, prefix) = (rule.bucket.clone(), rule.prefix.clone());
+    let list = List { bucket, prefix, cursor, ..List::default() };
+    let cutoff_ms = now_ms().saturating_sub(rule.after_ms);
+    let page = match keeper.catalog.list(&rule.tenant, &list).await {
+        Err(catalog::Error::BucketNotFound) => return Ok((0, Vec::new())),
+        page => page?,
+    };
+    // Asked afterwards, so that whatever is deleted was too old while the rule was in force.
+    if !keeper.catalog.refresh_map().await?.expiry_rules.contains(rule) {
+        return Ok((0, Vec::new()));
+    }
+    pause_point("ExpiryListed").await;
+    let objects = page.entries.into_iter().filter_map(|it| Some((it.name, it.object?)));
+    let (old, young): (Vec<_>, Vec<_>) = objects.partition(|(_, it)| it.modified_ms < cutoff_ms);
+    let deletes =
+        futures::stream::iter(old).map(|(name, it)| delete(keeper, rule, name, it.version));
+    deletes.buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
+    Ok((young.len() as u64, page.next))
 }
 
 async fn delete(
