@@ -5,7 +5,7 @@ use std::ops;
 use bytes::Bytes;
 use keelhaul_model::object::{self, condition, range};
 
-use crate::{Key, Metadata};
+use crate::{Key, Metadata, Tag};
 
 /// Options for [`Client::put`](crate::Client::put) and [`Client::upload`](crate::Client::upload).
 #[derive(Clone, Debug, Default)]
@@ -54,6 +54,11 @@ pub struct CopyOptions {
     pub source_condition: Option<Condition>,
     /// In place of the source's.
     pub metadata: Option<Metadata>,
+    /// In place of the source's.
+    pub tag: Option<Tag>,
+    /// Copy only this version of the source, and fail with `SourceChanged` if it has another.
+    /// Unlike a condition, it may differ between calls that share a `key`.
+    pub based_on: Option<u64>,
 }
 
 /// Options for [`Client::list`](crate::Client::list) and

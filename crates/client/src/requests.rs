@@ -78,6 +78,8 @@ impl Client {
                 source_bucket: source_bucket.to_owned(),
                 source_name: source_name.to_owned(),
                 source_condition: options.source_condition.map(Condition::to_wire),
+                based_on: options.based_on,
+                tag: options.tag.clone(),
             })
         };
         let mut operation = Operation::write(self, options.key);

@@ -4,10 +4,10 @@
 use std::pin::pin;
 
 use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds};
-use keelhaul_model::Error;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::Copy;
+use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::{Reader, Saved, Upload, Writer};
@@ -20,10 +20,12 @@ use crate::validate;
 pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     let Call { gateway, session, .. } = call;
     validate::metadata(copy.metadata.as_ref())?;
+    validate::tag(copy.tag.as_ref())?;
     let source_bucket = session.object(Verb::Read, &copy.source_bucket, &copy.source_name)?;
     let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
     let bucket = session.object(Verb::Write, &copy.bucket, &copy.name)?;
     let (key, id) = (session.key(copy.key.as_ref())?, new_upload_id());
+    // Read before the lookup, so that a source which this very key has replaced is never judged.
     let source = gateway.catalog.get(source_bucket, name).await;
     let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
     let based_on = match &source {
@@ -50,11 +52,14 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         Some(source) if !holds(condition.as_ref(), Some(&source.info)) => {
             write.refuse(Refusal::ConditionFailed).await?
         }
+        Some(source) if copy.based_on.is_some_and(|it| it != source.info.version) => {
+            return Err(ErrorKind::SourceChanged.into());
+        }
         Some(Object { info, layout }) => {
             let sum = BodySum { size: info.size, checksum: info.checksum };
             let layout = rewrite(call, &write, id, layout, sum).await?;
-            let metadata = copy.metadata.or(info.metadata);
-            write.commit(Body { sum, layout, metadata, tag: info.tag }).await?
+            let (metadata, tag) = (copy.metadata.or(info.metadata), copy.tag.or(info.tag));
+            write.commit(Body { sum, layout, metadata, tag }).await?
         }
     };
     Ok(encode(&written))

@@ -74,7 +74,7 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
         condition: complete.condition,
         metadata: complete.metadata.as_ref(),
         source: None,
-        based_on: None,
+        based_on: complete.based_on,
         upload: id,
     };
     let write = call.gateway.catalog.begin(request).await?;
@@ -131,7 +131,11 @@ async fn join(
         assembly.replace_metadata(metadata.clone());
     }
     let layout = joiner.finish().await?;
-    Ok(write.complete(assembly, wanted, (sum, layout), complete.tag.clone()).await?)
+    match write.complete(assembly, wanted, (sum, layout), complete.tag.clone()).await {
+        // The client chose the version, so unlike a copy's retry, a completion's cannot do better.
+        Err(keelhaul_catalog::Error::SourceChanged) => Err(ErrorKind::SourceChanged.into()),
+        written => Ok(written?),
+    }
 }
 
 /// Whoever may write the object may do anything to its multipart uploads.

@@ -120,6 +120,7 @@ error_kinds! {
     BucketExists = 0x0232, "the bucket exists";
     BucketNotEmpty = 0x0233, "the bucket is not empty";
     KeyExpired = 0x0234, "the idempotency key is too old";
+    SourceChanged = 0x0235, "the version that the write is based on is no longer current";
     SizeMismatch = 0x0240, "the body's size is not as declared";
     ChecksumMismatch = 0x0241, "checksum mismatch";
     PartMismatch = 0x0242, "the parts are not as described";

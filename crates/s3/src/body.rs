@@ -131,6 +131,8 @@ pub(crate) struct Body {
     current: Bytes,
     /// How the body ended, once it has.
     end: Option<S3Result<()>>,
+    /// See [`Detail::based_on`].
+    based_on: Option<u64>,
 }
 
 impl Body {
@@ -169,7 +171,40 @@ impl Body {
 
     fn new(pieces: BoxStream<'static, S3Result<Bytes>>, size: Option<u64>, claims: Claims) -> Self {
         let hasher = claims.algorithm.map(Hasher::new);
-        Self { pieces, size, claims, md5: Md5::new(), hasher, current: Bytes::new(), end: None }
+        Self {
+            pieces,
+            size,
+            claims,
+            md5: Md5::new(),
+            hasher,
+            current: Bytes::new(),
+            end: None,
+            based_on: None,
+        }
+    }
+
+    /// Notes the version that a part is copied from, if that is of the object which it is for.
+    pub(crate) fn based_on(self, based_on: Option<u64>) -> Self {
+        Self { based_on, ..self }
+    }
+
+    /// Reads the whole body, only to learn its digests.
+    pub(crate) async fn into_tag(mut self) -> S3Result<Tag> {
+        while let Some(piece) = self.pieces.try_next().await? {
+            self.digest(&piece);
+        }
+        Ok(self.describe())
+    }
+
+    fn digest(&mut self, piece: &[u8]) {
+        self.md5.update(piece);
+        self.hasher.iter_mut().for_each(|hasher| hasher.update(piece));
+    }
+
+    fn describe(&self) -> Tag {
+        let mut detail = Detail::new(self.checksum(), &[]);
+        detail.based_on = self.based_on;
+        detail.into_tag(self.etag())
     }
 
     pub(crate) fn etag(&self) -> String {
@@ -201,8 +236,7 @@ impl Source for &mut Body {
             self.current = Bytes::new();
             match self.pieces.next().await {
                 Some(Ok(piece)) => {
-                    self.md5.update(&piece);
-                    self.hasher.iter_mut().for_each(|hasher| hasher.update(&piece));
+                    self.digest(&piece);
                     self.current = piece;
                 }
                 Some(Err(error)) => self.end = Some(Err(error)),
@@ -223,7 +257,7 @@ impl Source for &mut Body {
     }
 
     fn tag(&self) -> Option<Tag> {
-        Some(Detail::new(self.checksum(), &[]).into_tag(self.etag()))
+        Some(self.describe())
     }
 }
 

@@ -99,6 +99,10 @@ impl Checksum {
         }
     }
 
+    pub(crate) fn has_digest(&self) -> bool {
+        self.digest.len() == self.algorithm().bytes()
+    }
+
     pub(crate) fn text(&self) -> String {
         match (BASE64.encode_to_string(&self.digest), self.parts) {
             (digest, 0) => digest,

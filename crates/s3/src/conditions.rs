@@ -7,7 +7,8 @@ use s3s::dto::{ETagCondition, Timestamp, TimestampFormat};
 use s3s::{S3Error, S3Result, s3_error};
 use time::OffsetDateTime;
 
-use crate::metadata::{etag, timestamp};
+use crate::etag;
+use crate::metadata::timestamp;
 
 /// The conditions of a read, or of a copy's source. They are tested on the version that was read.
 pub(crate) struct Preconditions {
@@ -25,8 +26,8 @@ impl Preconditions {
 
     /// Fails with 412 or with 304, in the order of RFC 9110: an ETag outranks its date.
     pub(crate) fn check(&self, object: &ObjectInfo) -> S3Result<()> {
-        let matches =
-            |it: &ETagCondition| it.as_etag().is_none_or(|it| it.value() == object.etag());
+        let own = etag::of(object);
+        let matches = |it: &ETagCondition| it.as_etag().is_none_or(|it| it.weak_cmp(&own));
         let is_newer = |than: &Timestamp| {
             (object.modified_ms / 1000) as i64 > OffsetDateTime::from(than.clone()).unix_timestamp()
         };
@@ -50,7 +51,7 @@ fn not_modified(object: &ObjectInfo) -> S3Error {
     let (mut headers, mut date) = (HeaderMap::new(), Vec::new());
     _ = timestamp(object.modified_ms).format(TimestampFormat::HttpDate, &mut date);
     headers.extend(HeaderValue::try_from(date).map(|date| (LAST_MODIFIED, date)));
-    headers.extend(etag(object).to_http_header().map(|etag| (ETAG, etag)));
+    headers.extend(etag::of(object).to_http_header().map(|etag| (ETAG, etag)));
     let mut error = s3_error!(NotModified);
     error.set_headers(headers);
     error
@@ -65,7 +66,7 @@ pub(crate) fn for_write(
         (None, None) => Ok(None),
         (None, Some(ETagCondition::Any)) => Ok(Some(Condition::Absent)),
         (Some(ETagCondition::Any), None) => Ok(Some(Condition::Present)),
-        (Some(ETagCondition::ETag(etag)), None) => Ok(Some(Condition::etag(etag.value()))),
+        (Some(ETagCondition::ETag(etag)), None) => Ok(Some(etag::condition(etag.value()))),
         _ => Err(s3_error!(NotImplemented, "A write takes either If-Match or If-None-Match: *.")),
     }
 }

@@ -43,6 +43,7 @@ pub(crate) fn to_s3(error: Error) -> S3Error {
         ErrorKind::Draining
         | ErrorKind::Unavailable
         | ErrorKind::Superseded
+        | ErrorKind::SourceChanged
         | ErrorKind::VersionGone
         | ErrorKind::TimedOut => Code::ServiceUnavailable,
         _ => Code::InternalError,

@@ -13,6 +13,7 @@ mod checksum;
 mod conditions;
 mod edge;
 mod error;
+mod etag;
 mod keys;
 mod metadata;
 mod meter;

@@ -8,9 +8,10 @@ use std::time::{Duration, SystemTime};
 
 use http::{HeaderName, HeaderValue, Uri};
 use keelhaul_client::{Metadata, ObjectInfo};
-use s3s::dto::{self, ETag, GetObjectOutput, Timestamp, TimestampFormat};
+use s3s::dto::{self, GetObjectOutput, Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
 
+use crate::etag;
 use crate::screen::parameters;
 
 const HEADER_PREFIX: &str = "http:";
@@ -82,7 +83,7 @@ pub(crate) fn describe(object: &ObjectInfo) -> GetObjectOutput {
         content_type: Some(content_type).filter(fits).or(Some("binary/octet-stream".into())),
         expires: header("expires")
             .and_then(|it| Timestamp::parse(TimestampFormat::HttpDate, &it).ok()),
-        e_tag: Some(etag(object)),
+        e_tag: Some(etag::of(object)),
         last_modified: Some(timestamp(object.modified_ms)),
         ..GetObjectOutput::default()
     };
@@ -91,10 +92,6 @@ pub(crate) fn describe(object: &ObjectInfo) -> GetObjectOutput {
     output.missing_meta = Some((count - attributes.len()) as i32).filter(|missing| *missing > 0);
     output.metadata = Some(attributes.into_iter().collect());
     output
-}
-
-pub(crate) fn etag(object: &ObjectInfo) -> ETag {
-    ETag::Strong(object.etag().into_owned())
 }
 
 /// In whole seconds, as S3 has it. `aws s3 sync` compares lists' times with those of headers.

@@ -1,7 +1,7 @@
 //! What the front stores in a [`Tag`], so that it needs no records of its own.
 
 use keelhaul_client::{ObjectInfo, PartInfo, Tag};
-use keelhaul_model::limits::MAX_TAG_BYTES;
+use keelhaul_model::limits::{MAX_PARTS, MAX_TAG_BYTES};
 use prost::Message;
 
 use crate::checksum::{Algorithm, Checksum};
@@ -18,6 +18,10 @@ pub(crate) struct Detail {
     /// Their sizes. Left out if they vary too much to fit, which no SDK's do.
     #[prost(message, repeated, tag = "3")]
     runs: Vec<Run>,
+    /// Of a part that was copied from the object which it is for: the version that was read. The
+    /// completion must replace no other, or it would undo the write that came in between.
+    #[prost(uint64, optional, tag = "4")]
+    pub(crate) based_on: Option<u64>,
 }
 
 /// Neighbouring parts of one size.
@@ -33,12 +37,13 @@ impl Detail {
     pub(crate) fn new(checksum: Option<Checksum>, parts: &[PartInfo]) -> Self {
         let runs = parts.chunk_by(|a, b| a.size == b.size);
         let runs = runs.map(|run| Run { size: run[0].size, count: run.len() as u32 }).collect();
-        Self { checksum, parts: parts.len() as u32, runs }
+        Self { checksum, parts: parts.len() as u32, runs, based_on: None }
     }
 
     /// Other writers may keep anything in a tag, so what cannot be read counts as empty.
     pub(crate) fn of(tag: Option<&Tag>) -> Self {
-        tag.and_then(|tag| Self::decode(&*tag.detail).ok()).unwrap_or_default()
+        let detail = tag.and_then(|tag| Self::decode(&*tag.detail).ok());
+        detail.filter(|it| it.parts <= MAX_PARTS).unwrap_or_default()
     }
 
     pub(crate) fn into_tag(mut self, etag: String) -> Tag {
@@ -54,13 +59,15 @@ impl Detail {
     pub(crate) fn part_sizes(&self) -> impl Iterator<Item = u64> {
         let sizes =
             self.runs.iter().flat_map(|run| std::iter::repeat_n(run.size, run.count as usize));
-        sizes.take(keelhaul_model::limits::MAX_PARTS as usize)
+        sizes.take(MAX_PARTS as usize)
     }
 }
 
 /// The checksum that an object's writer chose. As in S3, the default is CRC-64/NVME, which is also
 /// Keelhaul's own: so a client can verify even an object that did not come through a front.
 pub(crate) fn checksum_of(object: &ObjectInfo) -> Checksum {
-    let chosen = Detail::of(object.tag.as_ref()).checksum;
+    // Another writer's detail may parse by chance, and an SDK would then reject the download.
+    let is_plausible = |it: &Checksum| it.algorithm() != Algorithm::Crc64Nvme && it.has_digest();
+    let chosen = Detail::of(object.tag.as_ref()).checksum.filter(is_plausible);
     chosen.unwrap_or_else(|| Checksum::from_crc(Algorithm::Crc64Nvme, object.checksum))
 }

@@ -135,7 +135,7 @@ impl Client {
         let (client, key, condition) = (self.pool(py)?, how.key(), how.condition());
         let subject = how.subject(format!("{} to {}", from.url(), to.url()));
         let metadata = how.metadata();
-        let options = CopyOptions { key, condition, source_condition: None, metadata };
+        let options = CopyOptions { key, condition, metadata, ..CopyOptions::default() };
         Call::new(py, subject, async move {
             Ok(convert::written(client.copy(&from.0, &from.1, &to.0, &to.1, options).await?))
         })

@@ -9,6 +9,7 @@ mod memory;
 mod multipart;
 mod operations;
 mod recovery;
+mod s3_front;
 mod shell;
 mod store;
 mod support;

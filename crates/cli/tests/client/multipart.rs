@@ -64,7 +64,7 @@ async fn p3_a_completion_is_conditional_checked_and_takes_effect_once() {
     let tag = Some(Tag { etag: "mine-2".into(), detail: vec![7] });
     let complete = async |parts: &[PartInfo], key: &'static str, condition| {
         let (key, tag) = (Some(Key::new(key)), tag.clone());
-        let options = CompleteOptions { key, condition, tag, metadata: None };
+        let options = CompleteOptions { key, condition, tag, ..CompleteOptions::default() };
         upload.complete(parts, options).await.map_err(|error| error.kind())
     };
     let unsent = [PartInfo { number: 3, ..parts[0].clone() }];

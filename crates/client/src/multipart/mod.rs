@@ -70,6 +70,9 @@ pub struct CompleteOptions {
     pub metadata: Option<Metadata>,
     /// What to store about the whole body.
     pub tag: Option<Tag>,
+    /// Replace only this version of the object, and fail with `SourceChanged` if it has another.
+    /// Unlike a condition, it may differ between calls that share a `key`.
+    pub based_on: Option<u64>,
 }
 
 /// A handle to a multipart upload, which lives in the cluster. Dropping it does nothing: an upload
@@ -232,6 +235,7 @@ impl Multipart {
                 metadata: options.metadata.clone(),
                 parts: parts.0.clone(),
                 whole,
+                based_on: options.based_on,
                 tag: options.tag.clone(),
             })
         };

@@ -75,6 +75,7 @@ impl Client {
             condition: options.condition,
             metadata: Some(options.metadata.clone()),
             tag: source.tag(),
+            based_on: None,
         };
         let result = upload.complete(&parts.map_err(Error::without_effect)?, complete).await;
         if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConditionFailed) {

@@ -1,18 +1,21 @@
-//! Copies. A gateway makes them if it can; the bytes come through the front only if it must hash them.
+//! Copies. A gateway copies a whole object, and the front reads it only if it needs a new checksum.
+//! The bytes of a part come through the front.
 
-use keelhaul_client::{Condition, CopyOptions, Download, GetOptions, ObjectInfo, Range};
+use http::HeaderMap;
+use keelhaul_client::{CopyOptions, Download, ErrorKind, GetOptions, ObjectInfo, Range};
 use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource, ETag,
     UploadPartCopyInput, UploadPartCopyOutput,
 };
-use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::{Caller, unversioned};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, with_checksum};
 use crate::conditions::{self, Preconditions};
 use crate::error::to_s3;
-use crate::metadata::{etag, metadata_in, timestamp};
+use crate::etag;
+use crate::metadata::{metadata_in, timestamp};
 use crate::tag::checksum_of;
 
 /// The object that a copy reads.
@@ -24,24 +27,33 @@ struct Original {
 
 /// The two requests have the same fields, in different structs.
 macro_rules! original {
-    ($input:expr) => {{
+    ($input:expr, $headers:expr) => {{
         let conditions = Preconditions {
             if_match: $input.copy_source_if_match,
             if_none_match: $input.copy_source_if_none_match,
             if_modified_since: $input.copy_source_if_modified_since,
             if_unmodified_since: $input.copy_source_if_unmodified_since,
         };
-        Original::new($input.copy_source, conditions)
+        Original::new($headers, conditions)
     }};
 }
 
 impl Original {
-    fn new(source: CopySource, conditions: Preconditions) -> S3Result<Self> {
+    fn new(headers: &HeaderMap, conditions: Preconditions) -> S3Result<Self> {
+        // To S3, a `+` here is a space. `s3s` has left it as it is, and has made `%2B` the same.
+        let header = headers.get("x-amz-copy-source").and_then(|it| it.to_str().ok());
+        let source = header.and_then(|it| CopySource::parse(&it.replace('+', "%20")).ok());
+        let source =
+            source.ok_or_else(|| s3_error!(InvalidArgument, "The source is malformed."))?;
         let CopySource::Bucket { bucket, key, version_id } = source else {
             return Err(s3_error!(NotImplemented, "Access points are not supported."));
         };
         unversioned(version_id.as_deref())?;
         Ok(Self { bucket, name: key, conditions })
+    }
+
+    fn is(&self, (bucket, name): (&str, &str)) -> bool {
+        (&*self.bucket, &*self.name) == (bucket, name)
     }
 
     /// To a copy, "not modified" is a failure like any other.
@@ -61,38 +73,37 @@ impl Caller {
             Some(other) => return Err(s3_error!(InvalidArgument, "{other} is not a directive.")),
         };
         let (condition, input) = (conditions::for_write_from(&request.headers)?, request.input);
-        let (from, to) = (original!(input)?, (&*input.bucket, &*input.key));
+        let (from, to) = (original!(input, &request.headers)?, (&*input.bucket, &*input.key));
         let algorithm =
             input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
-        if (&*from.bucket, &*from.name) == to && metadata.is_none() && algorithm.is_none() {
+        if from.is(to) && metadata.is_none() && algorithm.is_none() {
             return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
         }
 
-        let source = match self.head(&from.bucket, &from.name).await {
-            // A replay gets its result even if the source has gone since.
-            Err(error) if *error.code() == S3ErrorCode::NoSuchKey && self.key.is_some() => None,
-            source => Some(source?),
-        };
-        if algorithm.is_some() && algorithm != source.as_ref().map(|it| checksum_of(it).algorithm())
-        {
-            let download = self.open(&from, None).await?;
-            let metadata = metadata.or(download.info().metadata.clone()).unwrap_or_default();
-            let mut body = Body::copied(download, Claims::none(algorithm));
-            let written = self.store(to, &mut body, metadata, condition).await?;
-            return Ok(copied(ETag::Strong(body.etag()), body.checksum(), written.modified_ms));
-        }
-
-        // The gateway reads the source again, and must find the one that met the conditions.
-        let source_condition = match source.as_ref().filter(|_| from.conditions.are_given()) {
-            Some(source) => {
-                from.check(source).map(|()| Some(Condition::Version(source.version)))?
+        let mut options =
+            CopyOptions { key: self.key.clone(), condition, metadata, ..CopyOptions::default() };
+        let (source, refusal) = match self.examine(&from, algorithm).await {
+            Ok(source) => {
+                // The gateway reads the source again, and must find the one that was examined.
+                let is_examined = from.conditions.are_given() || algorithm.is_some();
+                options.based_on = is_examined.then_some(source.version);
+                options.tag = algorithm.and(source.tag.clone());
+                (Some(source), None)
             }
-            None => from.conditions.are_given().then_some(Condition::Absent),
+            // A replay gets its result, whatever has become of the source since (O-70).
+            Err(error) if self.key.is_some() && is_about_the_source(&error) => {
+                options.based_on = Some(0);
+                (None, Some(error))
+            }
+            Err(error) => return Err(error),
         };
-        let options = CopyOptions { key: self.key.clone(), condition, source_condition, metadata };
         let written = match self.client.copy(&from.bucket, &from.name, to.0, to.1, options).await {
             Ok(written) => written,
-            Err(error) => return Err(self.explain(to, condition, to_s3(error)).await),
+            Err(error) => {
+                let refusal = refusal.filter(|_| error.kind() == ErrorKind::SourceChanged);
+                let error = refusal.unwrap_or_else(|| to_s3(error));
+                return Err(self.explain(to, condition, error).await);
+            }
         };
         // The copy has its source's tag. That is known already, unless the source has changed.
         let is_same = |it: &ObjectInfo| (it.size, it.checksum) == (written.size, written.checksum);
@@ -102,7 +113,20 @@ impl Caller {
         };
         let (size, checksum) = (written.size, written.checksum);
         let copy = copy.unwrap_or(ObjectInfo { size, checksum, ..ObjectInfo::default() });
-        Ok(copied(etag(&copy), Some(checksum_of(&copy)), written.modified_ms))
+        Ok(copied(etag::of(&copy), Some(checksum_of(&copy)), written.modified_ms))
+    }
+
+    /// Describes the source, if it meets its conditions, with the tag that its copy is to have.
+    async fn examine(&self, from: &Original, wanted: Option<Algorithm>) -> S3Result<ObjectInfo> {
+        let source = self.head(&from.bucket, &from.name).await?;
+        from.check(&source)?;
+        if wanted.is_none_or(|algorithm| algorithm == checksum_of(&source).algorithm()) {
+            return Ok(source);
+        }
+        let download = self.open(from, None).await?;
+        let source = download.info().clone();
+        let tag = Body::copied(download, Claims::none(wanted)).into_tag().await?;
+        Ok(ObjectInfo { tag: Some(tag), ..source })
     }
 
     pub(super) async fn upload_part_copy(
@@ -120,13 +144,15 @@ impl Caller {
         let upload = self.upload(&input.bucket, &input.key, &input.upload_id)?;
         let mut claims = Claims::none(None);
         self.prepare_part(&upload, input.part_number, &mut claims).await?;
-        let download = self.open(&original!(input)?, range.clone().map(Range::Bounded)).await?;
+        let from = original!(input, &request.headers)?;
+        let download = self.open(&from, range.clone().map(Range::Bounded)).await?;
         if range.is_some_and(|range| range != download.range()) {
             let mut error = s3_error!(InvalidRange, "The range runs past the end of the source.");
             error.set_status_code(http::StatusCode::BAD_REQUEST);
             return Err(error);
         }
-        let mut body = Body::copied(download, claims);
+        let based_on = from.is((&input.bucket, &input.key)).then_some(download.info().version);
+        let mut body = Body::copied(download, claims).based_on(based_on);
         let part = self.store_part(&upload, input.part_number, &mut body).await?;
         let result = CopyPartResult {
             e_tag: Some(ETag::Strong(body.etag())),
@@ -143,6 +169,10 @@ impl Caller {
         from.check(download.info())?;
         Ok(download)
     }
+}
+
+fn is_about_the_source(error: &S3Error) -> bool {
+    matches!(error.code(), S3ErrorCode::NoSuchKey | S3ErrorCode::PreconditionFailed)
 }
 
 fn copied(etag: ETag, checksum: Option<Checksum>, modified_ms: u64) -> CopyObjectOutput {

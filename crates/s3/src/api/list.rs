@@ -15,8 +15,9 @@ use super::multipart::algorithm_name;
 use super::{Caller, page_size, unversioned};
 use crate::checksum::Checksum;
 use crate::error::to_s3;
+use crate::etag;
 use crate::keys::hex;
-use crate::metadata::{etag, timestamp};
+use crate::metadata::timestamp;
 use crate::presign::IN_PATH;
 use crate::tag::{Detail, checksum_of};
 
@@ -210,7 +211,7 @@ impl Caller {
             page.objects.push(Object {
                 checksum_algorithm: Some(vec![algorithm_name(&checksum)]),
                 checksum_type: Some(checksum.kind()),
-                e_tag: Some(etag(&object)),
+                e_tag: Some(etag::of(&object)),
                 key: name,
                 last_modified: Some(timestamp(object.modified_ms)),
                 owner: with_owner.then(|| self.owner()),

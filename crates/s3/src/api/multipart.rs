@@ -1,5 +1,6 @@
 //! Multipart uploads. They are the cluster's own, with S3's rules about parts added here.
 
+use http::StatusCode;
 use keelhaul_client::{
     CompleteOptions, ErrorKind, Key, Multipart, MultipartOptions, PartInfo, PartPage, Tag,
 };
@@ -18,11 +19,11 @@ use tokio::task::spawn_blocking;
 use super::{Caller, page_size};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
-use crate::conditions;
-use crate::error::to_s3;
+use crate::error::{custom, to_s3};
 use crate::keys::hex;
 use crate::metadata::{metadata_in, timestamp};
 use crate::tag::{Detail, checksum_of};
+use crate::{conditions, etag};
 
 /// S3's least size for every part but the last. Clients test for it.
 const MIN_PART_BYTES: u64 = 5 << 20;
@@ -114,6 +115,9 @@ impl Caller {
                 let checksum = joint_checksum(planned(&page), &parts).await?;
                 check_whole(&input, &parts, checksum.as_ref())?;
                 options.tag = Some(Detail::new(checksum.clone(), &parts).into_tag(etag.clone()));
+                // If the parts are of several versions, the oldest is no longer current.
+                let versions = parts.iter().filter_map(|it| Detail::of(it.tag.as_ref()).based_on);
+                options.based_on = versions.min();
                 (upload.complete(&parts, options).await, checksum)
             }
             Err(error) if error.kind() == ErrorKind::UploadNotFound => {
@@ -125,6 +129,10 @@ impl Caller {
         };
         let checksum = match written {
             Ok(new) => checksum.unwrap_or(Checksum::from_crc(Algorithm::Crc64Nvme, new.checksum)),
+            Err(error) if error.kind() == ErrorKind::SourceChanged => {
+                let message = "The object has changed since parts were copied from it.".into();
+                return Err(custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message));
+            }
             Err(error) => return Err(self.explain(place, condition, to_s3(error)).await),
         };
         let output = CompleteMultipartUploadOutput {
@@ -225,7 +233,7 @@ pub(super) fn algorithm_name(checksum: &Checksum) -> ChecksumAlgorithm {
 /// A part that did not come through a front has no MD5, so something of that shape stands in.
 fn part_etag(part: &PartInfo) -> String {
     match &part.tag {
-        Some(Tag { etag, .. }) if !etag.is_empty() => etag.clone(),
+        Some(Tag { etag, .. }) if !etag.is_empty() => etag::escape(etag),
         _ => format!("{:016x}{:016x}", part.checksum, part.size),
     }
 }

@@ -17,6 +17,7 @@ use super::{Caller, page_size, unversioned};
 use crate::checksum::with_checksum;
 use crate::conditions::Preconditions;
 use crate::error::{custom, to_s3};
+use crate::etag;
 use crate::metadata::{self, describe};
 use crate::tag::{Detail, checksum_of};
 
@@ -58,7 +59,7 @@ impl Caller {
         if reading.part.is_some() || if_range.is_some() {
             let object = self.head(bucket, name).await?;
             // A date never matches: in whole seconds, two versions can have the same (P4.e).
-            if if_range.is_some_and(|etag| *etag != format!("\"{}\"", object.etag())) {
+            if if_range.is_some_and(|it| *it != format!("\"{}\"", etag::of(&object).value())) {
                 reading.range = None;
             }
             options.range = reading.select(&object)?.map(Range::Bounded);
@@ -141,7 +142,7 @@ impl Caller {
         };
         Ok(GetObjectAttributesOutput {
             checksum: wants("Checksum").then(|| with_checksum!(fields, Some(checksum))),
-            e_tag: wants("ETag").then(|| metadata::etag(&object)),
+            e_tag: wants("ETag").then(|| etag::of(&object)),
             last_modified: Some(metadata::timestamp(object.modified_ms)),
             object_parts: (wants("ObjectParts") && detail.parts > 0).then_some(parts),
             object_size: wants("ObjectSize").then_some(object.size as i64),

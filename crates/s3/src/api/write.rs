@@ -12,9 +12,9 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use super::{Caller, form, unversioned};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
-use crate::conditions;
 use crate::error::to_s3;
 use crate::metadata::{metadata_in, timestamp};
+use crate::{conditions, etag};
 
 const MAX_DELETES: usize = 1000;
 const PARALLEL_DELETES: usize = 32;
@@ -45,7 +45,7 @@ impl Caller {
         Ok(with_checksum!(output, Some(checksum)))
     }
 
-    pub(super) async fn store(
+    async fn store(
         &self,
         (bucket, name): (&str, &str),
         body: &mut Body,
@@ -135,7 +135,7 @@ impl Caller {
         let ObjectIdentifier { key: name, e_tag, last_modified_time, size, version_id } = object;
         unversioned(version_id.as_deref())?;
         let etag = e_tag.as_ref().map(ETag::value).filter(|etag| *etag != "*");
-        let mut condition = etag.map(Condition::etag);
+        let mut condition = etag.map(etag::condition);
         let attempt = async {
             if size.is_some() || last_modified_time.is_some() {
                 let found = self.client.head(bucket, name, condition).await.map_err(to_s3)?;

@@ -230,6 +230,8 @@ type Request struct {
 	//	*Request_ListParts
 	//	*Request_ListMultiparts
 	//	*Request_AdminApply
+	//	*Request_AdminView
+	//	*Request_AdminPolicy
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -423,6 +425,24 @@ func (x *Request) GetAdminApply() *AdminApply {
 	return nil
 }
 
+func (x *Request) GetAdminView() *AdminView {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_AdminView); ok {
+			return x.AdminView
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAdminPolicy() *AdminPolicy {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_AdminPolicy); ok {
+			return x.AdminPolicy
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -491,6 +511,14 @@ type Request_AdminApply struct {
 	AdminApply *AdminApply `protobuf:"bytes,30,opt,name=admin_apply,json=adminApply,proto3,oneof"`
 }
 
+type Request_AdminView struct {
+	AdminView *AdminView `protobuf:"bytes,40,opt,name=admin_view,json=adminView,proto3,oneof"`
+}
+
+type Request_AdminPolicy struct {
+	AdminPolicy *AdminPolicy `protobuf:"bytes,50,opt,name=admin_policy,json=adminPolicy,proto3,oneof"`
+}
+
 func (*Request_Put) isRequest_Operation() {}
 
 func (*Request_Get) isRequest_Operation() {}
@@ -522,6 +550,10 @@ func (*Request_ListParts) isRequest_Operation() {}
 func (*Request_ListMultiparts) isRequest_Operation() {}
 
 func (*Request_AdminApply) isRequest_Operation() {}
+
+func (*Request_AdminView) isRequest_Operation() {}
+
+func (*Request_AdminPolicy) isRequest_Operation() {}
 
 // Makes a write take effect at most once. Scoped to (identity, bucket, name).
 type IdempotencyKey struct {
@@ -1907,8 +1939,12 @@ type Copy struct {
 	SourceBucket    string     `protobuf:"bytes,6,opt,name=source_bucket,json=sourceBucket,proto3" json:"source_bucket,omitempty"`
 	SourceName      string     `protobuf:"bytes,7,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
 	SourceCondition *Condition `protobuf:"bytes,8,opt,name=source_condition,json=sourceCondition,proto3" json:"source_condition,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the source that the client has examined. No other is copied.
+	BasedOn *uint64 `protobuf:"varint,9,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
+	// In place of the source's.
+	Tag           *Tag `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
@@ -1993,6 +2029,20 @@ func (x *Copy) GetSourceName() string {
 func (x *Copy) GetSourceCondition() *Condition {
 	if x != nil {
 		return x.SourceCondition
+	}
+	return nil
+}
+
+func (x *Copy) GetBasedOn() uint64 {
+	if x != nil && x.BasedOn != nil {
+		return *x.BasedOn
+	}
+	return 0
+}
+
+func (x *Copy) GetTag() *Tag {
+	if x != nil {
+		return x.Tag
 	}
 	return nil
 }
@@ -2197,8 +2247,10 @@ type CompleteMultipart struct {
 	// Part `n` is wanted if bit `n % 8` of byte `n / 8` is set. They are joined in order of number.
 	Parts []byte `protobuf:"bytes,7,opt,name=parts,proto3" json:"parts,omitempty"`
 	// What they must come to. If absent, the request only asks for the result that the key has.
-	Whole         *Progress `protobuf:"bytes,8,opt,name=whole,proto3" json:"whole,omitempty"`
-	Tag           *Tag      `protobuf:"bytes,9,opt,name=tag,proto3" json:"tag,omitempty"`
+	Whole *Progress `protobuf:"bytes,8,opt,name=whole,proto3" json:"whole,omitempty"`
+	Tag   *Tag      `protobuf:"bytes,9,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The version of this same object that some parts were copied from. No other is replaced.
+	BasedOn       *uint64 `protobuf:"varint,10,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2294,6 +2346,13 @@ func (x *CompleteMultipart) GetTag() *Tag {
 		return x.Tag
 	}
 	return nil
+}
+
+func (x *CompleteMultipart) GetBasedOn() uint64 {
+	if x != nil && x.BasedOn != nil {
+		return *x.BasedOn
+	}
+	return 0
 }
 
 // Ends a multipart upload, and frees its parts. The answer is empty.
@@ -3071,6 +3130,52 @@ func (*AdminStatus) Descriptor() ([]byte, []int) {
 	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
+// Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
+type AdminView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lists only the connections and streams in which this occurs. Totals are not affected.
+	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminView) Reset() {
+	*x = AdminView{}
+	mi := &file_object_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminView) ProtoMessage() {}
+
+func (x *AdminView) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
+func (*AdminView) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AdminView) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 // Says which nodes the cluster is to have. The client's body is a roster, as JSON.
 type AdminApply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3082,7 +3187,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3199,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3212,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -3115,6 +3220,52 @@ func (x *AdminApply) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+// Changes the cluster's policy, or only asks for it. The server's body is a `keelhaul.cluster.Policy`.
+type AdminPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded `keelhaul.cluster.PolicyChange`, or nothing.
+	Change        []byte `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminPolicy) Reset() {
+	*x = AdminPolicy{}
+	mi := &file_object_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminPolicy) ProtoMessage() {}
+
+func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
+func (*AdminPolicy) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *AdminPolicy) GetChange() []byte {
+	if x != nil {
+		return x.Change
+	}
+	return nil
 }
 
 // From `start` up to, but not including, `end`.
@@ -3128,7 +3279,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3291,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3332,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3344,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3389,7 @@ const file_object_proto_rawDesc = "" +
 	"\bgateways\x18\x03 \x03(\tR\bgateways\"G\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xff\a\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xff\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
 	"\x03put\x18\x02 \x01(\v2\x14.keelhaul.object.PutH\x00R\x03put\x12(\n" +
@@ -3259,7 +3410,10 @@ const file_object_proto_rawDesc = "" +
 	"list_parts\x18\x17 \x01(\v2\x1a.keelhaul.object.ListPartsH\x00R\tlistParts\x12J\n" +
 	"\x0flist_multiparts\x18\x18 \x01(\v2\x1f.keelhaul.object.ListMultipartsH\x00R\x0elistMultiparts\x12>\n" +
 	"\vadmin_apply\x18\x1e \x01(\v2\x1b.keelhaul.object.AdminApplyH\x00R\n" +
-	"adminApplyB\v\n" +
+	"adminApply\x12;\n" +
+	"\n" +
+	"admin_view\x18( \x01(\v2\x1a.keelhaul.object.AdminViewH\x00R\tadminView\x12A\n" +
+	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicyB\v\n" +
 	"\toperation\"=\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -3371,7 +3525,7 @@ const file_object_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x1aP\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\xe3\x02\n" +
+	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\xb8\x03\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -3381,7 +3535,11 @@ const file_object_proto_rawDesc = "" +
 	"\rsource_bucket\x18\x06 \x01(\tR\fsourceBucket\x12\x1f\n" +
 	"\vsource_name\x18\a \x01(\tR\n" +
 	"sourceName\x12E\n" +
-	"\x10source_condition\x18\b \x01(\v2\x1a.keelhaul.object.ConditionR\x0fsourceCondition\"\xe8\x01\n" +
+	"\x10source_condition\x18\b \x01(\v2\x1a.keelhaul.object.ConditionR\x0fsourceCondition\x12\x1e\n" +
+	"\bbased_on\x18\t \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12&\n" +
+	"\x03tag\x18\n" +
+	" \x01(\v2\x14.keelhaul.object.TagR\x03tagB\v\n" +
+	"\t_based_on\"\xe8\x01\n" +
 	"\x0fCreateMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -3393,7 +3551,7 @@ const file_object_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\">\n" +
 	"\x06PartId\x12\x1c\n" +
 	"\tmultipart\x18\x01 \x01(\fR\tmultipart\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xe2\x02\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\x8f\x03\n" +
 	"\x11CompleteMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
@@ -3403,7 +3561,10 @@ const file_object_proto_rawDesc = "" +
 	"\bmetadata\x18\x06 \x01(\v2\x19.keelhaul.object.MetadataR\bmetadata\x12\x14\n" +
 	"\x05parts\x18\a \x01(\fR\x05parts\x12/\n" +
 	"\x05whole\x18\b \x01(\v2\x19.keelhaul.object.ProgressR\x05whole\x12&\n" +
-	"\x03tag\x18\t \x01(\v2\x14.keelhaul.object.TagR\x03tag\"\x7f\n" +
+	"\x03tag\x18\t \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1e\n" +
+	"\bbased_on\x18\n" +
+	" \x01(\x04H\x00R\abasedOn\x88\x01\x01B\v\n" +
+	"\t_based_on\"\x7f\n" +
 	"\x0eAbortMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
@@ -3459,11 +3620,15 @@ const file_object_proto_rawDesc = "" +
 	"BucketPage\x125\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1b.keelhaul.object.BucketInfoR\abuckets\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\r\n" +
-	"\vAdminStatus\"+\n" +
+	"\vAdminStatus\"\x1f\n" +
+	"\tAdminView\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"+\n" +
 	"\n" +
 	"AdminApply\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterIdb\x06proto3"
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"%\n" +
+	"\vAdminPolicy\x12\x16\n" +
+	"\x06change\x18\x01 \x01(\fR\x06changeb\x06proto3"
 
 var (
 	file_object_proto_rawDescOnce sync.Once
@@ -3477,7 +3642,7 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_object_proto_goTypes = []any{
 	(*Hello)(nil),             // 0: keelhaul.object.Hello
 	(*Welcome)(nil),           // 1: keelhaul.object.Welcome
@@ -3520,10 +3685,12 @@ var file_object_proto_goTypes = []any{
 	(*BucketInfo)(nil),        // 38: keelhaul.object.BucketInfo
 	(*BucketPage)(nil),        // 39: keelhaul.object.BucketPage
 	(*AdminStatus)(nil),       // 40: keelhaul.object.AdminStatus
-	(*AdminApply)(nil),        // 41: keelhaul.object.AdminApply
-	nil,                       // 42: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),     // 43: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),    // 44: keelhaul.object.ListPage.Entry
+	(*AdminView)(nil),         // 41: keelhaul.object.AdminView
+	(*AdminApply)(nil),        // 42: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),       // 43: keelhaul.object.AdminPolicy
+	nil,                       // 44: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),     // 45: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),    // 46: keelhaul.object.ListPage.Entry
 }
 var file_object_proto_depIdxs = []int32{
 	9,  // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
@@ -3541,52 +3708,55 @@ var file_object_proto_depIdxs = []int32{
 	28, // 12: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
 	29, // 13: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
 	33, // 14: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	41, // 15: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	42, // 16: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	6,  // 17: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 18: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	4,  // 19: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 20: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	6,  // 21: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	26, // 22: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	11, // 23: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	7,  // 24: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	43, // 25: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	15, // 26: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	5,  // 27: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	8,  // 28: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	5,  // 29: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	4,  // 30: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 31: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	44, // 32: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	4,  // 33: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 34: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	6,  // 35: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	5,  // 36: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	4,  // 37: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 38: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 39: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 40: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 41: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	6,  // 42: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	11, // 43: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	7,  // 44: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 45: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 46: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 47: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	30, // 48: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	7,  // 49: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 50: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	32, // 51: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	4,  // 52: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	4,  // 53: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	38, // 54: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	8,  // 55: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	42, // 15: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	41, // 16: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	43, // 17: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	44, // 18: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	6,  // 19: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	7,  // 20: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	4,  // 21: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 22: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	6,  // 23: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	26, // 24: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	11, // 25: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	7,  // 26: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	45, // 27: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	15, // 28: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	5,  // 29: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	8,  // 30: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	5,  // 31: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	4,  // 32: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 33: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	46, // 34: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	4,  // 35: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 36: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	6,  // 37: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	5,  // 38: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	7,  // 39: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	4,  // 40: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 41: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	7,  // 42: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 43: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 44: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	6,  // 45: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	11, // 46: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	7,  // 47: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 48: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 49: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 50: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	30, // 51: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	7,  // 52: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 53: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	32, // 54: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	4,  // 55: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	4,  // 56: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	38, // 57: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	8,  // 58: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3611,6 +3781,8 @@ func file_object_proto_init() {
 		(*Request_ListParts)(nil),
 		(*Request_ListMultiparts)(nil),
 		(*Request_AdminApply)(nil),
+		(*Request_AdminView)(nil),
+		(*Request_AdminPolicy)(nil),
 	}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
@@ -3627,13 +3799,15 @@ func file_object_proto_init() {
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_object_proto_msgTypes[20].OneofWrappers = []any{}
+	file_object_proto_msgTypes[23].OneofWrappers = []any{}
+	file_object_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

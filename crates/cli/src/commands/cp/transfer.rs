@@ -62,8 +62,8 @@ impl Copier {
         let options = CopyOptions {
             key: self.key.clone(),
             condition: self.condition,
-            source_condition: None,
             metadata: self.metadata.clone(),
+            ..CopyOptions::default()
         };
         let copied =
             self.client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options).await?;

@@ -1,0 +1,91 @@
+//! What the S3 front makes of values that only a native client can store.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, SystemTime};
+
+use keelhaul_client::{CompleteOptions, Config, Metadata, Tag};
+use keelhaul_s3::{AccessKey, Server, presign};
+use tokio_util::sync::CancellationToken;
+
+use crate::support::{BUCKET, Farm};
+
+struct Front {
+    endpoint: String,
+    key: AccessKey,
+}
+
+impl Front {
+    async fn start(farm: &Farm) -> Self {
+        let key = AccessKey { access_key: "id".into(), secret_key: "secret".into(), token: None };
+        let config = keelhaul_s3::Config {
+            listen: "127.0.0.1:0".into(),
+            client: Config::load(farm.cluster.client_config()).unwrap(),
+            keys: vec![key.clone()],
+            tls: None,
+            domain: "localhost".into(),
+            max_clients: 8,
+        };
+        let server = Server::bind(config).await.unwrap();
+        let endpoint = server.endpoint();
+        tokio::spawn(server.serve(CancellationToken::new()));
+        Self { endpoint, key }
+    }
+
+    /// The whole answer, with its head, to a request for `name` in the bucket. It must succeed.
+    fn ask(&self, method: &str, name: &str, header: &str) -> String {
+        let (path, times) =
+            (format!("{BUCKET}/{name}"), (SystemTime::now(), Duration::from_mins(5)));
+        let url = presign(&self.endpoint, &self.key, (method, &path), times).unwrap();
+        let (host, target) = (&self.endpoint["http://".len()..], &url[self.endpoint.len()..]);
+        let (mut socket, mut answer) = (TcpStream::connect(host).unwrap(), String::new());
+        let head = format!("Host: {host}\r\nConnection: close\r\nContent-Length: 0\r\n{header}");
+        write!(socket, "{method} {target} HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+        socket.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200"), "{method} {name}: {answer}");
+        answer
+    }
+}
+
+async fn store(farm: &Farm, tag: Tag, metadata: Metadata) {
+    let upload = farm.client.create_multipart(BUCKET, "a", Default::default()).await.unwrap();
+    let options =
+        CompleteOptions { tag: Some(tag), metadata: Some(metadata), ..Default::default() };
+    upload.complete(&[], options).await.unwrap();
+}
+
+fn between<'a>(text: &'a str, start: &str, end: &str) -> &'a str {
+    text.split_once(start).unwrap().1.split_once(end).unwrap().0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_etag_and_metadata_can_be_listed_read_and_used_in_a_condition() {
+    let farm = Farm::single().await;
+    let front = Front::start(&farm).await;
+    for odd in ["a\"b", "a&b", "</ETag>", "a\r\nb", "a\0b", "é", "a, b", "%22", " a"] {
+        let attributes = [odd, "k", "http:cache-control", "http:expires"];
+        let attributes = attributes.map(|name| (name.to_owned(), odd.to_owned())).into();
+        let metadata = Metadata { content_type: odd.into(), attributes };
+        store(&farm, Tag { etag: odd.into(), detail: odd.into() }, metadata).await;
+
+        let listing = front.ask("GET", "", "Accept: */*");
+        let etag = between(&listing, "<ETag>\"", "\"</ETag>");
+        let is_plain = |c: char| c.is_ascii_graphic() && !"\"&<>,".contains(c);
+        assert!(etag.chars().all(is_plain), "{odd:?} is listed as {etag:?}");
+        let condition = format!("If-Match: \"{etag}\"");
+        assert_eq!(between(&front.ask("GET", "a", &condition), "etag: \"", "\"\r\n"), etag);
+        front.ask("PUT", "a", &condition);
+    }
+}
+
+/// An SDK refuses a download whose checksum is not the body's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tags_detail_is_not_taken_for_a_checksum_just_because_it_parses() {
+    let farm = Farm::single().await;
+    let front = Front::start(&farm).await;
+    // To the front, these are a CRC-32 with no digest, and a wrong CRC-64.
+    for detail in [&b"\x0a\x02\x08\x01"[..], b"\x0a\x0a\x12\x0812345678"] {
+        store(&farm, Tag { etag: String::new(), detail: detail.into() }, Metadata::default()).await;
+        assert!(front.ask("GET", "", "Accept: */*").contains("<ChecksumAlgorithm>CRC64NVME<"));
+    }
+}
