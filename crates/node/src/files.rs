@@ -28,14 +28,40 @@ pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
 
 fn write_with_mode(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     let replace = || -> io::Result<()> {
-        let folder = path.parent().filter(|p| !p.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        fs::create_dir_all(folder)?;
+        let folder = folder_of(path);
+        create_folder(folder)?;
         let draft = folder.join(format!(".draft-{:016x}", rand::random::<u64>()));
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        File::open(folder)?.sync_all()
+        sync_folder(folder)
     };
     replace().map_err(|cause| Error::File { action: "write", path: path.to_owned(), cause })
+}
+
+/// The folder that holds `path`, which for a bare name is the working folder.
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Makes a folder and any that are missing above it, durably. A synced file is still lost in a
+/// power cut if the name of a folder on the way to it is not.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(sync_folder)
+}
+
+/// Makes the names in a folder durable, where that can be done. Some file systems cannot sync a
+/// folder, and a user may be allowed to write in one that they cannot open.
+pub fn sync_folder(path: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    match File::open(path).and_then(|folder| folder.sync_all()) {
+        Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | Unsupported) => {
+            Ok(())
+        }
+        synced => synced,
+    }
 }

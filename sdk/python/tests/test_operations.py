@@ -59,6 +59,21 @@ def test_p1_g_bytes_and_files_come_back_exactly(either, bucket, size, tmp_path):
     assert (os.listdir(tmp_path), (tmp_path / "a").read_bytes()) == (["a"], body)
 
 
+def test_p1_a_a_download_is_synced_before_its_rename_and_its_folder_after(
+    either, bucket, tmp_path, monkeypatch
+):
+    path, synced, fsync = tmp_path / "a", [], os.fsync
+
+    def noting_fsync(fd):
+        fsync(fd)
+        synced.append((os.fstat(fd).st_ino, path.exists()))
+
+    either.put(bucket, "a", b"bytes")
+    monkeypatch.setattr(os, "fsync", noting_fsync)
+    either.get_file(bucket, "a", path)
+    assert synced == [(path.stat().st_ino, False), (tmp_path.stat().st_ino, True)]
+
+
 def test_any_buffer_is_a_body_and_text_is_not(either, bucket):
     for body in [bytearray(b"ab"), memoryview(b"xaxb")[1::2], array.array("H", [0x6161])]:
         assert either.put(bucket, "a", body).size == 2

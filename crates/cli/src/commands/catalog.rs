@@ -47,7 +47,7 @@ pub(crate) async fn run(command: Command) -> anyhow::Result<()> {
 
 /// The file appears whole or not at all, and only its owner can read it.
 async fn back_up(catalog: &Catalog, path: &Path) -> anyhow::Result<u64> {
-    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let folder = keelhaul_node::files::folder_of(path);
     let draft = tempfile::NamedTempFile::new_in(folder)?;
     let mut writer = BufWriter::new(draft.as_file());
     let objects = catalog.back_up(&mut writer).await?;
@@ -55,7 +55,7 @@ async fn back_up(catalog: &Catalog, path: &Path) -> anyhow::Result<u64> {
     drop(writer);
     draft.as_file().sync_all()?;
     draft.persist(path)?;
-    File::open(folder)?.sync_all()?;
+    keelhaul_node::files::sync_folder(folder)?;
     Ok(objects)
 }
 

@@ -1,12 +1,12 @@
 //! `keelhaul profile`: gives clusters names.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use keelhaul_client::Config;
-use tempfile::NamedTempFile;
+use keelhaul_node::files;
 
 use crate::remote::output;
 
@@ -48,10 +48,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
 const CA_EXTENSION: &str = "ca.pem";
 
 fn add(name: &str, file: &Path, force: bool) -> anyhow::Result<()> {
-    let (path, folder) = (Config::profile_path(name)?, Config::profiles_dir()?);
+    let path = Config::profile_path(name)?;
     ensure!(force || !path.exists(), "the profile {name} exists; --force replaces it");
     let Config { ca, token_file, .. } = Config::load(file)?;
-    let ca = fs::read(&ca).with_context(|| ca.display().to_string())?;
+    let ca = files::read(&ca)?;
     let mut settings: toml::Table = fs::read_to_string(file)?.parse()?;
     settings.insert("ca".to_owned(), format!("{name}.{CA_EXTENSION}").into());
     if let Some(token_file) = token_file {
@@ -59,13 +59,9 @@ fn add(name: &str, file: &Path, force: bool) -> anyhow::Result<()> {
         settings.insert("token_file".to_owned(), token_file.into());
     }
 
-    fs::create_dir_all(&folder)?;
-    fs::write(path.with_extension(CA_EXTENSION), ca)?;
-    // Only its owner can read a temporary file, which suits the token in it.
-    let mut staged = NamedTempFile::new_in(folder)?;
-    staged.write_all(settings.to_string().as_bytes())?;
-    staged.persist(path)?;
-    Ok(())
+    files::write(&path.with_extension(CA_EXTENSION), &ca)?;
+    // It may hold a token.
+    Ok(files::write_private(&path, &settings.to_string())?)
 }
 
 fn list() -> anyhow::Result<()> {

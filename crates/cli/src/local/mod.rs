@@ -61,7 +61,7 @@ impl Cluster {
     /// The cluster in `dir`, made in this `shape` if there is none, with `settings` added to its
     /// configs for good.
     pub(crate) fn prepare(dir: &Path, shape: &Shape, settings: &[Setting]) -> anyhow::Result<Self> {
-        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        files::create_folder(dir).with_context(|| format!("cannot make {}", dir.display()))?;
         let dir = &dir.canonicalize()?;
         let _lock = lock(dir)?;
         let is_new = !dir.join(TOPOLOGY).exists();

@@ -98,7 +98,6 @@ impl Unit {
         if home.exists() {
             fs::remove_dir_all(&home)?;
         }
-        fs::create_dir_all(&home)?;
         Ok(keelhaul_node::files::write(&home.join(UNFORMATTED), "")?)
     }
 
@@ -118,7 +117,7 @@ impl Unit {
     /// Makes the data folder of a node in a shard or a cluster that has never run.
     pub(super) fn format(&self) -> anyhow::Result<()> {
         if self.role != Role::Catalog {
-            return Ok(fs::create_dir_all(&self.data_dir)?);
+            return Ok(keelhaul_node::files::create_folder(&self.data_dir)?);
         }
         if self.data_dir.exists() {
             fs::remove_dir_all(&self.data_dir)?;

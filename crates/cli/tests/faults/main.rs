@@ -1,8 +1,10 @@
 //! Real clusters under load, with faults of processes, power, disks, links and clocks. This is the
 //! short run of the fault suite; `make soak` is the long one.
 
+mod files;
 mod growth;
 mod seals;
+mod serve;
 mod tools;
 
 use std::time::Duration;

@@ -52,8 +52,24 @@ impl Lab {
     ///
     /// Where a lab cannot be had, it says why and gives `None`; or it panics, if `CI` is `true`.
     pub fn run<T: Send>(builder: Builder, test: impl FnOnce(&Self) -> T + Send) -> Option<T> {
+        Self::enter(|| Self::start(builder.start(), ""), test)
+    }
+
+    /// The same with `keelhaul serve`, whose disk is called `serve`. The disk takes the place of
+    /// `folder` in the server's data folder, or if that is empty, of all of it.
+    pub fn serve<T: Send>(folder: &str, test: impl FnOnce(&Self) -> T + Send) -> Option<T> {
+        Self::enter(|| Self::start(Cluster::builder().serve(), folder), test)
+    }
+
+    fn enter<T: Send>(
+        start: impl FnOnce() -> Self + Send,
+        test: impl FnOnce(&Self) -> T + Send,
+    ) -> Option<T> {
         let inside = || match enter_namespaces() {
-            Ok(()) => Ok(test(&Self::start(builder))),
+            Ok(()) => {
+                stdout_of(Command::new("ip").args(["link", "set", "lo", "up"]));
+                Ok(test(&start()))
+            }
             Err(lack) => Err(lack),
         };
         let outcome = thread::scope(|scope| scope.spawn(inside).join());
@@ -70,15 +86,16 @@ impl Lab {
         }
     }
 
-    /// Lets `cluster up` make the cluster in the usual way, and then moves it on to our disks.
-    fn start(builder: Builder) -> Self {
-        stdout_of(Command::new("ip").args(["link", "set", "lo", "up"]));
-        let cluster = builder.start();
+    /// Moves `folder` of each data folder of a cluster, which was made in the usual way, on to our
+    /// disks.
+    fn start(cluster: Cluster, folder: &str) -> Self {
         cluster.kill_all();
         let nodes = cluster.nodes();
         let disks = (nodes.iter())
-            .filter(|node| matches!(node.role.as_str(), "storage" | "catalog"))
-            .map(|node| (node.name.clone(), Disk::in_place_of(&node.data_dir)))
+            .filter(|node| {
+                matches!(node.role.as_str(), "storage" | "catalog") || node.name == "serve"
+            })
+            .map(|node| (node.name.clone(), Disk::in_place_of(&node.data_dir.join(folder))))
             .collect();
         let (network, clocks) = (Network::new(&cluster), Clocks::new(&cluster));
         let lab = Self { cluster, disks, network, clocks };

@@ -1,5 +1,6 @@
 """The asyncio client."""
 
+import asyncio
 import io
 from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Generator
 from contextlib import closing
@@ -172,10 +173,11 @@ class AsyncClient(_core.BaseClient):
     async def get_file(
         self, bucket: str, name: str, path: StrPath, *, version: int | None = None
     ) -> ObjectInfo:
-        """Downloads to a file, which appears whole or not at all."""
+        """Downloads to a file, which appears whole or not at all, and is synced."""
         with closing(await run(self._pool.get((bucket, name), 0, None, version))) as download:
-            with _core.staged(path) as part:
-                await run(download.save(part))
+            with _core.staged(path) as staged:
+                await run(download.save(staged.part))
+                await asyncio.to_thread(staged.commit)
             return _core.object_info(download.info)
 
     def reader(

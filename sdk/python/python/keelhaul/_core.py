@@ -1,5 +1,6 @@
 """What the blocking and the asyncio client share."""
 
+import errno
 import io
 import os
 import secrets
@@ -163,18 +164,55 @@ class Gatherer:
         return held.getvalue()
 
 
+@dataclass(frozen=True)
+class Staged:
+    """A file, `part`, that is written beside `path` until it is whole."""
+
+    part: Path
+    path: Path
+
+    def commit(self) -> None:
+        """Puts it in place, durably. This waits for the disk."""
+        with self.part.open("r+b") as file:
+            if self.path.exists():
+                self.part.chmod(self.path.stat().st_mode)
+            # Or a power cut could leave an empty or partial file where a whole one was.
+            os.fsync(file.fileno())
+        self.part.replace(self.path)
+        _sync_folder(self.path.parent)
+
+
 @contextmanager
-def staged(path: StrPath) -> Iterator[Path]:
-    """An empty file that takes the place of `path` if the block succeeds, and else is removed."""
+def staged(path: StrPath) -> Iterator[Staged]:
+    """An empty file that is to replace `path`. It is removed unless the block commits it."""
     path = Path(path).resolve()
     if path.exists() and not path.is_file():
         raise ValueError(f"{path} is not a regular file")
     part = path.with_name(f".keelhaul-{secrets.token_hex(8)}.part")
     try:
         part.touch(0o600 if path.exists() else 0o666, exist_ok=False)
-        yield part
-        if path.exists():
-            part.chmod(path.stat().st_mode)
-        part.replace(path)
+        yield Staged(part, path)
     finally:
         part.unlink(missing_ok=True)
+
+
+def create_folder(path: StrPath) -> None:
+    """Makes a folder and any that are missing above it, durably."""
+    folder = Path(path).absolute()
+    missing = [it for it in (folder, *folder.parents) if not it.exists()]
+    folder.mkdir(parents=True, exist_ok=True)
+    for made in missing:
+        _sync_folder(made.parent)
+
+
+def _sync_folder(path: Path) -> None:
+    try:
+        folder = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+    except OSError as error:
+        # Some file systems cannot sync a folder, and a user may write in one that they cannot open.
+        if error.errno not in (errno.EACCES, errno.EINVAL, errno.ENOTSUP):
+            raise

@@ -63,10 +63,11 @@ class Client(_core.BaseClient):
     def get_file(
         self, bucket: str, name: str, path: StrPath, *, version: int | None = None
     ) -> ObjectInfo:
-        """Downloads to a file, which appears whole or not at all."""
+        """Downloads to a file, which appears whole or not at all, and is synced."""
         with closing(self._pool.get((bucket, name), 0, None, version).wait()) as download:
-            with _core.staged(path) as part:
-                download.save(part).wait()
+            with _core.staged(path) as staged:
+                download.save(staged.part).wait()
+                staged.commit()
             return _core.object_info(download.info)
 
     def reader(

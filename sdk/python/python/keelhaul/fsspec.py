@@ -12,7 +12,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.spec import AbstractBufferedFile
 
 from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
-from ._core import Options
+from ._core import Options, create_folder
 
 
 class KeelhaulFileSystem(asyn.AsyncFileSystem):
@@ -134,7 +134,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             raise ValueError(f"the name of {rpath} is not safe to use as a path")
         if not name:
             return os.makedirs(lpath, exist_ok=True)
-        os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
+        create_folder(os.path.dirname(lpath))
         try:
             info = await self.client.get_file(bucket, name, lpath)
         except NotFound:

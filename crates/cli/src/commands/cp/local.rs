@@ -8,6 +8,7 @@ use std::path::Path;
 
 use indicatif::ProgressBar;
 use keelhaul_client::{Download, ErrorKind};
+use keelhaul_node::files;
 use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
 
@@ -31,11 +32,8 @@ impl<'a> Staged<'a> {
                 Ok(_) => return Ok(Self::Direct(File::options().write(true).open(dest)?)),
                 Err(_) => None,
             };
-            let folder = dest.parent().filter(|folder| *folder != Path::new(""));
-            let folder = folder.unwrap_or(Path::new("."));
-            if !folder.is_dir() {
-                fs::create_dir_all(folder)?;
-            }
+            let folder = files::folder_of(dest);
+            files::create_folder(folder)?;
             let mut builder = tempfile::Builder::new();
             let permissions = Permissions::from_mode(old_mode.unwrap_or(0o666));
             builder.prefix(".keelhaul-").suffix(".part").permissions(permissions.clone());
@@ -55,14 +53,20 @@ impl<'a> Staged<'a> {
         }
     }
 
-    /// Renames the file into place.
+    /// Renames the file into place, durably. With no sync before the rename, a power cut could
+    /// leave an empty or partial file where a whole one was.
     pub(super) fn commit(self) -> anyhow::Result<()> {
         let Self::Beside { file, dest, may_replace } = self else { return Ok(()) };
-        let rename = || if may_replace { file.persist(dest) } else { file.persist_noclobber(dest) };
-        match block_in_place(rename).map_err(|failure| failure.error) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(exists()),
-            renamed => Ok(renamed.map(drop)?),
-        }
+        block_in_place(|| {
+            file.as_file().sync_all()?;
+            let renamed =
+                if may_replace { file.persist(dest) } else { file.persist_noclobber(dest) };
+            match renamed.map_err(|failure| failure.error) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Err(exists()),
+                renamed => drop(renamed?),
+            }
+            Ok(files::sync_folder(files::folder_of(dest))?)
+        })
     }
 }
 
