@@ -19,6 +19,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [The storage layout](storage-layout.md) | Blocks in order of arrival; segments with a table at the front, and no log to replay. |
 | [The catalog and its receipts](catalog-receipts.md) | A commit is a pure function of the keys that it read, and its receipt lives in the record. |
 | [Multipart uploads](multipart.md) | A part is an ordinary write, and completing moves no bytes. |
+| [Copying an object onto itself](self-copies.md) | It commits only over the version that it read, and that version is no part of the request's identity. |
+| [What a deleted bucket leaves behind](bucket-generations.md) | Uploads and checkpoints name their bucket's generation, and each range knows the current one. |
 
 ## Surviving failures
 
@@ -30,6 +32,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Auditing the disks](audit-of-the-disks.md) | The catalog is held against the disks all the time, and a pass vouches only for the processes that it saw. |
 | [Failure domains that change](failure-domains.md) | Groups move until their copies are apart, and the report counts domains, not nodes. |
 | [Collection](collection.md) | Fence the upload first, then look for references. No clock decides. |
+| [One name must not hold up collection](fair-collection.md) | One proof for each name in a pass, and expiry rules take turns. |
+| [Starting with an unreadable sector](unreadable-sectors.md) | A storage node treats it as damage, and destroys nothing that it may name. |
 | [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
@@ -66,4 +70,5 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
 | [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |
 | [Requests that pass for others](edges.md) | A library that ignores what it does not know turns a narrow request into a wide one. Writes now take only what is listed. |
+| [What one client stores, another must be able to read](stored-values.md) | The S3 front escapes ETags and reads `+` as S3 does. Downloads are synced before their rename. |
 | [The Go client](go-client.md) | Written from the specification, and about as fast as the Rust command line. |
