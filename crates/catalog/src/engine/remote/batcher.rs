@@ -77,7 +77,7 @@ impl<K: Kind> Batcher<K> {
         input: K::Input,
         deadline: Instant,
     ) -> Result<K::Output, Fault> {
-        let unsent = || Fault::Unavailable("a shard did not take the request in time".into());
+        let unsent = || self.members.unavailable("a shard did not take the request in time");
         let permit = timeout_at(deadline, self.admission.turn()).await.map_err(|_| unsent())?;
         let (reply, answer) = oneshot::channel();
         let id = {

@@ -95,14 +95,17 @@ impl Members {
             match route {
                 Some(route) => return Ok(route),
                 None if Instant::now() >= give_up => {
-                    let failures = self.all.iter().filter_map(|it| it.dial_failure.lock().clone());
-                    let summary = "a shard has no leader that answers".to_owned();
-                    let why: Vec<_> = std::iter::once(summary).chain(failures).collect();
-                    return Err(Fault::Unavailable(why.join("; ")));
+                    return Err(self.unavailable("a shard has no leader that answers"));
                 }
                 None => drop(timeout(PROBE_SPACING, routes.changed()).await),
             }
         }
+    }
+
+    /// The fault for a request that was not sent. It also names the members that cannot be dialled.
+    pub(super) fn unavailable(&self, why: &str) -> Fault {
+        let failures = self.all.iter().filter_map(|member| member.dial_failure.lock().clone());
+        Fault::Unavailable(failures.fold(why.to_owned(), |all, next| format!("{all}; {next}")))
     }
 
     /// Waits for `work` that was sent along `route`, until `deadline` or until the route is of no
