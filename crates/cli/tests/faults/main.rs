@@ -2,8 +2,10 @@
 //! short run of the fault suite; `make soak` is the long one.
 
 mod catalog;
+mod files;
 mod growth;
 mod seals;
+mod serve;
 mod tools;
 
 use std::time::Duration;

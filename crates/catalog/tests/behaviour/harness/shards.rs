@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use super::{eventually, relay};
 
-/// How often a shard's clock ticks, unless a test says otherwise.
+/// How often a shard's clock ticks.
 const CLOCK_PERIOD: Time = Time::millis(50);
 
 pub(crate) struct Shards {
