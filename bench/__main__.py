@@ -11,7 +11,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import drills, faults, limit, sizes, tables, thumbnails
+from . import catalog, drills, faults, limit, sizes, tables, thumbnails
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
 from .processes import Failed, run
@@ -59,6 +59,21 @@ def compare(options: argparse.Namespace, rig: Rig) -> int:
                     results["trials"].append(result)
                     results_file(options).write_text(json.dumps(results) + "\n")
     return draw(options, rig)
+
+
+def names(options: argparse.Namespace, rig: Rig) -> int:
+    """Loads the catalog from 40 gateways, with this build and an earlier one in turn."""
+    builds = {"": rig}
+    if options.before:
+        before = dataclasses.replace(rig, keelhaul=options.before.resolve())
+        builds = {"before: ": before, "after: ": rig}
+    results = []
+    for _ in range(options.rounds):
+        for name in options.only or catalog.ROWS:
+            for label, build in builds.items():
+                results.append(catalog.run(build, name))
+                print(label + catalog.line(name, results[-1]), flush=True)
+    return int(any("failure" in one for one in results) or any(values(results, "wrong")))
 
 
 def endure(options: argparse.Namespace, rig: Rig) -> int:
@@ -158,6 +173,10 @@ def parser() -> argparse.ArgumentParser:
     many.add_argument("workloads", nargs="*", default=list(PLANS))
     many.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     many.add_argument("--rounds", type=int, default=3)
+    rows = command(names)
+    rows.add_argument("--only", nargs="+", choices=catalog.ROWS)
+    rows.add_argument("--before", type=Path, help="an earlier build's binary, to compare with")
+    rows.add_argument("--rounds", type=int, default=1)
     command(drill).add_argument("name", choices=drills.DRILLS)
     command(endure).add_argument("--only", nargs="+", choices=faults.SCENARIOS)
     command(alone)

@@ -1,5 +1,6 @@
 """One run of one workload, on a cluster that is made for it and deleted afterwards."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -9,7 +10,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import usage
+from . import syncs, usage
 from .figures import digest
 from .plans import Plan
 from .processes import Failed, pinned
@@ -19,6 +20,8 @@ from .systems.common import Cluster, Setup
 # A run is stopped before it can fill the disk, or hang for ever.
 MIN_FREE_BYTES = 3e9
 MAX_SECONDS = 1800
+
+COLLECTED_PERIOD_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -39,13 +42,14 @@ def trial(rig: Rig, system: str, plan: Plan, control: bool, show: bool = False) 
     result = {"system": system, "workload": plan.name, "control": control}
     with tempfile.TemporaryDirectory(prefix="keelhaul-bench-", dir=rig.scratch) as name:
         folder = Path(name)
+        memory = plan.gateway_memory or rig.gateway_memory
         setup = Setup(
-            rig.keelhaul, folder, rig.server_cores, plan.gateways, rig.gateway_memory, rig.settings
+            rig.keelhaul, folder, rig.server_cores, plan.gateways, memory, rig.settings, plan.shards
         )
         flags = [plan.file, *(plan.control if control else ()), *rig.flags]
         try:
             with SYSTEMS[system].start(setup) as cluster:
-                measured = load(rig, cluster, flags, folder, show)
+                measured = load(rig, cluster, flags, folder, show) | {"burst_s": plan.burst_s}
                 return result | {"version": cluster.version} | digest(measured)
         except Failed as failure:
             return result | {"failure": str(failure)}
@@ -63,8 +67,18 @@ def load(rig: Rig, cluster: Cluster, flags: list, folder: Path, show: bool) -> d
             stderr=errors,
         )
     watch = usage.Watch(cluster.servers | {"client": [client.pid]})
+    collected = usage.Series()
+
+    def read_collected() -> None:
+        with contextlib.suppress(OSError):
+            collected.add(time.time(), cluster.collected() if cluster.collected else 0)
+
     try:
-        with watch.running():
+        with (
+            syncs.probed(folder) as synced,
+            watch.running(),
+            usage.repeated(read_collected, COLLECTED_PERIOD_S),
+        ):
             wait_for(client, folder)
     finally:
         client.kill()
@@ -77,9 +91,16 @@ def load(rig: Rig, cluster: Cluster, flags: list, folder: Path, show: bool) -> d
 
     report = json.loads(report_file.read_text())
     start = report["start_unix_s"]
-    cpu = watch.cpu_seconds(start, start + report["duration_s"])
+    end = start + report["duration_s"]
+    cpu = watch.cpu_seconds(start, end)
     return {
         "report": report,
+        "sync_s": [seconds for when, seconds in synced if start <= when <= end],
+        "load": os.getloadavg()[0],
+        "collected_each_second": [
+            collected.rise(start + second, start + second + 1)
+            for second in range(int(report["duration_s"]))
+        ],
         "client_cpu_s": cpu.pop("client"),
         "client_peak_bytes": watch.peak_resident[client.pid],
         "server_cpu_s": cpu,

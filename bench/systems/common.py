@@ -1,6 +1,7 @@
 """What every system is given, and what it gives back."""
 
 import secrets
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -15,6 +16,7 @@ class Setup:
     gateways: int
     gateway_memory: str
     settings: list[str]
+    shards: int = 2
 
 
 @dataclass(frozen=True)
@@ -25,6 +27,8 @@ class Cluster:
     servers: dict[str, list[int]]
     flags: list[str]
     environment: dict[str, str] = field(default_factory=dict)
+    # Tells how many chunks of garbage have been deleted so far.
+    collected: Callable[[], int] | None = None
 
 
 class S3Access:

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import re
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,6 +15,8 @@ NOTE = "6 storage nodes, 2 catalog shards of 3 members, 3 copies, TLS on every h
 
 STORAGE_NODES = 6
 
+COLLECTED = re.compile(r"^keelhaul_keeper_collected_chunks_total (\d+)", re.MULTILINE)
+
 
 def is_installed() -> bool:
     return True
@@ -23,20 +27,31 @@ def nodes(keelhaul: Path, folder: Path) -> list[dict]:
     return json.loads(run(keelhaul, "cluster", "status", folder / "cluster", "--json"))["nodes"]
 
 
+def collected(keepers: list[dict]) -> int:
+    total = 0
+    for keeper in keepers:
+        with urllib.request.urlopen(keeper["metrics"], timeout=5) as page:
+            total += sum(map(int, COLLECTED.findall(page.read().decode())))
+    return total
+
+
 @contextlib.contextmanager
 def start(setup: Setup) -> Iterator[Cluster]:
     folder = setup.folder / "cluster"
-    up = [setup.keelhaul, "cluster", "up", folder, "--detach", "--catalog-shards=2"]
+    up = [setup.keelhaul, "cluster", "up", folder, "--detach", f"--catalog-shards={setup.shards}"]
     up += [f"--storage={STORAGE_NODES}"]
     up += [f"--gateways={setup.gateways}", f"--gateway-memory={setup.gateway_memory}"]
     up += [f"--set={setting}" for setting in setup.settings]
     try:
         run(*pinned(up, setup.cores))
         servers: dict[str, list[int]] = {}
-        for node in nodes(setup.keelhaul, setup.folder):
+        started = nodes(setup.keelhaul, setup.folder)
+        for node in started:
             servers.setdefault(node["role"], []).append(node["pid"])
         version = run(setup.keelhaul, "--version").strip()
-        yield Cluster(version, servers, ["--config", str(folder / "client.toml")])
+        keepers = [node for node in started if node["role"] == "keeper"]
+        flags = ["--config", str(folder / "client.toml")]
+        yield Cluster(version, servers, flags, collected=lambda: collected(keepers))
     finally:
         # If `up` failed early, there is no cluster to stop.
         with contextlib.suppress(Failed):
