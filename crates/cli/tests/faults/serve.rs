@@ -45,7 +45,6 @@ fn p1_e_a_single_server_writes_again_after_its_storage_was_full() {
 }
 
 #[test]
-#[ignore = "the embedded catalog refuses all work after one failed write, until it is opened again"]
 fn p1_e_a_single_server_writes_again_after_its_whole_disk_was_full() {
     writes_again_after_a_full_disk("");
 }
