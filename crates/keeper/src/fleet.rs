@@ -39,7 +39,7 @@ const LINK_IDLE: Duration = Duration::from_secs(20);
 /// Well above a full page of an inventory, with the longest names.
 const MAX_RESULT_BYTES: usize = 16 << 20;
 /// So many ids fit in a request.
-const IDS_PER_REMOVE: usize = 200;
+pub(crate) const IDS_PER_REMOVE: usize = 200;
 /// So many chunks fit in a request.
 pub(crate) const CHUNKS_PER_FIND: usize = 128;
 
@@ -132,12 +132,14 @@ impl Fleet {
         self.ask(node, Operation::Fetch(fetch), patience).await
     }
 
-    pub(crate) async fn remove(&self, node: u32, group: u32, ids: &[ChunkId]) -> Result<(), Error> {
-        for ids in ids.chunks(IDS_PER_REMOVE) {
-            let remove = Remove { group, ids: ids.to_vec() };
-            self.ask::<()>(node, Operation::Remove(remove), TIMEOUT).await?;
-        }
-        Ok(())
+    /// Deletes up to [`IDS_PER_REMOVE`] chunks.
+    pub(crate) async fn remove(
+        &self,
+        node: u32,
+        group: u32,
+        ids: Vec<ChunkId>,
+    ) -> Result<(), Error> {
+        self.ask(node, Operation::Remove(Remove { group, ids }), TIMEOUT).await
     }
 
     pub(crate) async fn drop_group(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {

@@ -11,6 +11,7 @@ use keelhaul_catalog::Garbage;
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use parking_lot::Mutex;
 
+use crate::fleet::IDS_PER_REMOVE;
 use crate::walk::{Copies, Key};
 use crate::{Error, Keeper};
 
@@ -18,7 +19,8 @@ use crate::{Error, Keeper};
 pub(crate) const PARALLEL_PROOFS: usize = 64;
 /// A shard takes about a millisecond to remove so many, and clients' commands wait behind that.
 pub(crate) const NOTES_PER_COMMAND: usize = 1024;
-const PARALLEL_REMOVES: usize = 32;
+/// The requests that wait at a storage node share their syncs, so many cost little more than one.
+const PARALLEL_REMOVES: usize = 256;
 /// These two are for each proof.
 const PARALLEL_MANIFESTS: usize = 8;
 const PARALLEL_FENCE_READS: usize = 8;
@@ -237,12 +239,16 @@ impl Keeper {
                 orders.entry((group, node)).or_default().push(key.id());
             }
         }
-        let remove = async |((group, node), ids): ((u32, u32), Vec<ChunkId>)| {
-            if let Err(error) = self.fleet.remove(node, group, &ids).await {
+        let mut requests = Vec::new();
+        for (&(group, node), ids) in &orders {
+            requests.extend(ids.chunks(IDS_PER_REMOVE).map(|ids| (node, group, ids.to_vec())));
+        }
+        let remove = async |(node, group, ids): (u32, u32, Vec<ChunkId>)| {
+            if let Err(error) = self.fleet.remove(node, group, ids).await {
                 tracing::debug!(node, group, %error, "chunks are left for later");
             }
         };
-        futures::stream::iter(orders).for_each_concurrent(PARALLEL_REMOVES, remove).await;
+        futures::stream::iter(requests).for_each_concurrent(PARALLEL_REMOVES, remove).await;
     }
 }
 

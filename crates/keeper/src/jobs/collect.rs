@@ -16,9 +16,9 @@ const PARALLEL_RANGES: usize = 16;
 /// commands in flight when a shard is slow, so with only one the collector would fall behind them.
 const PARALLEL_BATCHES: usize = 4;
 
-/// Chunks are gathered up to this many before they are deleted. Each group of each node gets its
-/// own request, which costs a sync, so a large cluster needs large rounds.
-const CHUNKS_PER_GROUP: usize = 100;
+/// Chunks are gathered up to this many before they are deleted. A round costs each storage node a
+/// few syncs of each of its segments, however few chunks it has, so rounds should be large.
+const CHUNKS_PER_GROUP: usize = 1000;
 const MAX_ROUND: usize = 1 << 18;
 
 /// The most of one name's garbage that a pass takes on, apart from versions. The rest waits for the

@@ -31,6 +31,7 @@ mod read;
 mod reclaim;
 mod record;
 mod recover;
+mod removals;
 mod run;
 mod salvage;
 mod scrub;
@@ -145,6 +146,7 @@ struct Core {
     /// Held to delete, move or fence, so that none of them meets another half way. It holds
     /// whether they are still allowed.
     upkeep: Mutex<bool>,
+    removals: removals::Removals,
     failed_at: Mutex<Option<Instant>>,
     small_traffic: SmallTraffic,
     metrics: Metrics,
@@ -167,6 +169,7 @@ impl Store {
             heap: Heap::default(),
             open: OpenChunks::default(),
             upkeep: Mutex::new(true),
+            removals: Default::default(),
             failed_at: Mutex::default(),
             small_traffic: SmallTraffic::default(),
             metrics: Metrics::default(),

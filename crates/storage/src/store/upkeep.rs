@@ -141,11 +141,6 @@ impl Store {
         self.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
     }
 
-    /// Durably deletes those of the chunks that are here.
-    pub(crate) async fn remove(&self, group: u32, keys: Vec<Key>) -> Result<(), Error> {
-        self.blocking(move |core| core.remove(group, &keys)).await
-    }
-
     /// Fences a group and deletes its chunks, for as long as `epoch` is its latest.
     pub(crate) async fn drop_group(&self, group: u32, epoch: u64) -> Result<(), Error> {
         self.core.epochs.check(group, epoch)?;
@@ -222,24 +217,28 @@ impl Core {
         let page = self.index.read().page(group, None, DROP_BATCH);
         // A later seal raises the epoch before its chunk is listed, so none of these is from one.
         self.epochs.check(group, epoch)?;
-        self.delete(group, &page)?;
+        self.delete(page.iter().map(|&sealed| (group, sealed)))?;
         Ok(!page.is_empty())
     }
 
-    pub(super) fn remove(&self, group: u32, keys: &[Key]) -> Result<(), Error> {
+    pub(super) fn remove(&self, group: u32, key: Key) -> Result<(), Error> {
         let _alone = self.alone()?;
-        let found: Vec<_> =
-            keys.iter().filter_map(|&key| self.index.read().get(group, key)).collect();
-        self.delete(group, &found)
+        self.delete_present(BTreeSet::from([(group, key)]))
     }
 
-    fn delete(&self, group: u32, chunks: &[Sealed]) -> Result<(), Error> {
+    /// Deletes those of the chunks that are here, by group and key. The caller must be [alone](Self::alone).
+    pub(super) fn delete_present(&self, chunks: BTreeSet<(u32, Key)>) -> Result<(), Error> {
+        let find = |(group, key)| Some((group, self.index.read().get(group, key)?));
+        self.delete(chunks.into_iter().filter_map(find))
+    }
+
+    fn delete(&self, chunks: impl Iterator<Item = (u32, Sealed)>) -> Result<(), Error> {
         // A compaction that failed half way may have left second records of these chunks.
         self.remove_empty_segments()?;
-        let mut by_segment: BTreeMap<FileId, Vec<&Sealed>> = BTreeMap::new();
-        chunks.iter().for_each(|sealed| by_segment.entry(sealed.file()).or_default().push(sealed));
+        let mut by_segment: BTreeMap<FileId, Vec<(u32, Sealed)>> = BTreeMap::new();
+        chunks.for_each(|chunk| by_segment.entry(chunk.1.file()).or_default().push(chunk));
         for (id, chunks) in by_segment {
-            let entries = chunks.iter().map(|sealed| sealed.entry);
+            let entries = chunks.iter().map(|(_, sealed)| sealed.entry);
             let killed = match self.files.writer(id) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
                 opened => opened.and_then(|file| segment::kill(&*file, entries)),
@@ -247,14 +246,14 @@ impl Core {
             if let Err(error) = self.noting_failure(killed) {
                 // They may or may not be there after a restart, so they no longer count as copies.
                 let mut index = self.index.write();
-                chunks.iter().for_each(|sealed| _ = index.mark_damaged(group, sealed));
+                chunks.iter().for_each(|(group, sealed)| _ = index.mark_damaged(*group, sealed));
                 return Err(error);
             }
             for batch in chunks.chunks(INDEX_BATCH) {
                 let mut index = self.index.write();
-                batch.iter().for_each(|sealed| index.remove(group, sealed.key));
+                batch.iter().for_each(|(group, sealed)| index.remove(*group, sealed.key));
             }
-            chunks.iter().for_each(|sealed| self.heap.free(self.slots_of(sealed)));
+            chunks.iter().for_each(|(_, sealed)| self.heap.free(self.slots_of(sealed)));
             self.metrics.removed_chunks.inc_by(chunks.len() as u64);
         }
         Ok(())

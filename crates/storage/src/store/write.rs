@@ -195,7 +195,7 @@ impl Store {
         let escort = if has_damaged_copy {
             // The old copy goes first, so that a restart never has to choose between the two. The
             // claim goes along, so that if this is cancelled it cannot remove a later seal's copy.
-            self.blocking(move |core| core.remove(group, &[key]).map(|()| escort)).await?
+            self.blocking(move |core| core.remove(group, key).map(|()| escort)).await?
         } else {
             escort
         };

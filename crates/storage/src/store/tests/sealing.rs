@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::poll;
 use keelhaul_model::chunk::Health;
 use keelhaul_model::cluster::Group;
@@ -238,6 +238,27 @@ async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
     assert_eq!(seen, Some((true, Health::Good, Health::Failing)));
     removals.await.unwrap();
     assert_eq!(store.status().health(), Health::Good);
+}
+
+#[tokio::test]
+async fn removals_that_wait_together_share_a_sync_and_are_all_durable() {
+    let (disk, store) = fresh();
+    let mut samples = Vec::from_iter((0..40).map(|n| Sample::new(n, KIB)));
+    samples.iter_mut().zip(0..).for_each(|(sample, n)| sample.label.group = n % 2);
+    try_join_all(samples.iter().map(|sample| sample.put(&store, 1))).await.unwrap();
+    let before = disk.syncs();
+    disk.stall_syncs(Some(""));
+    // Each chunk is asked for twice.
+    let removals = join_all(samples.iter().chain(&samples).map(|sample| sample.remove(&store)));
+    let release = async {
+        until(|| disk.stalled_syncs() > 0).await;
+        disk.stall_syncs(None);
+    };
+    let (results, ()) = tokio::join!(biased; removals, release);
+    assert!(results.iter().all(Result::is_ok));
+    assert!(disk.syncs() - before < 10, "{} syncs", disk.syncs() - before);
+    let store = cut_power(&disk, store);
+    assert!(list(&store, 0).await.is_empty() && list(&store, 1).await.is_empty());
 }
 
 /// With no small request about, a backlog is written several runs at a time, and across files.

@@ -1,0 +1,64 @@
+//! Lets the keeper's requests to delete chunks share their syncs.
+//!
+//! A deletion syncs every segment that has one of its chunks, and a request holds a few chunks of
+//! one group, scattered over many segments. One request at a time, a busy disk deletes more slowly
+//! than clients overwrite. So all the requests that queued during one deletion make up the next.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::chunk::Key;
+use super::{Core, Error, Store};
+
+/// A deletion takes no further request once it has so many chunks. Fences and compaction wait for it.
+const BATCH_CHUNKS: usize = 8192;
+
+/// As long as its callers make it: each is a request that holds a stream.
+pub(super) type Removals = Mutex<VecDeque<Removal>>;
+
+pub(super) struct Removal {
+    group: u32,
+    keys: Vec<Key>,
+    done: oneshot::Sender<Result<(), Error>>,
+}
+
+impl Store {
+    /// Durably deletes those of the chunks that are here.
+    pub(crate) async fn remove(&self, group: u32, keys: Vec<Key>) -> Result<(), Error> {
+        let (done, mut result) = oneshot::channel();
+        {
+            let mut waiting = self.core.removals.lock();
+            waiting.retain(|removal| !removal.done.is_closed());
+            waiting.push_back(Removal { group, keys, done });
+        }
+        // Each caller offers to work for them all, until one has done its request.
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut result => return result.unwrap_or(Err(Error::Closed)),
+                worked = self.blocking(|core| core.remove_waiting()) => worked?,
+            }
+        }
+    }
+}
+
+impl Core {
+    fn remove_waiting(&self) -> Result<(), Error> {
+        let _alone = self.alone()?;
+        let (mut chunks, mut callers) = (BTreeSet::new(), Vec::new());
+        while chunks.len() < BATCH_CHUNKS
+            && let Some(Removal { group, keys, done }) = { self.removals.lock().pop_front() }
+        {
+            chunks.extend(keys.into_iter().map(|key| (group, key)));
+            callers.push(done);
+        }
+        if callers.is_empty() {
+            return Ok(());
+        }
+        let result = self.delete_present(chunks);
+        callers.into_iter().for_each(|done| _ = done.send(result.clone()));
+        Ok(())
+    }
+}
