@@ -28,6 +28,7 @@ type Client struct {
 	config Config
 	memory *budget.Budget
 	pool   *pool
+	retries retryBudget
 }
 
 // Open makes a client from a client.toml, as LoadConfig and New do.
@@ -51,7 +52,7 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("keelhaul: config: the token or the label is too long, or not UTF-8")
 	}
 	memory := budget.New(int(config.Memory / blockSize))
-	return &Client{config, memory, newPool(config, roots, memory)}, nil
+	return &Client{config: config, memory: memory, pool: newPool(config, roots, memory)}, nil
 }
 
 // Close closes the connections. Operations that are under way end with ErrClosed.

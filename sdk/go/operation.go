@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 const (
 	firstBackoff = 20 * time.Millisecond
 	maxBackoff   = 2 * time.Second
+	// budgetPause is the least that a retry waits when the retry budget cannot pay for it.
+	budgetPause = 500 * time.Millisecond
 	// firstWindow lets a body of up to 256 KiB arrive in one round trip (O-38).
 	firstWindow = 16
 	// maxPage bounds a body that is gathered in memory. A list's page takes about 1 MiB at most.
@@ -38,6 +41,7 @@ type operation struct {
 	gateway      *gateway    // the last attempt's
 	failures     int         // since the last progress
 	failingSince time.Time
+	wasRetried bool
 	inDoubt      bool // O-14
 	// bodyMayChange is set if each attempt reads the body anew. The key's result may then be an
 	// earlier attempt's, although this one is told that the key was used for other bytes.
@@ -70,6 +74,10 @@ func (o *operation) open(opening mux.Opening) error {
 		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
 		cryptorand.Read(o.key.Id)
 	}
+	o.request.TimeLeftMs = 0
+	if o.request.GetPut() == nil || opening.Trailer != nil { // any other put goes at its own pace
+		o.request.TimeLeftMs = o.timeLeftMs()
+	}
 	if opening.Request, err = proto.Marshal(o.request); err != nil {
 		return fmt.Errorf("%w: %v", ErrInvalid, err)
 	}
@@ -78,6 +86,15 @@ func (o *operation) open(opening mux.Opening) error {
 	}
 	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
 	return nil
+}
+
+// timeLeftMs says how long an attempt that starts now will be waited for (O-70).
+func (o *operation) timeLeftMs() uint32 {
+	left := o.client.config.Timeout
+	if deadline, ok := o.ctx.Deadline(); ok {
+		left = min(left, time.Until(deadline))
+	}
+	return uint32(min(max(left.Milliseconds(), 0)+1, math.MaxUint32))
 }
 
 // hangUp ends the present attempt, and reports whether enough was sent for it to take effect.
@@ -103,6 +120,7 @@ func (o *operation) run(attempt func() error) error {
 		err := attempt()
 		if err == nil {
 			o.hangUp()
+			o.client.retries.earn(o.wasRetried)
 			return nil
 		}
 		if err := o.recover(err); err != nil {
@@ -134,10 +152,30 @@ func (o *operation) recover(err error) error {
 	if o.failures == 0 {
 		o.failingSince = time.Now()
 	}
+	// Work that loses its connection is not extra load, and the pool paces the redial.
+	isPaid := (lost && o.failures == 0) || o.client.retries.trySpend()
 	pause := backoff(o.failures, err)
-	o.failures++
+	o.failures, o.wasRetried = o.failures+1, true
+	for {
+		if !isPaid {
+			pause = max(pause, budgetPause+rand.N(budgetPause))
+		}
+		if err := o.pause(pause, err); err != nil {
+			return err
+		}
+		// Only a retry that would add to an overload waits until it can be paid for. After any
+		// other fault, one part's outage would hold up the retries that need other parts.
+		if isPaid || code != ErrBusy || o.client.retries.trySpend() {
+			return nil
+		}
+		pause = 0
+	}
+}
+
+// pause waits between attempts, or returns the operation's error if there is no time for that.
+func (o *operation) pause(pause time.Duration, cause error) error {
 	if time.Since(o.failingSince)+pause > o.client.config.Timeout {
-		return o.fail(fmt.Errorf("%w: %w", ErrTimeout, err))
+		return o.fail(fmt.Errorf("%w: %w", ErrTimeout, cause))
 	}
 	select {
 	case <-time.After(pause):

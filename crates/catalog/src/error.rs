@@ -53,6 +53,9 @@ pub enum Error {
         "a catalog shard is nearly full, and takes no new objects: delete some, or add a shard"
     )]
     Full,
+    /// The tenant's requests are queueing for a shard already, so this one was not begun.
+    #[error("a catalog shard is overloaded")]
+    Busy,
     /// A shard did not answer in time.
     #[error("the catalog is unavailable: {0}")]
     Unavailable(String),
@@ -84,6 +87,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::KeyExpired => return ErrorKind::KeyExpired.into(),
             Error::Superseded => return ErrorKind::Superseded.into(),
             Error::UploadNotFound => return ErrorKind::UploadNotFound.into(),
+            Error::Busy => return keelhaul_turns::overloaded("a catalog shard"),
             Error::PartReplaced | Error::SourceChanged => ErrorKind::Superseded,
             Error::SourceNotFound => ErrorKind::NotFound,
             Error::Conflict => ErrorKind::StaleEpoch,

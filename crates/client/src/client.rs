@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::download::Downloads;
 use crate::pool::Pool;
-use crate::retry::{Limits, Retry, RetryBudget};
+use crate::retry::{Limits, Retry, SharedBudget};
 use crate::{Config, Error, Key, Observer, Result};
 
 /// A handle to a pool of connections to one cluster.
@@ -33,7 +33,7 @@ pub(crate) struct Shared {
     /// The parent of each replayable upload's account.
     pub(crate) uploads: Account,
     pub(crate) downloads: Arc<Downloads>,
-    pub(crate) retry_budget: RetryBudget,
+    pub(crate) retry_budget: SharedBudget,
     /// Stops the background work when it is dropped.
     _tasks: JoinSet<()>,
 }
@@ -82,7 +82,7 @@ impl Builder {
             uploads: budget.account(""),
             budget,
             downloads,
-            retry_budget: RetryBudget::new(),
+            retry_budget: SharedBudget::new(),
             _tasks: tasks,
         };
         let limits = Limits { timeout: config.timeout, deadline: None };

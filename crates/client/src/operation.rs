@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use keelhaul_model::ErrorKind;
+use keelhaul_model::{ErrorKind, time_left};
 use keelhaul_model::object::{IdempotencyKey, Request, request};
 use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open};
 use prost::Message;
@@ -72,7 +72,10 @@ impl Operation {
         let started = Instant::now();
         let open = |link: &Link| {
             let key = self.key_for(link, started).map(|key| key.to_wire());
-            let request = Request { id: self.id, operation: Some(request(key)) };
+            // While a body is still to be sent, its progress restarts the clock (O-70).
+            let time_left = self.retry.limit().saturating_duration_since(Instant::now().into());
+            let time_left_ms = if opening.end.is_some() { time_left::encode(time_left) } else { 0 };
+            let request = Request { id: self.id, time_left_ms, operation: Some(request(key)) };
             if request.encoded_len() > MAX_MESSAGE {
                 let reason = "the name, key or metadata is too long";
                 return Err(Error::new(ErrorKind::Invalid, reason));
@@ -144,7 +147,7 @@ impl Operation {
     }
 
     pub(crate) fn succeed(&self, exchange: Exchange) {
-        self.client.shared.retry_budget.earn();
+        self.retry.succeed(&self.client.shared.retry_budget);
         exchange.succeed();
     }
 
@@ -157,11 +160,7 @@ impl Operation {
         }
         // A lost connection is replaced by the pool, which knows better where to go.
         self.avoid = (!matches!(fault, Fault::Lost(_))).then_some(gateway);
-        let delay = self.retry.after(fault, &self.client.shared.retry_budget)?;
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
-        Ok(())
+        self.retry.wait(fault, &self.client.shared.retry_budget).await
     }
 
     /// The error for an operation that cannot start another attempt.

@@ -1,9 +1,9 @@
 //! The retry policy: whether to try again, when, and what to report if not.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use keelhaul_model::{ErrorKind, Outcome};
+use keelhaul_model::{ErrorKind, Outcome, RetryBudget};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::error::{Error, Fault};
@@ -36,26 +36,36 @@ pub(crate) fn at_least(least: Duration) -> Duration {
     least.mul_f64(1.0 + rand::random::<f64>())
 }
 
-/// Keeps retries from multiplying the load on a cluster that is in trouble already.
+/// The retry budget of all of a client's operations (O-72).
 ///
-/// A prompt retry costs what ten successes earn. With nothing left, operations are not failed,
-/// since that would turn a leader election into errors. They wait the longest backoff instead.
-pub(crate) struct RetryBudget(AtomicU32);
+/// An empty budget fails no operation, since that would turn a leader election into errors. It only
+/// makes them wait.
+pub(crate) struct SharedBudget {
+    earned: RetryBudget,
+    /// When a retry may next go unpaid. These find out that an overload is over.
+    next_probe: Mutex<Instant>,
+}
 
-impl RetryBudget {
-    const COST: u32 = 10;
-    const FULL: u32 = 500 * Self::COST;
+impl SharedBudget {
+    const SUCCESSES_PER_RETRY: u32 = 10;
+    const BURST: u32 = 500;
+    const PROBE_SPACING: Duration = Duration::from_millis(100);
 
     pub(crate) fn new() -> Self {
-        Self(AtomicU32::new(Self::FULL))
+        let earned = RetryBudget::new(Self::SUCCESSES_PER_RETRY, Self::BURST);
+        Self { earned, next_probe: Mutex::new(Instant::now()) }
     }
 
-    pub(crate) fn earn(&self) {
-        _ = self.0.fetch_update(Relaxed, Relaxed, |left| (left < Self::FULL).then_some(left + 1));
-    }
-
-    fn spend(&self) -> bool {
-        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(Self::COST)).is_ok()
+    fn try_spend(&self) -> bool {
+        if self.earned.try_spend() {
+            return true;
+        }
+        let (now, mut next_probe) = (Instant::now(), self.next_probe.lock());
+        let is_due = now >= *next_probe;
+        if is_due {
+            *next_probe = now + Self::PROBE_SPACING;
+        }
+        is_due
     }
 }
 
@@ -74,13 +84,15 @@ pub(crate) struct Retry {
     progress_at: Instant,
     failures: u32,
     garbled: u8,
+    has_retried: bool,
     /// An attempt sent its end mark, and its outcome never came back.
     in_doubt: bool,
 }
 
 impl Retry {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, progress_at: Instant::now(), failures: 0, garbled: 0, in_doubt: false }
+        let progress_at = Instant::now();
+Self { limits, progress_at, failures: 0, garbled: 0, has_retried: false, in_doubt: false }
     }
 
     /// When the operation gives up, unless it makes progress first.
@@ -112,8 +124,17 @@ impl Retry {
         self.in_doubt
     }
 
-    /// How long to wait before the next attempt, or the error with which the operation ends.
-    pub(crate) fn after(&mut self, fault: Fault, budget: &RetryBudget) -> Result<Duration, Error> {
+    /// The operation has succeeded. A retry that succeeds pays for two more, so that when an
+    /// overload ends, the operations that are waiting all go within a second or so.
+    pub(crate) fn succeed(&self, budget: &SharedBudget) {
+        budget.earned.earn();
+        if self.has_retried {
+            budget.earned.grant(2);
+        }
+    }
+
+    /// Returns when it is time for the next attempt, or with the error that ends the operation.
+    pub(crate) async fn wait(&mut self, fault: Fault, budget: &SharedBudget) -> Result<(), Error> {
         let least = match &fault {
             Fault::Answered(error) if error.outcome() != Outcome::Failed => error.retry_after,
             Fault::Lost(_) => Duration::ZERO,
@@ -124,20 +145,31 @@ impl Retry {
             _ => return Err(self.verdict(fault)),
         };
         // Work that loses its connection is not extra load, and the pool paces the redial.
-        let moving = self.failures == 0 && matches!(fault, Fault::Lost(_));
-        let delay = if moving {
-            Duration::ZERO
-        } else if budget.spend() {
-            backoff(self.failures)
-        } else {
-            at_least(MAX_BACKOFF / 2)
-        };
-        let delay = delay.max(at_least(least));
-        self.failures += 1;
-        if self.failures > MAX_FAILURES || Instant::now() + delay >= self.limit() {
-            return Err(self.verdict(fault));
+        let is_moving = self.failures == 0 && matches!(fault, Fault::Lost(_));
+        let mut is_paid = is_moving || budget.try_spend();
+        let mut delay = match (is_moving, is_paid) {
+            (true, _) => Duration::ZERO,
+            (_, true) => backoff(self.failures),
+            (_, false) => at_least(MAX_BACKOFF / 2),
         }
-        Ok(delay)
+        .max(at_least(least));
+        self.failures += 1;
+        self.has_retried = true;
+        loop {
+            if self.failures > MAX_FAILURES || Instant::now() + delay >= self.limit() {
+                return Err(self.verdict(fault));
+            }
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            // Only a retry that would add to an overload waits until it can be paid for. After any
+            // other fault, one part's outage would hold up the retries that need other parts.
+            is_paid = is_paid || fault.kind() != ErrorKind::Busy || budget.try_spend();
+            if is_paid {
+                return Ok(());
+            }
+            delay = at_least(MAX_BACKOFF / 2);
+        }
     }
 
     /// The error for an operation that ends with `fault`.
@@ -174,55 +206,84 @@ mod tests {
         Fault::Answered(kind.into())
     }
 
-    #[test]
-    fn a_definite_failure_is_not_retried() {
-        let error = retry().after(answer(ErrorKind::Forbidden), &RetryBudget::new()).unwrap_err();
-        assert_eq!(error.kind(), ErrorKind::Forbidden);
+    /// How long `retry` waits after `fault`, or the kind of error with which it ends.
+    async fn wait(
+        retry: &mut Retry,
+        fault: Fault,
+        budget: &SharedBudget,
+    ) -> Result<Duration, ErrorKind> {
+        let started = Instant::now();
+        retry.wait(fault, budget).await.map(|()| started.elapsed()).map_err(|error| error.kind())
     }
 
-    #[test]
-    fn p2_e_only_a_receipt_settles_an_attempt_in_doubt() {
-        let verdict = |kind| {
+    #[tokio::test]
+    async fn a_definite_failure_is_not_retried() {
+        let result = wait(&mut retry(), answer(ErrorKind::Forbidden), &SharedBudget::new()).await;
+        assert_eq!(result, Err(ErrorKind::Forbidden));
+    }
+
+    #[tokio::test]
+    async fn p2_e_only_a_receipt_settles_an_attempt_in_doubt() {
+        let verdict = async |kind| {
             let mut retry = retry();
             retry.doubt();
-            retry.after(answer(kind), &RetryBudget::new()).unwrap_err().kind()
+            wait(&mut retry, answer(kind), &SharedBudget::new()).await.unwrap_err()
         };
         for kind in [ErrorKind::StorageFull, ErrorKind::KeyExpired, ErrorKind::Unauthenticated] {
-            assert_eq!(verdict(kind), ErrorKind::OutcomeUnknown);
+            assert_eq!(verdict(kind).await, ErrorKind::OutcomeUnknown);
         }
         for kind in [ErrorKind::ConditionFailed, ErrorKind::KeyReused, ErrorKind::NotFound] {
-            assert_eq!(verdict(kind), kind);
+            assert_eq!(verdict(kind).await, kind);
         }
-        assert_eq!(verdict(ErrorKind::BucketNotFound), ErrorKind::OutcomeUnknown);
+        assert_eq!(verdict(ErrorKind::BucketNotFound).await, ErrorKind::OutcomeUnknown);
     }
 
-    #[test]
-    fn retry_after_is_respected() {
-        let wait = Duration::from_secs(3);
-        let busy = Fault::Answered(model::Error::from(ErrorKind::Busy).retry_after(wait));
-        assert!(retry().after(busy, &RetryBudget::new()).unwrap() >= wait);
+    #[tokio::test(start_paused = true)]
+    async fn retry_after_is_respected() {
+        let least = Duration::from_secs(3);
+        let busy = Fault::Answered(model::Error::from(ErrorKind::Busy).retry_after(least));
+        assert!(wait(&mut retry(), busy, &SharedBudget::new()).await.unwrap() >= least);
     }
 
-    #[test]
-    fn an_empty_budget_slows_retries_until_successes_refill_it() {
-        let budget = RetryBudget::new();
-        while budget.spend() {}
-        let first_delay = |fault| retry().after(fault, &budget).unwrap();
-        assert!(first_delay(answer(ErrorKind::Busy)) >= MAX_BACKOFF / 2);
-        assert_eq!(first_delay(Fault::Lost(String::new())), Duration::ZERO);
-        (0..RetryBudget::COST).for_each(|_| budget.earn());
-        assert!(first_delay(answer(ErrorKind::Busy)) <= FIRST_BACKOFF);
+    #[tokio::test(start_paused = true)]
+    async fn an_empty_budget_slows_retries_until_successes_refill_it() {
+        let budget = SharedBudget::new();
+        let first_delay = async |fault| wait(&mut retry(), fault, &budget).await.unwrap();
+        while budget.try_spend() {}
+        assert_eq!(first_delay(Fault::Lost(String::new())).await, Duration::ZERO);
+        assert!(first_delay(answer(ErrorKind::Unavailable)).await >= MAX_BACKOFF / 2);
+        while budget.try_spend() {}
+        (0..SharedBudget::SUCCESSES_PER_RETRY).for_each(|_| retry().succeed(&budget));
+        assert!(first_delay(answer(ErrorKind::Busy)).await <= 2 * FIRST_BACKOFF);
+    }
+
+    /// 5,000 operations are refused for 20 s. Backoff alone would send over 100,000 retries.
+    #[tokio::test(start_paused = true)]
+    async fn p6_d_an_overload_gets_few_retries_and_all_succeed_soon_after_it() {
+        let (budget, overload_ends) = (SharedBudget::new(), Instant::now() + 20 * MAX_BACKOFF);
+        let operation = async |_| {
+            let (mut retry, mut refusals) = (retry(), 0);
+            while Instant::now() < overload_ends {
+                refusals += 1;
+                wait(&mut retry, answer(ErrorKind::Busy), &budget).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            retry.succeed(&budget);
+            refusals - 1
+        };
+        let retries: u32 = futures::future::join_all((0..5000).map(operation)).await.iter().sum();
+        assert!(retries <= SharedBudget::BURST + 20 * 10 + 1, "{retries} retries");
+        assert!(overload_ends.elapsed() < 2 * MAX_BACKOFF, "{:?}", overload_ends.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_time_without_progress_counts() {
-        let (mut retry, budget) = (retry(), RetryBudget::new());
+        let (mut retry, budget) = (retry(), SharedBudget::new());
         tokio::time::advance(Duration::from_secs(3600)).await;
         retry.restart_clock();
-        assert!(retry.after(answer(ErrorKind::Busy), &budget).is_ok());
+        assert!(wait(&mut retry, answer(ErrorKind::Busy), &budget).await.is_ok());
         tokio::time::advance(Duration::from_secs(30)).await;
-        let error = retry.after(answer(ErrorKind::Busy), &budget).unwrap_err();
-        assert_eq!(error.kind(), ErrorKind::Busy);
+        assert_eq!(wait(&mut retry, answer(ErrorKind::Busy), &budget).await, Err(ErrorKind::Busy));
     }
 
     #[test]

@@ -104,7 +104,7 @@ impl<'a> Checkpoints<'a> {
                 if error.outcome() == Outcome::Failed || error.kind == ErrorKind::Superseded {
                     return Err(error);
                 }
-                let request = format_args!("{:016x}", self.call.id);
+                let request = format_args!("{:016x}", self.call.context.id);
                 tracing::debug!(%request, %error, "could not record a checkpoint");
                 *due = Instant::now() + RETRY_AFTER;
             }

@@ -4,13 +4,14 @@
 use std::pin::pin;
 
 use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds};
-use keelhaul_model::Error;
+use keelhaul_model::{Error, Priority};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::Copy;
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::{Reader, Saved, Upload, Writer};
+use keelhaul_turns::RequestContext;
 
 use crate::checkpoints::Checkpoints;
 use crate::put::new_upload_id;
@@ -18,13 +19,13 @@ use crate::service::{Answer, Call, encode, gone};
 use crate::validate;
 
 pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
-    let Call { gateway, session, .. } = call;
+    let session = call.session;
     validate::metadata(copy.metadata.as_ref())?;
     let source_bucket = session.object(Verb::Read, &copy.source_bucket, &copy.source_name)?;
     let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
     let bucket = session.object(Verb::Write, &copy.bucket, &copy.name)?;
     let (key, id) = (session.key(copy.key.as_ref())?, new_upload_id());
-    let source = gateway.catalog.objects().get(source_bucket, name).await;
+    let source = call.catalog().objects().get(source_bucket, name).await;
     let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
     let based_on = match &source {
         Ok(Some(source)) if is_onto_itself => Some(source.info.version),
@@ -40,7 +41,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         based_on,
         upload: id,
     };
-    let write = gateway.catalog.objects().begin(request).await?;
+    let write = call.catalog().objects().begin(request).await?;
     // A replay gets the original result, whatever has become of the source since.
     if let Some(written) = write.lookup().await? {
         return Ok(encode(&written));
@@ -68,12 +69,13 @@ async fn rewrite(
     source: Layout,
     sum: BodySum,
 ) -> Result<Layout, Error> {
-    let (replicas, salt) = (&call.gateway.replicas, rand::random());
+    let context = RequestContext { priority: Priority::of_size(sum.size), ..*call.context };
+    let (replicas, salt) = (&call.replicas(context), rand::random());
     let mut reader =
-        Reader::new(replicas, source, 0..sum.size, call.stream.account(), call.id).await?;
+        Reader::new(replicas, source, 0..sum.size, call.stream.account()).await?;
     reader.set_salt(salt);
     let upload =
-        Upload { id, owner: write.owner(), salt, size: Some(sum.size), request_id: call.id };
+        Upload { id, owner: write.owner(), salt };
     let mut writer = Writer::new(replicas, upload, Saved::default());
     let mut checkpoints = Checkpoints::for_copy(call, write);
 

@@ -5,13 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::FutureExt;
 use keelhaul_catalog::{Object, holds};
-use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::{Condition, Get, GetStart};
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::Reader;
+use keelhaul_turns::RequestContext;
 
 use crate::service::{Answer, Call, encode, gone};
 
@@ -32,7 +32,7 @@ pub(crate) async fn find(
     condition: Option<Condition>,
 ) -> Result<Object, Error> {
     let bucket = call.session.object(Verb::Read, bucket, name)?;
-    let catalog = &call.gateway.catalog;
+    let catalog = &call.catalog();
     let object = match version {
         Some(version) => catalog.objects().get_version(bucket, name, version).await?,
         None => catalog.objects().get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
@@ -72,10 +72,16 @@ impl<'a> Download<'a> {
         let Object { info, layout } =
             find(call, (&get.bucket, &get.name), get.version, get.condition).await?;
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
-        let (replicas, is_small) = (&call.gateway.replicas, end - start <= SMALL_BYTES);
+        // A small part of a large object is a small operation.
+        let priority = Priority::of_size(end - start);
+        let is_small = priority.is_small();
+        // Once a download has to wait for its client, the client's deadline has been met (O-70).
+        let can_send = || call.stream.room(0).now_or_never().is_some();
+        let deadline = call.context.deadline.filter(|_| is_small && can_send());
+        let replicas = &call.replicas(RequestContext { priority, deadline, ..*call.context });
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         call.activity.located(account);
-        let reader = Reader::new(replicas, layout, start..end, account, call.id).await?;
+        let reader = Reader::new(replicas, layout, start..end, account).await?;
         let first = reader.position();
         let head = GetStart {
             object: Some(info),

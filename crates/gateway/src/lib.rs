@@ -12,6 +12,7 @@ mod admin;
 mod body;
 mod checkpoints;
 mod config;
+mod context;
 mod copy;
 mod door;
 mod get;

@@ -1,7 +1,6 @@
 //! What the gateway counts. Each series is looked up once, so a request only touches atomics.
 
-use keelhaul_model::Outcome;
-use keelhaul_model::limits::SMALL_BYTES;
+use keelhaul_model::{Outcome, Priority};
 use keelhaul_model::object::request::Operation;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -9,7 +8,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 
-use crate::observe::{Activity, History};
+use crate::observe::{Activity, History, HotNames};
 
 /// The values of the `operation` label.
 #[derive(Clone, Copy)]
@@ -69,7 +68,10 @@ pub(crate) struct Metrics {
     pub(crate) checkpoints: Counter,
     /// Requests that failed through no fault of their client's.
     pub(crate) failures: Counter,
+    /// Requests that were turned away because of overload.
+    pub(crate) refusals: Counter,
     pub(crate) history: History,
+    pub(crate) hot_names: HotNames,
     requests: Family<Labels<2>, Counter>,
     open: Family<Labels<1>, Gauge>,
     durations: Family<Labels<1>, Histogram, fn() -> Histogram>,
@@ -117,7 +119,9 @@ impl Default for Metrics {
             durations,
             small_durations,
             failures: Counter::default(),
+            refusals: Counter::default(),
             history: History::default(),
+            hot_names: HotNames::default(),
             by_kind,
         }
     }
@@ -131,6 +135,7 @@ impl Metrics {
             "Those that the cluster failed",
             self.failures.clone(),
         );
+        registry.register("request_refusals", "Those refused as Busy", self.refusals.clone());
         registry.register("open_requests", "Requests being served", self.open.clone());
         registry.register("checkpoints", "Checkpoints of uploads", self.checkpoints.clone());
         let help = "From a request's opening to its success, the client's own pace included";
@@ -161,11 +166,11 @@ impl Metrics {
         InFlight(series, &self.history)
     }
 
-    /// Bytes up, bytes down, clients' requests that have ended, and those that the cluster failed.
-    pub(crate) fn totals(&self) -> [u64; 4] {
+    /// Bytes up, bytes down, clients' requests that have ended, and those failed and refused.
+    pub(crate) fn totals(&self) -> [u64; 5] {
         let clients = &self.by_kind[..Kind::Admin as usize];
         let requests = clients.iter().flat_map(|series| &series.requests).map(Counter::get).sum();
-        [self.uploaded.get(), self.downloaded.get(), requests, self.failures.get()]
+        [self.uploaded.get(), self.downloaded.get(), requests, self.failures.get(), self.refusals.get()]
     }
 }
 
@@ -176,7 +181,7 @@ impl InFlight<'_> {
             let took = activity.started.elapsed();
             self.0.duration.observe(took.as_secs_f64());
             if let Some(small) = &self.0.small_duration
-                && activity.moved_bytes() <= SMALL_BYTES
+                && Priority::of_size(activity.moved_bytes()).is_small()
             {
                 let took = activity.our_part(took);
                 small.observe(took.as_secs_f64());

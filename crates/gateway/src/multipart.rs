@@ -29,22 +29,20 @@ pub(crate) async fn create(call: Call<'_>, create: CreateMultipart) -> Answer {
     let tenant = call.session.object(Verb::Write, &create.bucket, &create.name)?.tenant;
     let key = call.session.key(create.key.as_ref())?;
     let id =
-        call.gateway.catalog.multiparts().create(tenant, &create, key, new_upload_id()).await?;
+        call.catalog().multiparts().create(tenant, &create, key, new_upload_id()).await?;
     Ok(encode(&MultipartCreated { id: id.map(Vec::from).unwrap_or_default() }))
 }
 
 pub(crate) async fn abort(call: Call<'_>, abort: AbortMultipart) -> Answer {
     let upload = authorise(call, &abort.bucket, &abort.name, &abort.id)?;
-    call.gateway.catalog.multiparts().abort(upload, call.session.key(abort.key.as_ref())?).await?;
+    call.catalog().multiparts().abort(upload, call.session.key(abort.key.as_ref())?).await?;
     Ok(Bytes::new())
 }
 
 pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
     let upload = authorise(call, &list.bucket, &list.name, &list.id)?;
     body::make_and_send(call, u64::from(list.limit.min(MAX_LIST_PARTS) + 1) * PART_BYTES, async {
-        Ok(call
-            .gateway
-            .catalog
+        Ok(call.catalog()
             .multiparts()
             .list_parts(upload, list.after, list.limit)
             .await?
@@ -62,7 +60,7 @@ pub(crate) async fn list(call: Call<'_>, list: ListMultiparts) -> Answer {
     )?;
     let tenant = call.session.bucket(Verb::List, &list.bucket, &list.prefix)?.tenant;
     body::make_and_send(call, UPLOAD_PAGE_BYTES, async {
-        Ok(call.gateway.catalog.multiparts().list(tenant, &list).await?.encode_to_vec())
+        Ok(call.catalog().multiparts().list(tenant, &list).await?.encode_to_vec())
     })
     .await
 }
@@ -84,7 +82,7 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
         based_on: None,
         upload: id,
     };
-    let write = call.gateway.catalog.objects().begin(request).await?;
+    let write = call.catalog().objects().begin(request).await?;
     let whole = complete.whole.map(|whole| BodySum { size: whole.size, checksum: whole.checksum });
     let error = match whole {
         None => ErrorKind::UploadNotFound.into(),
@@ -116,9 +114,9 @@ async fn join(
         charge = call.gateway.node.budget().charge(u64::from(MAX_LIST_PARTS) * PART_BYTES) => charge,
         error = call.stream.closed() => return Err(gone(error)),
     };
-    let mut assembly = call.gateway.catalog.multiparts().assemble(upload).await?;
-    let manifests = Upload { id, owner: write.owner(), salt: 0, size: None, request_id: call.id };
-    let mut joiner = Joiner::new(&call.gateway.replicas, manifests);
+    let mut assembly = call.catalog().multiparts().assemble(upload).await?;
+    let manifests = Upload { id, owner: write.owner(), salt: 0 };
+    let mut joiner = Joiner::new(&call.replicas(*call.context), manifests);
     let (mut sum, mut missing) = (BodySum::default(), wanted.count());
     while missing > 0 {
         let parts = assembly.next().await?;

@@ -22,7 +22,7 @@ pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {
     let bucket = call.session.object(Verb::Delete, &delete.bucket, &delete.name)?;
     let key = call.session.key(delete.key.as_ref())?;
     Ok(encode(
-        &call.gateway.catalog.objects().delete(bucket, &delete.name, key, delete.condition).await?,
+        &call.catalog().objects().delete(bucket, &delete.name, key, delete.condition).await?,
     ))
 }
 
@@ -35,7 +35,7 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
     }
     let tenant = call.session.bucket(Verb::List, &list.bucket, &list.prefix)?.tenant;
     body::make_and_send(call, u64::from(list.limit) * ENTRY_BYTES, async {
-        Ok(call.gateway.catalog.objects().list(tenant, &list).await?.encode_to_vec())
+        Ok(call.catalog().objects().list(tenant, &list).await?.encode_to_vec())
     })
     .await
 }
@@ -43,12 +43,12 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
 pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &create.bucket, "")?;
     let key = call.session.key(create.key.as_ref())?;
-    Ok(encode(&call.gateway.catalog.buckets().create(bucket, key).await?))
+    Ok(encode(&call.catalog().buckets().create(bucket, key).await?))
 }
 
 pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &delete.bucket, "")?;
-    call.gateway.catalog.buckets().delete(bucket, call.session.key(delete.key.as_ref())?).await?;
+    call.catalog().buckets().delete(bucket, call.session.key(delete.key.as_ref())?).await?;
     Ok(Bytes::new())
 }
 
@@ -60,7 +60,7 @@ pub(crate) async fn list_buckets(call: Call<'_>, list: ListBuckets) -> Answer {
         let mut start_after = list.start_after;
         loop {
             let mut page =
-                call.gateway.catalog.buckets().list(&claims.tenant, &start_after).await?;
+                call.catalog().buckets().list(&claims.tenant, &start_after).await?;
             let last = page.buckets.last().map(|bucket| bucket.name.clone());
             page.buckets.retain(|bucket| claims.sees_bucket(&bucket.name));
             match last {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, now_ms};
 use keelhaul_mux::Block;
@@ -26,7 +25,7 @@ use crate::validate;
 const END_MARK_LINGER: Duration = Duration::from_millis(10);
 
 pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
-    if put.size.is_some_and(|size| size <= SMALL_BYTES) {
+    if call.context.priority.is_small() {
         call.stream.expect_small_body();
     }
     let id = new_upload_id();
@@ -50,8 +49,8 @@ pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
         send_start(call, saved.sum, salt);
     }
 
-    let upload = Upload { id, owner: write.owner(), salt, size: put.size, request_id: call.id };
-    let mut writer = Writer::new(&call.gateway.replicas, upload, saved);
+    let upload = Upload { id, owner: write.owner(), salt };
+    let mut writer = Writer::new(&call.replicas(*call.context), upload, saved);
     let mut checkpoints = Checkpoints::new(call, &write);
     let mut intake =
         Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
@@ -82,7 +81,7 @@ async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Err
         based_on: None,
         upload,
     };
-    let catalog = &call.gateway.catalog;
+    let catalog = &call.catalog();
     Ok(match &put.part {
         None => catalog.objects().begin(request).await?,
         Some(part) => catalog.multiparts().begin_part(request, part).await?,

@@ -15,6 +15,7 @@ use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, Service, Stream};
 use keelhaul_node::Node;
 use keelhaul_replicas::Replicas;
+use keelhaul_turns::RequestContext;
 use prost::Message;
 use tokio::sync::watch;
 
@@ -23,7 +24,7 @@ use crate::door::Door;
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::session::Session;
-use crate::{admin, copy, get, multipart, names, put, validate};
+use crate::{admin, context, copy, get, multipart, names, put, validate};
 
 /// How many other gateways a WELCOME names, and how many bytes of it they may take.
 const MAX_WELCOME_GATEWAYS: usize = 64;
@@ -55,8 +56,19 @@ pub(crate) struct Call<'a> {
     pub(crate) session: &'a Session,
     pub(crate) stream: &'a Stream,
     pub(crate) activity: &'a Activity,
-    /// The client's name for it, for logs.
-    pub(crate) id: u64,
+    pub(crate) context: &'a RequestContext,
+}
+
+impl Call<'_> {
+    /// The catalog, for this request.
+    pub(crate) fn catalog(self) -> Catalog {
+        self.gateway.catalog.for_request(*self.context)
+    }
+
+    /// The storage nodes, for this request, which has `context` from here on.
+    pub(crate) fn replicas(self, context: RequestContext) -> Replicas {
+        self.gateway.replicas.for_request(context, self.activity.waits.clone())
+    }
 }
 
 /// The payload of a successful CLOSE, or why there is none.
@@ -82,25 +94,27 @@ impl Service for Gateway {
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
-        let (id, operation) = decode(request);
+        let (id, time_left_ms, operation) = decode(request);
+let context = &context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
         let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
         stream.set_label(activity.clone());
         let kind = activity.kind();
         let call =
-            Call { gateway: &self, session: &session, stream: &stream, activity: &activity, id };
+            Call { gateway: &self, session: &session, stream: &stream, activity: &activity, context };
         let work = match operation {
             Ok(operation) => dispatch(call, operation),
             Err(error) => ready(Err(error)).boxed(),
         };
         let in_flight = self.metrics.begin(kind);
+ self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
         let work = async {
             // An operator who is only watching should not make a lone tenant share the door.
             if !matches!(kind, Kind::Admin) {
-                self.door.enter(session.party, activity.started).await;
+                self.door.enter(context, activity.started).await?;
             }
             work.await
         };
-        let answer = session.party.run(activity.waits.record(work)).await;
+        let answer = work.await;
         in_flight.end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
         let (code, payload) = match answer {
             Ok(payload) => {
@@ -108,7 +122,7 @@ impl Service for Gateway {
                 (Code::OK, payload)
             }
             Err(error) => {
-                note_failure(&self.metrics, id, kind, &error);
+                note_failure(&self.metrics, context, kind, &error);
                 error.encode()
             }
         };
@@ -147,12 +161,12 @@ impl Gateway {
     }
 }
 
-/// The request's id, or 0 if there is none to be had, and its operation.
-fn decode(request: Bytes) -> (u64, Result<Operation, Error>) {
+/// The request's id and time left, or 0 if they are not to be had, and its operation.
+fn decode(request: Bytes) -> (u64, u32, Result<Operation, Error>) {
     let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know the operation");
     match Request::decode(request) {
-        Ok(Request { id, operation }) => (id, operation.ok_or_else(unknown)),
-        Err(error) => (0, Err(validate::undecodable(error))),
+        Ok(Request { id, time_left_ms, operation }) => (id, time_left_ms, operation.ok_or_else(unknown)),
+        Err(error) => (0, 0, Err(validate::undecodable(error))),
     }
 }
 
@@ -192,12 +206,15 @@ fn log_success(id: u64, activity: &Activity) {
 
 /// The cluster's own failures are an operator's business; a client's mistakes are not. An outage
 /// fails thousands of requests a second, so only a sample gets a warning.
-fn note_failure(metrics: &Metrics, id: u64, kind: Kind, error: &Error) {
-    use ErrorKind::{Internal, OutcomeUnknown, StorageFull, Unavailable};
+fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: &Error) {
+    use ErrorKind::{Busy, Cancelled, Internal, OutcomeUnknown, StorageFull, Unavailable};
     static WARNED_IN: AtomicU64 = AtomicU64::new(0);
     let period = now_ms() / WARNING_SPACING_MS;
-    let request = format_args!("{id:016x}");
-    let is_ours = matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
+    let request = format_args!("{:016x}", context.id);
+    let has_timed_out = error.kind == Cancelled && context.is_expired();
+    let is_ours =
+        has_timed_out || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
+    metrics.refusals.inc_by((error.kind == Busy).into());
     metrics.failures.inc_by(is_ours.into());
     if is_ours && WARNED_IN.swap(period, Ordering::Relaxed) != period {
         tracing::warn!(%request, operation = kind.name(), %error, "a request failed");

@@ -7,7 +7,7 @@ use keelhaul_catalog::{BucketName, WriteKey};
 use keelhaul_model::object::{Hello, IdempotencyKey};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::{Rejected, Verb};
-use keelhaul_turns::Party;
+use keelhaul_turns::Tenant;
 use prost::Message;
 
 use crate::access::{Access, Pass};
@@ -17,8 +17,8 @@ const MAX_LABEL_BYTES: usize = 256;
 
 pub(crate) struct Session {
     pub(crate) pass: Arc<Pass>,
-    /// Whose turns its requests take.
-    pub(crate) party: Party,
+    /// Whose share of each resource its requests use.
+    pub(crate) tenant: Tenant,
     label: String,
     address: SocketAddr,
     /// How many gateways the client asked to be dealt.
@@ -35,7 +35,7 @@ impl Session {
         let Hello { token, label, homes } = Hello::decode(hello).map_err(validate::undecodable)?;
         let pass = access.check(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
-        Ok(Self { party: Party::named(&pass.claims.tenant), pass, address, label, homes })
+        Ok(Self { tenant: Tenant::named(&pass.claims.tenant), pass, address, label, homes })
     }
 
     /// How operators are shown it.

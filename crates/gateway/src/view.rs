@@ -29,6 +29,19 @@ pub struct View {
     pub typical_disk_ms: f64,
     /// One for each second, oldest first.
     pub history: Vec<Second>,
+    /// The names with the most requests in the last seconds, the busiest first.
+    pub hot_names: Vec<HotName>,
+}
+
+/// A name that takes many requests.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct HotName {
+    /// Whose it is.
+    pub tenant: String,
+    /// `bucket/name`, cut short if it is long.
+    pub object: String,
+    /// Puts, gets, heads and deletes a second, as estimated from a sample.
+    pub requests: f64,
 }
 
 /// Where a budget has gone. The parts add up to at most the limit.
@@ -195,8 +208,11 @@ pub struct Second {
     pub downloaded_bytes: u64,
     /// That ended.
     pub requests: u64,
-    /// Those of them that the cluster failed.
+    /// Those of them that the cluster failed, or did not answer in time.
     pub failures: u64,
+    /// Those of them that were refused because of overload.
+    #[serde(default)]
+    pub refusals: u64,
     /// Downloads of up to 256 KiB, until their first bytes.
     pub small_gets: Latencies,
     /// Uploads of up to 256 KiB, from their last bytes.
@@ -210,6 +226,7 @@ impl Second {
         self.downloaded_bytes += other.downloaded_bytes;
         self.requests += other.requests;
         self.failures += other.failures;
+ self.refusals += other.refusals;
         self.small_gets.add(&other.small_gets);
         self.small_puts.add(&other.small_puts);
     }

@@ -13,11 +13,11 @@ use keelhaul_model::chunk::{
     InventoryPage, Layout, NodeStatus, Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Priority, Error, ErrorKind};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
-use keelhaul_replicas::{Lane, Replicas};
+use keelhaul_replicas::Replicas;
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
@@ -174,11 +174,12 @@ impl Fleet {
 
     async fn exchange(&self, node: u32, operation: Operation) -> Result<Vec<u8>, Error> {
         // Whether a node is up is judged by its status, so nothing may delay that.
-        let lane = if matches!(operation, Operation::Status(_)) { Lane::Small } else { Lane::Bulk };
-        let request = Request { id: rand::random(), operation: Some(operation) };
+        let is_status = matches!(operation, Operation::Status(_));
+let priority = if is_status { Priority::Small } else { Priority::Background };
+        let request = Request { id: rand::random(), time_left_ms: 0, operation: Some(operation) };
         let request = Bytes::from(request.encode_to_vec());
         let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
-        let stream = self.replicas.open(node, lane, open).await?;
+        let stream = self.replicas.open(node, priority, open).await?;
         let body = document::receive(&stream, MAX_RESULT_BYTES).await?;
         stream.answer().await.map_err(stream_error)?;
         Ok(body)

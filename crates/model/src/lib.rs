@@ -6,12 +6,17 @@ mod error;
 mod etag;
 pub mod limits;
 mod part_set;
+mod priority;
+mod retry_budget;
+pub mod time_left;
 pub mod units;
 
 pub use error::{Error, ErrorKind};
 pub use etag::etag_digest;
 pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
 pub use part_set::PartSet;
+pub use priority::Priority;
+pub use retry_budget::RetryBudget;
 
 /// The wall clock, in the Unix milliseconds that messages and records carry. Such times decide when
 /// records may be purged, and are shown to people. They never decide order.

@@ -23,7 +23,7 @@ pub const MAX_METADATA_BYTES: usize = 4096;
 pub const MAX_OBJECT_BYTES: u64 = 1 << 40;
 
 /// The most that a small operation moves. Those are kept from waiting behind bulk at every step.
-pub const SMALL_BYTES: u64 = 256 << 10;
+pub const SMALL_BYTES: u64 = keelhaul_wire::SMALL_BLOCKS as u64 * crate::BLOCK_SIZE as u64;
 
 /// The largest chunk. Small enough that a master spreads over many disks, and that little is
 /// sent again after a gateway dies.

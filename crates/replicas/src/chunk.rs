@@ -8,22 +8,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Request, Seal};
+use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Seal};
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
-use prost::Message;
+use keelhaul_turns::overloaded;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::copies::{CaughtUp, Copies};
-use crate::link::Lane;
 use crate::node::Node;
 use crate::quorum::Terms;
-use crate::{Replicas, Upload};
+use crate::{Caller, Replicas, Upload};
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
@@ -59,33 +57,47 @@ impl Destination {
 
     /// Writes and seals a chunk in one request to each replica. The blocks are kept until that
     /// has worked, so if it fails they are simply written somewhere else.
+    ///
+    /// If the chunk `is_new_work`, no other work is lost with it, and an overloaded group refuses it.
     pub(crate) async fn write_whole(
         &self,
         origin: Position,
         blocks: Vec<Block>,
+        priority: Priority,
+        is_new_work: bool,
     ) -> Result<Chunk, Error> {
-        let mut tries = 0;
+        let (mut tries, Replicas { shared, caller }) = (0, &self.replicas);
         loop {
             let topology = self.replicas.topology();
             let mut chunk = self.new_chunk(topology.choose_group()?, origin);
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
-            let request = self.append_request(&chunk, 0, Some(group.epoch));
-            let lane = Lane::for_size(chunk.size.into());
-            let seals = topology.writers(group).into_iter().map(|node| {
-                let (request, blocks) = (request.clone(), blocks.clone());
-                (node.clone(), async move { node.write(lane, request, blocks).await })
+            let nodes = topology.writers(group);
+            if is_new_work && is_overloaded(&nodes, topology.quorum(), caller) {
+                return Err(overloaded("storage"));
+            }
+            let append = self.append_request(&chunk, 0, Some(group.epoch));
+            let step = caller.for_step().with_priority(priority);
+            let seals = nodes.into_iter().map(|node| {
+                let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
+                (node.clone(), async move { node.write(&step, append, blocks).await })
             });
             let terms = Terms { group, quorum: topology.quorum(), late_patience: ERRAND_PATIENCE };
-            let Err(error) = self.replicas.seal(terms, seals).await else { return Ok(chunk) };
+            let Err(error) = self.replicas.seal(terms, seals).await else {
+                shared.rewrites.earn();
+                return Ok(chunk);
+            };
             tries += 1;
-            if tries == MAX_TRIES {
+            // A new map makes many writes fail at once, and is no sign of overload.
+            let is_stale = error.kind == ErrorKind::StaleEpoch;
+            let is_allowed = || is_stale || shared.rewrites.try_spend();
+            if tries == MAX_TRIES || caller.context.is_expired() || !is_allowed() {
                 return Err(topology.explain(chunk.group, error));
             }
-            if error.kind == ErrorKind::StaleEpoch {
+            if is_stale {
                 Box::pin(self.replicas.await_map_after(topology.map.epoch)).await;
             }
-            self.replicas.0.metrics.rewrites.inc();
+            shared.metrics.rewrites.inc();
         }
     }
 
@@ -96,22 +108,25 @@ impl Destination {
     }
 
     /// An append at `first_block`. With the group's epoch, it also seals `chunk`.
-    fn append_request(&self, chunk: &Chunk, first_block: u32, epoch: Option<u64>) -> Bytes {
+    fn append_request(&self, chunk: &Chunk, first_block: u32, epoch: Option<u64>) -> Operation {
         let seal =
             |epoch| Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch };
         let Chunk { id, salt, origin, .. } = *chunk;
-        self.request(Operation::Append(Append {
+        Operation::Append(Append {
             id,
             first_block,
             salt,
             origin,
             seal: epoch.map(seal),
-        }))
+        })
     }
+}
 
-    fn request(&self, operation: Operation) -> Bytes {
-        Request { id: self.upload.request_id, operation: Some(operation) }.encode_to_vec().into()
-    }
+/// Whether a small write would have to wait in a standing queue to reach its quorum. One slow node
+/// does not make it so, since the others are enough (P5.e).
+fn is_overloaded(nodes: &[Arc<Node>], quorum: usize, caller: &Caller) -> bool {
+    let overloaded = nodes.iter().filter(|node| node.small_writes.is_overloaded(&caller.context));
+    overloaded.count() > nodes.len().saturating_sub(quorum)
 }
 
 /// A chunk that is being written as its blocks arrive. Between appends it holds no blocks, and
@@ -142,7 +157,7 @@ impl OpenChunk {
             nodes,
             chunk,
             held: Vec::new(),
-            too_old: Box::pin(sleep(destination.replicas.0.config.max_chunk_age)),
+            too_old: Box::pin(sleep(destination.replicas.shared.config.max_chunk_age)),
             cut_short: false,
             sealed: false,
             destination,
@@ -191,9 +206,7 @@ impl OpenChunk {
         }
         let first_block = self.chunk.size.div_ceil(BLOCK_BYTES) - blocks.len() as u32;
         let request = self.destination.append_request(&self.chunk, first_block, None);
-        // A small body of unknown size seldom comes this way: it arrives whole, with its end mark.
-        let lane = self.destination.upload.size.map_or(Lane::Bulk, Lane::for_size);
-        self.copies.append(lane, &request, &blocks);
+        self.copies.append(&self.destination.replicas.caller, &request, &blocks);
     }
 
     /// Drives the appends. Returns whether that has made room for another.
@@ -211,9 +224,9 @@ impl OpenChunk {
     /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
     pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
         self.send_held();
-        let (replicas, lane) = (&self.destination.replicas, self.seal_lane());
+        let replicas = &self.destination.replicas;
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
-        let lag = self.copies.lag(replicas.0.config.replica_lag);
+        let lag = self.copies.lag(replicas.shared.config.replica_lag);
         let members = self.copies.close();
         let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
         let end = self.chunk.size.div_ceil(BLOCK_BYTES);
@@ -224,7 +237,7 @@ impl OpenChunk {
             let group = topology.group(self.chunk.group)?;
             let request = self.destination.append_request(&self.chunk, end, Some(group.epoch));
             let seals = members.iter().cloned().map(|(node, caught_up)| {
-                (node.clone(), seal_after(caught_up, node, lane, request.clone()))
+                (node.clone(), seal_after(caught_up, node, replicas.caller.for_step(), request.clone()))
             });
             let terms = Terms { group, quorum: topology.quorum(), late_patience };
             match replicas.seal(terms, seals).await {
@@ -243,12 +256,6 @@ impl OpenChunk {
         self.sealed = true;
         Ok(self.chunk)
     }
-
-    /// A body of unknown size counts as small until it proves otherwise.
-    fn seal_lane(&self) -> Lane {
-        let so_far = self.chunk.origin + u64::from(self.chunk.size);
-        Lane::for_size(self.destination.upload.size.unwrap_or(so_far))
-    }
 }
 
 impl Drop for OpenChunk {
@@ -257,10 +264,11 @@ impl Drop for OpenChunk {
         if self.sealed && !self.copies.is_degraded() {
             return;
         }
-        let request = self.destination.request(Operation::Abandon(Abandon { id: self.chunk.id }));
+        let request = Operation::Abandon(Abandon { id: self.chunk.id });
+let caller = self.destination.replicas.caller.clone().with_priority(Priority::Background);
         let nodes = mem::take(&mut self.nodes);
         self.destination.replicas.run_errand(ERRAND_PATIENCE, async move {
-            let abandon = |node| Node::call(node, Lane::Bulk, request.clone(), Vec::new());
+            let abandon = |node| Node::call(node, &caller, request.clone(), Vec::new());
             join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
         });
     }
@@ -269,11 +277,11 @@ impl Drop for OpenChunk {
 async fn seal_after(
     caught_up: CaughtUp,
     node: Arc<Node>,
-    lane: Lane,
-    request: Bytes,
+    caller: Caller,
+    request: Operation,
 ) -> Result<(), Error> {
     caught_up.await?;
-    node.write(lane, request, Vec::new()).await
+    node.write(&caller, request, Vec::new()).await
 }
 
 fn grow(chunk: &mut Chunk, blocks: &[Block]) {

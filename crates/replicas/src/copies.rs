@@ -9,17 +9,16 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use keelhaul_model::Error;
+use keelhaul_model::chunk::request::Operation;
 use keelhaul_mux::Block;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::Replicas;
+use crate::{Caller, Replicas};
 use crate::health::Health;
-use crate::link::Lane;
 use crate::node::Node;
 
 /// A replica may lag by this many of the quorum's usual writes, if that is more than the setting.
@@ -81,13 +80,14 @@ impl Copies {
 
     /// Starts the same append on every replica. They share the blocks' pages, each of which is
     /// free once the last socket has taken it.
-    pub(crate) fn append(&mut self, lane: Lane, request: &Bytes, blocks: &[Block]) {
+    pub(crate) fn append(&mut self, caller: &Caller, append: &Operation, blocks: &[Block]) {
         if self.in_flight() == 0 {
             self.busy_since = Instant::now();
         }
         for Member { node, appends, .. } in &mut self.members {
-            let (node, request, blocks) = (node.clone(), request.clone(), blocks.to_vec());
-            appends.push(Box::pin(async move { node.write(lane, request, blocks).await }));
+            let (node, caller) = (node.clone(), caller.clone());
+let (append, blocks) = (append.clone(), blocks.to_vec());
+            appends.push(Box::pin(async move { node.write(&caller, append, blocks).await }));
         }
     }
 
@@ -110,7 +110,7 @@ impl Copies {
                 return Err(error);
             }
         }
-        let lag = self.lag(replicas.0.config.replica_lag);
+        let lag = self.lag(replicas.shared.config.replica_lag);
         if !self.is_degraded && self.poll_lag(lag, context).is_ready() {
             self.is_degraded = true;
             self.note_laggards(replicas);
@@ -149,7 +149,7 @@ impl Copies {
         let target = self.catch_up.as_ref().map_or(0, |(target, _)| *target);
         for Member { node, on_probation, .. } in self.members.iter().filter(|m| m.answered < target)
         {
-            replicas.0.metrics.left_behind.inc();
+            replicas.shared.metrics.left_behind.inc();
             if node.write_health() == Health::Good {
                 tracing::warn!(node = node.name, "leaving a lagging replica behind");
             }

@@ -1,32 +1,35 @@
 //! When a read has taken long enough that another replica should be asked too.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
+
+use keelhaul_model::RetryBudget;
 
 /// After this long a read is worth hedging, whatever the statistics say.
 const MAX_DELAY: Duration = Duration::from_millis(500);
 
-/// A hedge adds this much debt, and each successful read pays off one. So when everything is slow
-/// at once, because this process or the whole cluster is overloaded, hedges add a twentieth.
-const DEBT_PER_HEDGE: u32 = 20;
+/// When everything is slow at once, because this process or the whole cluster is overloaded, hedges
+/// add a twentieth.
+const READS_PER_HEDGE: u32 = 20;
 
 /// Enough for the reads that are in flight to one node when it stops.
-const MAX_DEBT: u32 = 64 * DEBT_PER_HEDGE;
+const HEDGE_BURST: u32 = 64;
 
-/// The policy for one lane. Its figures cover all nodes, since a figure for each node would learn
+/// The policy for one priority. Its figures cover all nodes, since a figure for each node would learn
 /// to excuse a slow one.
 pub(crate) struct Hedging {
     min_delay: Duration,
     mean_us: AtomicU64,
     deviation_us: AtomicU64,
-    debt: AtomicU32,
+    budget: RetryBudget,
 }
 
 impl Hedging {
     pub(crate) fn new(min_delay: Duration) -> Self {
-        let (mean_us, deviation_us, debt) = Default::default();
-        Self { min_delay, mean_us, deviation_us, debt }
+        let (mean_us, deviation_us) = Default::default();
+        let budget = RetryBudget::new(READS_PER_HEDGE, HEDGE_BURST);
+        Self { min_delay, mean_us, deviation_us, budget }
     }
 
     /// Notes a successful read.
@@ -36,15 +39,15 @@ impl Hedging {
         self.mean_us.store(blend(mean_us, took_us), Relaxed);
         let deviation_us = blend(self.deviation_us.load(Relaxed), took_us.abs_diff(mean_us));
         self.deviation_us.store(deviation_us, Relaxed);
-        let _ = self.debt.fetch_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+        self.budget.earn();
     }
 
-    /// How long a read runs before it is hedged, if the ration [`permits`](Self::permits).
+    /// How long a read runs before it is hedged, if the budget [`permits`](Self::permits).
     pub(crate) fn delay(&self) -> Duration {
         self.unusually_long().clamp(self.min_delay, MAX_DELAY)
     }
 
-    /// How much longer it runs if the ration does not. This grows with the load, or an overload
+    /// How much longer it runs if the budget does not. This grows with the load, or an overload
     /// that made every read late would triple itself.
     pub(crate) fn further_delay(&self) -> Duration {
         (2 * self.unusually_long()).max(MAX_DELAY)
@@ -52,8 +55,7 @@ impl Hedging {
 
     /// Whether a read that has passed the delay may be hedged now.
     pub(crate) fn permits(&self) -> bool {
-        let borrow = |debt| Some(debt + DEBT_PER_HEDGE).filter(|debt| *debt <= MAX_DEBT);
-        self.debt.fetch_update(Relaxed, Relaxed, borrow).is_ok()
+        self.budget.try_spend()
     }
 
     /// A time that few healthy reads exceed.

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Chunk, Encoding, Extent, Layout};
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Account;
 use prost::Message;
 
@@ -63,12 +63,14 @@ pub(crate) async fn write_manifest(
     destination: &Destination,
 ) -> Result<Extent, Error> {
     let bytes = Layout { extents: extents.to_vec(), ..Layout::default() }.encode_to_vec();
-    let account = destination.replicas.0.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
+    let account = destination.replicas.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
     let mut page = account.lease(1).await.page().ok_or_else(|| malformed("no page to hold it"))?;
     page.extend(&bytes);
     let origin = Position { salt: rand::random(), offset: 0 };
     let block = page.into_block(origin.checksum(&bytes));
-    Ok(folded(extents, destination.write_whole(origin, vec![block]).await?))
+    // A whole stream waits for this one block, whatever its own priority.
+    let chunk = destination.write_whole(origin, vec![block], Priority::Small, false).await?;
+    Ok(folded(extents, chunk))
 }
 
 /// How many of the object's bytes `extent` stands for.
@@ -162,7 +164,7 @@ impl Replicas {
         while bytes.len() < chunk.size as usize {
             let lease = account.child().lease(1).await;
             let next_block = (bytes.len() / BLOCK_SIZE) as u32;
-            for block in self.read(&chunk, next_block, lease, account, 0).await? {
+            for block in self.read(&chunk, next_block, lease, account).await? {
                 bytes.extend_from_slice(&block);
             }
         }

@@ -31,7 +31,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_model::chunk::Request;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::{Error, ErrorKind, Priority, RetryBudget};
+use keelhaul_turns::RequestContext;
 use keelhaul_mux::{Budget, Dialer, Open, Stream};
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
@@ -41,7 +43,6 @@ use tokio::time::timeout;
 
 pub use health::Health;
 pub use joiner::Joiner;
-pub use link::Lane;
 pub use reader::Reader;
 pub use waits::Waits;
 pub use writer::{Saved, Upload, Writer};
@@ -63,8 +64,14 @@ const MAX_ERRANDS: usize = 4096;
 /// How long to wait for a newer map, when a storage node has said that there is one.
 const MAP_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The least time that a replica gets before another is asked too, in each lane.
-const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(30)];
+/// The least time that a replica gets before another is asked too.
+const MIN_SMALL_HEDGE_DELAY: Duration = Duration::from_millis(5);
+const MIN_BULK_HEDGE_DELAY: Duration = Duration::from_millis(30);
+
+/// When every write fails, rewrites add a tenth to the load at most. The burst is enough for the
+/// writes that are in flight to a group when it fails.
+const WRITES_PER_REWRITE: u32 = 10;
+const REWRITE_BURST: u32 = 256;
 
 /// When to give up on a replica, a chunk or a link.
 #[derive(Clone, Debug)]
@@ -91,7 +98,36 @@ impl Default for Config {
 
 /// One process's view of the storage nodes, and its links to them. Cheap to clone.
 #[derive(Clone)]
-pub struct Replicas(Arc<Shared>);
+pub struct Replicas {
+    shared: Arc<Shared>,
+    caller: Caller,
+}
+
+/// The request that a [`Replicas`] works for.
+#[derive(Clone, Default)]
+struct Caller {
+    context: RequestContext,
+    waits: Waits,
+}
+
+impl Caller {
+    /// The caller of one read or seal, which has a deadline even if its request has none.
+    fn for_step(&self) -> Self {
+        let deadline = Some(self.context.step_deadline(REQUEST_TIMEOUT));
+        Self { context: RequestContext { deadline, ..self.context }, waits: self.waits.clone() }
+    }
+
+    fn with_priority(mut self, priority: Priority) -> Self {
+        self.context.priority = priority;
+        self
+    }
+
+    /// What a node is sent. It says how much time is left now, so it is made after any queue.
+    fn request(&self, operation: Operation) -> Bytes {
+        let (id, time_left_ms) = (self.context.id, self.context.time_left_ms());
+        Request { id, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
+    }
+}
 
 struct Shared {
     config: Config,
@@ -99,8 +135,10 @@ struct Shared {
     maps: watch::Receiver<Arc<ClusterMap>>,
     topology: RwLock<Arc<Topology>>,
     map_doubted: Notify,
-    /// For each lane.
-    hedging: [Hedging; 2],
+    small_hedging: Hedging,
+    bulk_hedging: Hedging,
+    /// For writing a chunk again, to another group.
+    rewrites: RetryBudget,
     errands: Arc<Semaphore>,
     metrics: Metrics,
 }
@@ -118,29 +156,32 @@ impl Replicas {
         let dialer = Dialer { tls, budget, config: link::mux_config() };
         let linker = Arc::new(Linker { dialer, room, close_after: config.link_idle });
         let topology = Topology::new(maps.borrow().clone(), None, &linker);
-        Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             config,
             linker,
             maps,
             topology: RwLock::new(Arc::new(topology)),
             map_doubted: Notify::new(),
-            hedging: MIN_HEDGE_DELAYS.map(Hedging::new),
+            small_hedging: Hedging::new(MIN_SMALL_HEDGE_DELAY),
+            bulk_hedging: Hedging::new(MIN_BULK_HEDGE_DELAY),
+            rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
             errands: Arc::new(Semaphore::new(MAX_ERRANDS)),
             metrics: Metrics::default(),
-        }))
+        });
+        Self { shared, caller: Caller::default() }
+    }
+
+    /// A handle whose reads and writes belong to one request. It notes in `waits` which nodes that
+    /// request is waiting for.
+    #[must_use]
+    pub fn for_request(&self, context: RequestContext, waits: Waits) -> Self {
+        Self { shared: self.shared.clone(), caller: Caller { context, waits } }
     }
 
     /// Opens a stream to the storage node with this id.
-    pub async fn open(&self, node: u32, lane: Lane, open: Open) -> Result<Stream, Error> {
+    pub async fn open(&self, node: u32, priority: Priority, open: Open) -> Result<Stream, Error> {
         let node = self.topology().node(node)?;
-        timeout(REQUEST_TIMEOUT, node.open(lane, open)).await.map_err(|_| node.timed_out())?
-    }
-
-    /// Sends a request that has no body either way, and waits for the answer.
-    pub async fn call(&self, node: u32, lane: Lane, request: &Request) -> Result<Bytes, Error> {
-        let node = self.topology().node(node)?;
-        let call = node.call(lane, request.encode_to_vec().into(), Vec::new());
-        timeout(REQUEST_TIMEOUT, call).await.map_err(|_| node.timed_out())?
+        timeout(REQUEST_TIMEOUT, node.open(priority, open)).await.map_err(|_| node.timed_out())?
     }
 
     /// How the storage node with this id has been answering of late.
@@ -151,31 +192,31 @@ impl Replicas {
     /// Resolves when a storage node's answer suggests that the map is out of date. Whoever feeds
     /// the map can then fetch it at once, rather than at the next poll.
     pub async fn map_doubted(&self) {
-        self.0.map_doubted.notified().await;
+        self.shared.map_doubted.notified().await;
     }
 
     /// Exports the counters of what went wrong with replicas.
     pub fn register(&self, registry: &mut Registry) {
-        self.0.metrics.register(registry);
+        self.shared.metrics.register(registry);
     }
 
     /// The latest map, joined with what is known of each node.
     fn topology(&self) -> Arc<Topology> {
-        let map = self.0.maps.borrow();
-        let known = self.0.topology.read().clone();
+        let map = self.shared.maps.borrow();
+        let known = self.shared.topology.read().clone();
         if Arc::ptr_eq(&known.map, &map) {
             return known;
         }
-        let mut known = self.0.topology.write();
+        let mut known = self.shared.topology.write();
         if !Arc::ptr_eq(&known.map, &map) {
-            *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.0.linker));
+            *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.shared.linker));
         }
         known.clone()
     }
 
     /// Waits for a map that is newer than `epoch`, but not for long.
     async fn await_map_after(&self, epoch: u64) {
-        let mut maps = self.0.maps.clone();
+        let mut maps = self.shared.maps.clone();
         let _ = timeout(MAP_PATIENCE, maps.wait_for(|map| map.epoch > epoch)).await;
     }
 
@@ -183,7 +224,7 @@ impl Replicas {
     /// no room or no more time for it, it is dropped.
     fn run_errand(&self, patience: Duration, errand: impl Future<Output = ()> + Send + 'static) {
         if let Ok(runtime) = tokio::runtime::Handle::try_current()
-            && let Ok(permit) = self.0.errands.clone().try_acquire_owned()
+            && let Ok(permit) = self.shared.errands.clone().try_acquire_owned()
         {
             runtime.spawn(async move {
                 let _ = timeout(patience, errand).await;
@@ -197,7 +238,7 @@ impl Replicas {
 /// mislead if they were taken to describe the object (O-13).
 fn for_client(error: Error) -> Error {
     match error.kind {
-        ErrorKind::StorageFull | ErrorKind::Unavailable => error,
+        ErrorKind::Busy | ErrorKind::StorageFull | ErrorKind::Unavailable => error,
         _ => Error::new(ErrorKind::Unavailable, error.to_string()),
     }
 }

@@ -6,9 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use keelhaul_model::chunk::LinkHello;
-use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Connection, Dialer};
 use prost::Message;
@@ -31,28 +29,6 @@ const DOZE: Duration = Duration::from_secs(5);
 /// The least time between two dials, however many requests are waiting.
 const DIAL_SPACING: Duration = Duration::from_millis(20);
 
-/// Which of the two links to a node a request takes.
-///
-/// Small operations have a link to themselves, so they never wait behind bulk for a stream slot,
-/// for credit, or in either end's socket buffer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// For operations that move up to 256 KiB in all.
-    Small,
-    /// For everything else.
-    Bulk,
-}
-
-impl Lane {
-    pub(crate) fn for_size(bytes: u64) -> Self {
-        if bytes <= SMALL_BYTES { Self::Small } else { Self::Bulk }
-    }
-
-    fn hello(self) -> Bytes {
-        LinkHello { bulk: self == Self::Bulk }.encode_to_vec().into()
-    }
-}
-
 pub(crate) fn mux_config() -> keelhaul_mux::Config {
     keelhaul_mux::Config {
         max_streams: 1024,
@@ -73,7 +49,7 @@ pub(crate) struct Linker {
 
 pub(crate) struct Link {
     linker: Arc<Linker>,
-    lane: Lane,
+    is_bulk: bool,
     name: String,
     address: String,
     state: watch::Sender<State>,
@@ -96,10 +72,10 @@ enum State {
 }
 
 impl Link {
-    pub(crate) fn new(linker: Arc<Linker>, lane: Lane, name: &str, address: &str) -> Arc<Self> {
+    pub(crate) fn new(linker: Arc<Linker>, is_bulk: bool, name: &str, address: &str) -> Arc<Self> {
         Arc::new(Self {
             linker,
-            lane,
+            is_bulk,
             name: name.to_owned(),
             address: address.to_owned(),
             state: watch::Sender::new(State::Idle),
@@ -175,7 +151,8 @@ impl Link {
 
     async fn dial(&self) -> Option<Connection> {
         let server_name = format!("{}.storage.keelhaul", self.name);
-        match self.linker.dialer.dial(&self.address, &server_name, self.lane.hello()).await {
+        let hello = LinkHello { bulk: self.is_bulk }.encode_to_vec().into();
+        match self.linker.dialer.dial(&self.address, &server_name, hello).await {
             Ok((connection, _welcome)) => {
                 self.set_down(None);
                 self.state.send_replace(State::Open(connection.clone()));

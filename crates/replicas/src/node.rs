@@ -7,27 +7,29 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_model::cluster::StorageNode;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Block, Credit, Open, Stream};
-use keelhaul_turns::Line;
+use keelhaul_turns::{FairQueue, RequestContext};
+use keelhaul_model::chunk::request::Operation;
 use parking_lot::Mutex;
 
 use crate::health::{Conduct, Health};
-use crate::link::{Lane, Link, Linker};
-use crate::waits::{Call, Latency};
+use crate::link::{Link, Linker};
+use crate::waits::Latency;
+use crate::Caller;
 
-/// For writes in each lane. This is a part of a link's 1,024 slots: when the disk is behind, writes
+/// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes
 /// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
-const WRITE_TURNS: u32 = 256;
+const WRITE_PERMITS: u32 = 256;
 
-/// A write weighs one turn more for each so many blocks. So about 30 MB at most are on their way
+/// A write weighs one permit more for each so many blocks. So about 30 MB at most are on their way
 /// to a node, and another tenant's write waits for no more than those.
-const BLOCKS_PER_TURN: u32 = 8;
+const BLOCKS_PER_PERMIT: u32 = 8;
 
 /// Enough to keep a node busy. More would only hold memory while they queued, until every stream's
 /// share was a page or two and each byte cost twice as much to read.
-const BULK_READ_TURNS: u32 = 48;
-const SMALL_READ_TURNS: u32 = 128;
+const BULK_READ_PERMITS: u32 = 48;
+const SMALL_READ_PERMITS: u32 = 128;
 
 /// How long a node counts as full after it has refused a write for lack of room.
 const FULL_FOR: Duration = Duration::from_secs(5);
@@ -42,22 +44,26 @@ pub(crate) struct Node {
     pub(crate) seal_latency: Arc<Latency>,
     /// The keeper cannot reach it. That may be the keeper's trouble, or old news.
     pub(crate) reported_down: AtomicBool,
-    links: [Arc<Link>; 2],
+    /// Small operations have a link to themselves, so they never wait behind bulk for a stream
+    /// slot, for credit, or in either end's socket buffer.
+    small_link: Arc<Link>,
+    bulk_link: Arc<Link>,
     writes_in_flight: AtomicU32,
     /// For the bulk reads that will ask this node first. They wait before they take memory.
-    pub(crate) bulk_reads: Line,
+    pub(crate) bulk_reads: FairQueue,
     /// For each attempt at a small read, which can thus be hedged while it waits.
-    pub(crate) small_reads: Line,
-    write_lines: [Line; 2],
+    pub(crate) small_reads: FairQueue,
+    pub(crate) small_writes: FairQueue,
+    bulk_writes: FairQueue,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
-    seal_line: Line,
+    bulk_seals: FairQueue,
     bulk_write_us: AtomicU64,
     last_full: Mutex<Option<Instant>>,
 }
 
 impl Node {
     pub(crate) fn new(entry: &StorageNode, linker: &Arc<Linker>) -> Self {
-        let link = |lane| Link::new(linker.clone(), lane, &entry.name, &entry.address);
+        let link = |is_bulk| Link::new(linker.clone(), is_bulk, &entry.name, &entry.address);
         Self {
             id: entry.id,
             name: entry.name.clone(),
@@ -67,12 +73,14 @@ impl Node {
             read_latency: Arc::default(),
             seal_latency: Arc::default(),
             reported_down: AtomicBool::new(false),
-            links: [Lane::Small, Lane::Bulk].map(link),
+            small_link: link(false),
+bulk_link: link(true),
             writes_in_flight: AtomicU32::new(0),
-            bulk_reads: Line::new(BULK_READ_TURNS),
-            small_reads: Line::new(SMALL_READ_TURNS),
-            write_lines: [WRITE_TURNS; 2].map(Line::new),
-            seal_line: Line::new(WRITE_TURNS),
+            bulk_reads: FairQueue::new(BULK_READ_PERMITS),
+            small_reads: FairQueue::new(SMALL_READ_PERMITS),
+            small_writes: FairQueue::new(WRITE_PERMITS),
+bulk_writes: FairQueue::new(WRITE_PERMITS),
+            bulk_seals: FairQueue::new(WRITE_PERMITS),
             bulk_write_us: AtomicU64::new(0),
             last_full: Mutex::default(),
         }
@@ -106,7 +114,7 @@ impl Node {
     }
 
     fn reachability(&self) -> Health {
-        if self.links.iter().any(|link| link.is_down()) {
+        if self.small_link.is_down() || self.bulk_link.is_down() {
             Health::Down
         } else if self.reported_down.load(Relaxed) {
             Health::Slow
@@ -115,8 +123,9 @@ impl Node {
         }
     }
 
-    pub(crate) async fn open(&self, lane: Lane, open: Open) -> Result<Stream, Error> {
-        let connection = self.links[lane as usize].connection().await?;
+    pub(crate) async fn open(&self, priority: Priority, open: Open) -> Result<Stream, Error> {
+        let link = if priority.is_small() { &self.small_link } else { &self.bulk_link };
+let connection = link.connection().await?;
         connection.open(open).await.map_err(|error| self.error(error))
     }
 
@@ -124,20 +133,21 @@ impl Node {
     /// soon as the socket has taken it.
     pub(crate) async fn call(
         &self,
-        lane: Lane,
-        request: Bytes,
+        caller: &Caller,
+        operation: Operation,
         body: Vec<Block>,
     ) -> Result<Bytes, Error> {
+        let request = caller.request(operation);
         let open = Open { request, body, end: Some(Bytes::new()), credit: Credit::None };
-        let stream = self.open(lane, open).await?;
+        let stream = self.open(caller.context.priority, open).await?;
         stream.answer().await.map_err(|error| self.error(error))
     }
 
     /// A [`call`](Self::call) that counts towards the node's load.
     pub(crate) async fn write(
         &self,
-        lane: Lane,
-        request: Bytes,
+        caller: &Caller,
+        operation: Operation,
         body: Vec<Block>,
     ) -> Result<(), Error> {
         struct InFlight<'a>(&'a AtomicU32);
@@ -147,18 +157,23 @@ impl Node {
             }
         }
 
-        let _call = Call::to(self.id);
+        let RequestContext { tenant, priority, .. } = caller.context;
+let _call = caller.waits.call(self.id);
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
         let started = Instant::now();
-        let weight = 1 + body.len() as u32 / BLOCKS_PER_TURN;
-        let line = match lane {
-            Lane::Bulk if body.is_empty() => &self.seal_line,
-            lane => &self.write_lines[lane as usize],
+        let weight = 1 + body.len() as u32 / BLOCKS_PER_PERMIT;
+        let queue = match priority {
+            Priority::Small => &self.small_writes,
+            _ if body.is_empty() => &self.bulk_seals,
+            _ => &self.bulk_writes,
         };
-        let _turn = line.heavy_turn(weight).await;
-        self.call(lane, request, body).await?;
-        if lane == Lane::Bulk {
+        let _permit = queue.acquire_weighted(tenant, weight).await;
+        if caller.context.is_expired() {
+            return Err(Error::new(ErrorKind::TimedOut, format!("in the queue for {}", self.name)));
+        }
+        self.call(caller, operation, body).await?;
+        if !priority.is_small() {
             let took_us = started.elapsed().as_micros() as u64;
             self.bulk_write_us
                 .store((self.bulk_write_us.load(Relaxed) * 15 + took_us) / 16, Relaxed);

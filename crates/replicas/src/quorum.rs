@@ -10,7 +10,7 @@ use keelhaul_model::{Error, ErrorKind};
 use tokio::time::{Instant, timeout_at};
 
 use crate::node::Node;
-use crate::{REQUEST_TIMEOUT, Replicas, waits};
+use crate::{REQUEST_TIMEOUT, Replicas};
 
 /// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds
 /// unless the cluster is overloaded.
@@ -46,7 +46,7 @@ impl Replicas {
             }));
         }
         let started = Instant::now();
-        let (mut synced, mut deadline) = (0, started + REQUEST_TIMEOUT);
+        let (mut synced, mut deadline) = (0, self.caller.context.step_deadline(REQUEST_TIMEOUT));
         let mut failure: Option<Box<Error>> = None;
         while synced + waiting.len() >= terms.quorum
             && let Ok(Some((node, result))) = timeout_at(deadline, calls.next()).await
@@ -73,16 +73,16 @@ impl Replicas {
 
         for node in &waiting {
             node.writes.was_late();
-            waits::excuse(node.id);
+            self.caller.waits.excuse(node.id);
         }
         let mut expected = synced;
         if !waiting.is_empty() && !terms.late_patience.is_zero() {
             expected += waiting.len();
-            self.0.metrics.late_seals.inc();
+            self.shared.metrics.late_seals.inc();
             self.run_errand(terms.late_patience, calls.for_each(|_| async {}));
         }
         if expected < terms.group.members.len() {
-            self.0.metrics.short_chunks.inc();
+            self.shared.metrics.short_chunks.inc();
         }
         Ok(())
     }
@@ -91,8 +91,10 @@ impl Replicas {
     pub(crate) fn blame(&self, node: &Node, error: &Error) {
         tracing::debug!(%error, "a replica did not accept a write");
         match error.kind {
-            ErrorKind::StaleEpoch => self.0.map_doubted.notify_one(),
+            ErrorKind::StaleEpoch => self.shared.map_doubted.notify_one(),
             ErrorKind::StorageFull => node.had_no_room(),
+            // The client chose the deadline, and must not be able to discredit a node with it.
+            ErrorKind::TimedOut => {}
             ErrorKind::Internal => node.writes.failed(),
             // If the link was lost, it is already finding out whether the node is too.
             _ => node.writes.was_late(),

@@ -7,25 +7,22 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Chunk, Read, Request};
+use keelhaul_model::chunk::{Chunk, Read};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block, Credit, Lease, Open};
-use prost::Message;
-use tokio::time::{Instant, timeout};
+use keelhaul_turns::RequestContext;
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::link::Lane;
 use crate::node::Node;
-use crate::waits::Call;
-use crate::{REQUEST_TIMEOUT, Replicas, for_client};
+use crate::{Caller, REQUEST_TIMEOUT, Replicas, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]
 pub(crate) struct Wanted<'a> {
     pub(crate) chunk: &'a Chunk,
     pub(crate) first_block: u32,
-    pub(crate) lane: Lane,
-    pub(crate) request_id: u64,
+    pub(crate) caller: &'a Caller,
 }
 
 impl Replicas {
@@ -40,10 +37,9 @@ impl Replicas {
         first_block: u32,
         lease: Lease,
         account: &Account,
-        request_id: u64,
     ) -> Result<Vec<Block>, Error> {
-        let lane = Lane::for_size(chunk.size.into());
-        self.read_any(Wanted { chunk, first_block, lane, request_id }, lease, account).await
+        let caller = &self.caller.clone().with_priority(Priority::of_size(chunk.size.into()));
+        self.read_any(Wanted { chunk, first_block, caller }, lease, account).await
     }
 
     pub(crate) async fn read_any(
@@ -73,8 +69,8 @@ impl Replicas {
         lease: Lease,
     ) -> Result<Vec<Block>, Error> {
         let node = self.topology().node(node)?;
-        let read =
-            Wanted { chunk, first_block, lane: Lane::Bulk, request_id: 0 }.read(&node, lease);
+        let caller = &self.caller.clone().with_priority(Priority::Background);
+        let read = Wanted { chunk, first_block, caller }.read(&node, lease);
         timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())?
     }
 
@@ -86,7 +82,9 @@ impl Replicas {
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
         let nodes = self.topology().readers(wanted.chunk)?;
-        let hedging = &self.0.hedging[wanted.lane as usize];
+        let context = &wanted.caller.context;
+        let is_small = context.priority.is_small();
+        let hedging = if is_small { &self.shared.small_hedging } else { &self.shared.bulk_hedging };
         let pages = lease.pages();
         let mut lease = Some(lease);
         let (mut untried, mut attempts) = (nodes.iter(), FuturesUnordered::new());
@@ -97,9 +95,11 @@ impl Replicas {
                 attempts.push(wanted.attempt(node, lease.take().ok_or(pages), account));
             }
             let patience = if untried.len() > 0 { hedging.delay() } else { REQUEST_TIMEOUT };
-            let mut next = timeout(patience, attempts.next()).await;
-            if next.is_err() && untried.len() > 0 && !hedging.permits() {
-                next = timeout(hedging.further_delay(), attempts.next()).await;
+            let mut next = timeout_at(context.step_deadline(patience), attempts.next()).await;
+            let may_hedge = || untried.len() > 0 && !context.is_expired();
+            if next.is_err() && may_hedge() && !hedging.permits() {
+                let deadline = context.step_deadline(hedging.further_delay());
+                next = timeout_at(deadline, attempts.next()).await;
             }
             match next {
                 Ok(Some((node, took, Ok(blocks)))) => {
@@ -110,23 +110,26 @@ impl Replicas {
                     }
                     return Ok(blocks);
                 }
+                _ if context.is_expired() => {
+                    return Err(Error::new(ErrorKind::TimedOut, "waiting for a replica"));
+                }
                 Ok(Some((_, _, Err(error)))) => {
-                    let request = format_args!("{:016x}", wanted.request_id);
+                    let request = format_args!("{:016x}", context.id);
                     tracing::debug!(%request, %error, "a replica failed a read");
-                    self.0.metrics.failed_reads.inc();
+                    self.shared.metrics.failed_reads.inc();
                     if failure.as_ref().is_none_or(|worst| worst.kind != ErrorKind::ChunkDamaged) {
                         failure = Some(Box::new(error));
                     }
                 }
                 Err(_) if untried.len() > 0 => {
-                    self.0.metrics.hedges.inc();
+                    self.shared.metrics.hedges.inc();
                     overdue = overdue.or(asked.map(|node| &**node));
                 }
                 Ok(None) | Err(_) => break,
             }
         }
         // The chunk may have moved.
-        self.0.map_doubted.notify_one();
+        self.shared.map_doubted.notify_one();
         let silence = || Error::new(ErrorKind::Unavailable, "no replica answered in time");
         Err(failure.map_or_else(silence, |error| *error))
     }
@@ -153,22 +156,26 @@ impl Wanted<'_> {
 
     /// The node gets credit for the whole answer at once, so it never waits for our client.
     async fn read(self, node: &Node, lease: Lease) -> Result<Vec<Block>, Error> {
-        let Self { chunk, first_block, lane, request_id } = self;
+        let Self { chunk, first_block, caller } = self;
         let remaining = chunk.size.div_ceil(BLOCK_SIZE as u32).saturating_sub(first_block);
         let count = lease.pages().min(remaining).min(MAX_TRANSFER_BLOCKS);
         if count == 0 {
             return Err(Error::new(ErrorKind::Internal, "a read of no blocks"));
         }
         let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };
-        let request = Request { id: request_id, operation: Some(Operation::Read(read)) };
+        let RequestContext { tenant, priority, .. } = caller.context;
+        let _watched = (caller.waits.call(node.id), node.read_latency.time());
+        let step = caller.for_step();
+        let _permit = match priority {
+            Priority::Small => Some(node.small_reads.acquire(tenant).await),
+            _ => None,
+        };
         let open = Open {
             end: Some(Bytes::new()),
             credit: Credit::Exactly(lease),
-            ..Open::new(request.encode_to_vec())
+            ..Open::new(step.request(Operation::Read(read)))
         };
-        let _watched = (Call::to(node.id), node.read_latency.time());
-        let _turn = if lane == Lane::Small { Some(node.small_reads.turn().await) } else { None };
-        let stream = node.open(lane, open).await?;
+        let stream = node.open(priority, open).await?;
         stream.answer().await.map_err(|error| node.error(error))?;
         let mut blocks = Vec::with_capacity(count as usize);
         stream.recv_many(&mut blocks, count as usize).await.map_err(|error| node.error(error))?;

@@ -1,6 +1,7 @@
 //! Reading a range of an object of any size, a little at a time.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -10,11 +11,11 @@ use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error};
 use keelhaul_mux::{Account, Block, Lease};
-use keelhaul_turns::{Line, Turn};
+use keelhaul_turns::{FairQueue, Permit, overloaded};
 
 use crate::Replicas;
 use crate::layout::Seeker;
-use crate::link::Lane;
+use crate::node::Node;
 use crate::read::Wanted;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -30,9 +31,6 @@ const MAX_READS: usize = 4;
 pub struct Reader {
     replicas: Replicas,
     account: Account,
-    request_id: u64,
-    /// Goes by the size of the range, so a small part of a large object is a small operation.
-    lane: Lane,
     seeker: Seeker,
     /// Of the next block to hand over. Whatever they were bound to when they were stored, blocks
     /// leave bound to this salt and their offsets in the object.
@@ -55,13 +53,14 @@ struct Fetched {
 
 impl Reader {
     /// A reader of the blocks that cover `range`, which must be inside the object. Its pages are
-    /// charged to `account`.
+    /// charged to `account`. A small read is refused if every replica that has its bytes is overloaded.
+    ///
+    /// The request's deadline bounds only the first read. The later ones go at its owner's pace.
     pub async fn new(
         replicas: &Replicas,
         layout: Layout,
         range: Range<u64>,
         account: &Account,
-        request_id: u64,
     ) -> Result<Self, Error> {
         let mut seeker = Seeker::new(layout)?;
         let mut position = Position { salt: 0, offset: range.start };
@@ -69,12 +68,17 @@ impl Reader {
             let (start, chunk) = seeker.seek(range.start, replicas, account).await?;
             position.offset -= (range.start - start) % BLOCK_BYTES;
             position.salt = chunk.salt;
+            let context = &replicas.caller.context;
+            let is_overloaded = |node: &Arc<Node>| node.small_reads.is_overloaded(context);
+            if context.priority.is_small()
+                && replicas.topology().readers(&chunk).is_ok_and(|it| it.iter().all(is_overloaded))
+            {
+                return Err(overloaded("storage"));
+            }
         }
         Ok(Self {
             replicas: replicas.clone(),
             account: account.clone(),
-            request_id,
-            lane: Lane::for_size(range.end.saturating_sub(range.start)),
             seeker,
             position,
             asked_to: position.offset,
@@ -114,15 +118,15 @@ impl Reader {
     pub async fn fetch(&mut self, max_blocks: u32) -> Result<(), Error> {
         let (start, chunk) = self.seeker.seek(self.asked_to, &self.replicas, &self.account).await?;
         let blocks = self.blocks_left(start, &chunk).min(max_blocks);
-        let turn = match self.line(&chunk) {
-            Some(line) => Some(line.turn().await),
+        let permit = match self.queue(&chunk) {
+            Some(queue) => Some(queue.acquire(self.replicas.caller.context.tenant).await),
             None => None,
         };
         match self.account.lease(blocks).now_or_never() {
-            Some(lease) => self.start_read(start, chunk, lease, turn),
+            Some(lease) => self.start_read(start, chunk, lease, permit),
             None => {
                 // Memory may be waiting on our client, for whom other streams must not (P5.e).
-                drop(turn);
+                drop(permit);
                 let lease = self.account.lease(blocks).await;
                 self.start_read(start, chunk, lease, None);
             }
@@ -134,11 +138,11 @@ impl Reader {
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
-            && let Ok(turn) = self.line(&chunk).map(|line| line.try_turn().ok_or(())).transpose()
+            && let Ok(permit) = self.queue(&chunk).map(|queue| queue.try_acquire().ok_or(())).transpose()
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {
-            self.start_read(start, chunk, lease, turn);
+            self.start_read(start, chunk, lease, permit);
             return true;
         }
         false
@@ -181,14 +185,14 @@ impl Reader {
     }
 
     /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
-    fn line(&self, chunk: &Chunk) -> Option<Line> {
-        if self.lane == Lane::Small {
+    fn queue(&self, chunk: &Chunk) -> Option<FairQueue> {
+        if self.replicas.caller.context.priority.is_small() {
             return None;
         }
         Some(self.replicas.topology().readers(chunk).ok()?.first()?.bulk_reads.clone())
     }
 
-    fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, turn: Option<Turn>) {
+    fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, permit: Option<Permit>) {
         let (count, within) = (lease.pages(), self.asked_to - start);
         self.promised += count;
         self.asked_to = start + (within + u64::from(count) * BLOCK_BYTES).min(chunk.size.into());
@@ -196,10 +200,10 @@ impl Reader {
         let stored_at = Position { salt: chunk.salt, offset: chunk.origin }.advance(within);
         let first_block = (within / BLOCK_BYTES) as u32;
         let (replicas, account) = (self.replicas.clone(), self.account.clone());
-        let (lane, request_id) = (self.lane, self.request_id);
+        self.replicas.caller.context.deadline = None;
         self.reads.push_back(Box::pin(async move {
-            let _turn = turn;
-            let wanted = Wanted { chunk: &chunk, first_block, lane, request_id };
+            let _permit = permit;
+            let wanted = Wanted { chunk: &chunk, first_block, caller: &replicas.caller };
             let blocks = replicas.read_any(wanted, lease, &account).await?;
             Ok(Fetched { blocks, count, stored_at })
         }));

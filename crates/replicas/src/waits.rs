@@ -13,45 +13,32 @@ use crate::health::clock_ms;
 /// A node that has been asked nothing for this long has no latency to show.
 const STALE_AFTER_MS: u64 = 30_000;
 
-tokio::task_local! {
-    /// Calls start deep inside readers and writers, which have no other use for this.
-    static CURRENT: Waits;
-}
-
 /// The calls to storage nodes that one request has outstanding. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub struct Waits(Arc<Mutex<Vec<(Instant, u32)>>>);
 
 impl Waits {
-    /// Runs `work`, and notes here the calls that it makes.
-    pub fn record<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
-        CURRENT.scope(self.clone(), work)
-    }
-
     /// When the oldest call began, and the id of its node.
     pub fn oldest(&self) -> Option<(Instant, u32)> {
         self.0.lock().iter().min().copied()
     }
-}
 
-/// The running request goes on without this node's answers, although its calls may stay open.
-pub(crate) fn excuse(node: u32) {
-    let _ = CURRENT.try_with(|waits| waits.0.lock().retain(|(_, called)| *called != node));
-}
+    /// Shows that the request waits for a node, until the result is dropped.
+    pub(crate) fn call(&self, node: u32) -> Call<'_> {
+        let call = (Instant::now(), node);
+        self.0.lock().push(call);
+        Call(self, call)
+    }
 
-/// Shows that the running request waits for a node, until it is dropped.
-pub(crate) struct Call(Waits, (Instant, u32));
-
-impl Call {
-    /// `None` if nobody is recording.
-    pub(crate) fn to(node: u32) -> Option<Self> {
-        let call = Self(CURRENT.try_with(Waits::clone).ok()?, (Instant::now(), node));
-        call.0.0.lock().push(call.1);
-        Some(call)
+    /// The request goes on without this node's answers, although its calls may stay open.
+    pub(crate) fn excuse(&self, node: u32) {
+        self.0.lock().retain(|(_, called)| *called != node);
     }
 }
 
-impl Drop for Call {
+pub(crate) struct Call<'a>(&'a Waits, (Instant, u32));
+
+impl Drop for Call<'_> {
     fn drop(&mut self) {
         let mut calls = self.0.0.lock();
         if let Some(index) = calls.iter().position(|call| *call == self.1) {

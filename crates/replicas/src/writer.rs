@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Chunk, Layout, Owner, UploadId};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 
 use crate::chunk::{Destination, OpenChunk};
@@ -23,10 +23,6 @@ pub struct Upload {
     pub owner: Owner,
     /// What the blocks' checksums are bound to, with their offsets in the body.
     pub salt: u64,
-    /// The size of the whole body, if it is known. Only a hint.
-    pub size: Option<u64>,
-    /// For logs.
-    pub request_id: u64,
 }
 
 /// A prefix of a body that is durable.
@@ -123,7 +119,13 @@ impl Writer {
                     Box::pin(open.seal()).await.map(Some)
                 }
                 None if last.is_empty() => Ok(None),
-                None => self.destination.write_whole(origin, last).await.map(Some),
+                None => {
+                    // A body that declared no size has only now shown whether it is small.
+                    let priority = Priority::of_size(expected.size);
+                    let is_new_work = origin.offset == 0 && priority.is_small();
+                    let whole = self.destination.write_whole(origin, last, priority, is_new_work);
+                    whole.await.map(Some)
+                }
             }
         };
         let (mut layout, last) = futures::try_join!(earlier, last).map_err(for_client)?;

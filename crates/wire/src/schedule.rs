@@ -4,11 +4,14 @@ use std::collections::VecDeque;
 
 use crate::StreamId;
 
-/// A stream goes ahead of bulk until it has sent this many blocks: 256 KiB, a small object.
+/// The most blocks in a small body: 256 KiB. Every layer takes its meaning of "small" from here.
+pub const SMALL_BLOCKS: u32 = 16;
+
+/// A stream goes ahead of bulk until it has sent this many blocks.
 ///
 /// A turn of one block would serve a 2 KB request as well, but a 100 KB thumbnail would then wait
 /// six times for every bulk stream on the connection.
-const FIRST_TURN: u64 = 16;
+const FIRST_TURN: u64 = SMALL_BLOCKS as u64;
 
 /// How many blocks a bulk stream sends before the next one does. Runs let the receiver handle
 /// blocks in batches, and cost new streams nothing, since those may interrupt a run.

@@ -198,7 +198,7 @@ impl Buckets<'_> {
         position: &Position,
         retry: &Retry,
     ) -> Result<()> {
-        let record = self.current_record(known, &mut Retry::until(retry.deadline)).await;
+        let record = self.current_record(known, &mut Retry::new(retry.terms())).await;
         let record = record.map_err(|error| retry.failure(error))?;
         let helped = match record.deleter {
             Some(_) => self.finish_delete(&known.name, record).await,

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_turns::RequestContext;
 use tokio::sync::watch;
 
 use self::collect::Collector;
@@ -39,12 +40,10 @@ use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
 
 /// A process's handle on the catalog. Clones share connections and caches.
 #[derive(Clone)]
-pub struct Catalog(Arc<Shared>);
-
-struct Shared {
+pub struct Catalog {
     timings: Arc<engine::Timings>,
     router: Router,
-    buckets: buckets::Cache,
+    buckets: Arc<buckets::Cache>,
 }
 
 /// How a [`Catalog`] behaves.
@@ -74,17 +73,26 @@ impl Catalog {
     pub fn new(cluster: Arc<dyn engine::Cluster>, options: Options) -> Self {
         let timings = Arc::<engine::Timings>::default();
         let router = Router::new(Arc::new(engine::Timed(cluster, timings.clone())), options);
-        Self(Arc::new(Shared { timings, router, buckets: buckets::Cache::default() }))
+        Self { timings, router, buckets: Arc::default() }
+    }
+
+    /// A handle whose calls belong to one request: they use its tenant's share of each shard, and
+    /// end by its deadline.
+    #[must_use]
+    pub fn for_request(&self, context: RequestContext) -> Self {
+        let mut catalog = self.clone();
+        catalog.router.context = context;
+        catalog
     }
 
     /// Exports how long the shards take, and how often they do not answer.
     pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
-        self.0.timings.register(registry);
+        self.timings.register(registry);
     }
 
     /// For making, deleting and listing buckets.
     pub fn buckets(&self) -> Buckets<'_> {
-        Buckets { router: &self.0.router, cache: &self.0.buckets }
+        Buckets { router: &self.router, cache: &self.buckets }
     }
 
     /// For reading, writing, deleting and listing objects.
@@ -99,32 +107,32 @@ impl Catalog {
 
     /// For going through all the records of one kind.
     pub fn scanner(&self) -> Scanner<'_> {
-        Scanner(&self.0.router)
+        Scanner(&self.router)
     }
 
     /// For ending abandoned uploads, and proving that chunks may be deleted.
     pub fn collector(&self) -> Collector<'_> {
-        Collector(&self.0.router)
+        Collector(&self.router)
     }
 
     /// For moving key ranges between shards.
     pub fn moves(&self) -> Moves<'_> {
-        Moves(&self.0.router)
+        Moves(&self.router)
     }
 
     /// Makes one pass over the receipts, tombstones and fences, and removes those that are due.
     pub async fn purge(&self, retention: Retention) -> Result<Purged> {
-        purge::purge(&self.0.router, retention).await
+        purge::purge(&self.router, retention).await
     }
 
     /// Waits until this process holds `office`, and then keeps renewing it.
     pub async fn lead(&self, office: &str, holder: &str, term: Duration) -> Leadership {
-        Leadership::win(self.0.router.maps.root.shard.clone(), office, holder, term).await
+        Leadership::win(self.router.maps.root.shard.clone(), office, holder, term).await
     }
 
     /// Writes a backup, and says how many objects it holds.
     pub async fn back_up(&self, out: impl Write) -> Result<u64, BackupError> {
-        backup::back_up(&self.0.router, out).await
+        backup::back_up(&self.router, out).await
     }
 
     /// Fills empty shards, which have these members, and says how many objects it restored.
@@ -137,28 +145,28 @@ impl Catalog {
         cluster_id: &str,
         shards: &[Vec<String>],
     ) -> Result<u64, BackupError> {
-        backup::restore(&self.0.router.maps, backup, cluster_id, shards).await
+        backup::restore(&self.router.maps, backup, cluster_id, shards).await
     }
 
     /// The latest cluster map that this process has seen. Waits until there is one.
     pub async fn map(&self) -> Arc<ClusterMap> {
-        self.0.router.maps.latest().await
+        self.router.maps.latest().await
     }
 
     /// Follows the map, at most [`map_poll`](Options::map_poll) behind while the root shard can be
     /// reached. Waits until there is one.
     pub async fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
-        self.0.router.maps.watch().await
+        self.router.maps.watch().await
     }
 
     /// The map as of now. Watchers have it too by the time this returns.
     pub async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
-        self.0.router.maps.refresh().await
+        self.router.maps.refresh().await
     }
 
     /// Whether the root shard holds a map just now.
     pub async fn has_map(&self) -> Result<bool> {
-        self.0.router.maps.exists().await
+        self.router.maps.exists().await
     }
 
     /// Makes `map` the cluster's first, unless it has one, and returns the map in force.
@@ -166,18 +174,18 @@ impl Catalog {
     /// Missing stripes, shards and ranges are filled in. After a crash, the next call finishes
     /// the work, with the map that the first one was given.
     pub async fn create_map(&self, map: ClusterMap) -> Result<Arc<ClusterMap>> {
-        map::create(&self.0.router.maps, map).await
+        map::create(&self.router.maps, map).await
     }
 
     /// Replaces the map that `next` was cloned from, and so still has the epoch of. Fails with
     /// [`Error::Conflict`](crate::Error::Conflict) if that is no longer the map in force.
     pub async fn update_map(&self, next: ClusterMap) -> Result<Arc<ClusterMap>> {
-        map::update(&self.0.router.maps, next).await
+        map::update(&self.router.maps, next).await
     }
 
     /// How each member of each shard is, by shard id.
     pub async fn probe_members(&self) -> Vec<(u32, MemberStatus)> {
-        self.0.router.maps.probe_members().await
+        self.router.maps.probe_members().await
     }
 }
 

@@ -13,7 +13,7 @@ use super::list::{self, AgedPage};
 use super::request::request_digest;
 use super::router::Place;
 use super::routes::Range;
-use crate::engine::Query;
+use crate::engine::{Query, Work};
 use crate::format::commands::{self, Action, Intent, WriteStep};
 use crate::format::keys::{self, Note};
 use crate::format::records::{Discard, Record};
@@ -94,6 +94,7 @@ impl Objects<'_> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, position) = buckets.locate(bucket, name, retry).await?;
+        buckets.router.admit(Work::Command, &position, retry).await?;
         let request = request_digest(&[b"delete", &condition.unwrap_or_default().encode_to_vec()]);
         let intent = Intent { position, key, request, condition, ..Intent::default() };
         let step = Some(WriteStep::Delete(()));
@@ -117,6 +118,7 @@ impl Objects<'_> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, position) = buckets.locate(bucket, name, retry).await?;
+        buckets.router.admit(Work::Read, &position, retry).await?;
         let query = |range: &Range| {
             let mut keys = Vec::with_capacity(4);
             keys.extend([keys::closure(&range.start, bucket.id), position.object()]);

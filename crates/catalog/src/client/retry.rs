@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use keelhaul_turns::Tenant;
 use tokio::time::{Instant, sleep_until};
 
+use crate::engine::Terms;
 use crate::{Error, Result};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
@@ -11,6 +13,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Retry {
     pub(crate) deadline: Instant,
+    tenant: Tenant,
     pause: Duration,
     /// Some command of this call may have been applied, or may yet be.
     pub(crate) in_doubt: bool,
@@ -18,7 +21,20 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self { deadline, pause: FIRST_PAUSE, in_doubt: false }
+        Self::new(Terms { tenant: Tenant::default(), deadline })
+    }
+
+    pub(crate) fn new(Terms { tenant, deadline }: Terms) -> Self {
+        Self { deadline, tenant, pause: FIRST_PAUSE, in_doubt: false }
+    }
+
+    pub(crate) fn terms(&self) -> Terms {
+        Terms { tenant: self.tenant, deadline: self.deadline }
+    }
+
+    /// Whether the call has too little time left to be sure of another attempt.
+    pub(crate) fn is_spent(&self) -> bool {
+        Instant::now() + LONGEST_PAUSE >= self.deadline
     }
 
     /// Pauses before another attempt, or gives up for `reason`.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_turns::RequestContext;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -13,7 +14,7 @@ use super::map::Maps;
 use super::retry::Retry;
 use super::routes::Range;
 use super::{Options, moves};
-use crate::engine::{Answer, Cluster, Query, Span};
+use crate::engine::{Answer, Cluster, Query, Span, Terms, Work};
 use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
 use crate::format::guard::{Departure, Guard};
@@ -65,20 +66,42 @@ impl Scan {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Router {
     pub(crate) maps: Arc<Maps>,
     /// Of all the callers that find a move stranded, one finishes it.
-    handing_over: Mutex<()>,
+    handing_over: Arc<Mutex<()>>,
+    /// The request that its calls belong to.
+    pub(super) context: RequestContext,
 }
 
 impl Router {
     pub(crate) fn new(cluster: Arc<dyn Cluster>, options: Options) -> Self {
-        Self { maps: Arc::new(Maps::new(cluster, options)), handing_over: Mutex::default() }
+        let maps = Arc::new(Maps::new(cluster, options));
+Self { maps, handing_over: Arc::default(), context: RequestContext::default() }
     }
 
     /// Starts a call's time.
     pub(crate) fn retry(&self) -> Retry {
-        self.maps.retry()
+        let deadline = self.context.step_deadline(self.maps.options.timeout);
+        Retry::new(Terms { tenant: self.context.tenant, deadline })
+    }
+
+    /// Refuses a request that is about to begin, if the shard that it needs is overloaded (P6.d).
+    pub(crate) async fn admit(&self, work: Work, at: &Position, retry: &mut Retry) -> Result<()> {
+        let range = self.locate(Place::At(at.as_bytes()), retry).await?;
+        if range.shard.0.is_overloaded(work, &self.context) { Err(Error::Busy) } else { Ok(()) }
+    }
+
+    /// Whether a call that has used up its time should go on: its client is still waiting, and the
+    /// shard is only slow, so another process would do no better.
+    pub(crate) async fn is_worth_waiting_for(&self, at: &Position, retry: &Retry) -> bool {
+        let has_more_time = self.context.deadline.is_some_and(|it| it > retry.deadline);
+        if !(retry.is_spent() && has_more_time) {
+            return false;
+        }
+        let range = self.locate(Place::At(at.as_bytes()), &mut self.retry()).await;
+        range.is_ok_and(|range| range.shard.0.reaches_leader())
     }
 
     pub(crate) async fn position(
@@ -230,7 +253,7 @@ impl MoveWait {
         let (_, since) = self.freeze.get_or_insert_with(|| (frozen.clone(), Instant::now()));
         if since.elapsed() >= MOVER_ALLOWANCE.saturating_mul(frozen.freezes).min(LONGEST_FREEZE) {
             // A doubt about the thaw is no doubt about the caller's write.
-            let own = &mut Retry::until(retry.deadline);
+            let own = &mut Retry::new(retry.terms());
             let thaw = range.command(Action::Thaw(frozen));
             if let Ok(Some(Reply::Done(()))) = Box::pin(range.shard.try_execute(&thaw, own)).await {
                 tracing::warn!("lifted the freeze of a range move that was taking too long");

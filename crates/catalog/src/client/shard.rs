@@ -20,7 +20,7 @@ pub(crate) struct Shard(pub(crate) Arc<dyn Engine>);
 
 impl Shard {
     pub(crate) async fn try_read(&self, query: Query, retry: &mut Retry) -> Result<Option<Answer>> {
-        match self.0.read(query, retry.deadline).await {
+        match self.0.read(query, retry.terms()).await {
             Ok(answer) => Ok(Some(answer)),
             Err(fault) => retry.pause(fault).await.map(|()| None),
         }
@@ -55,7 +55,7 @@ impl Shard {
 
     pub(crate) async fn export(&self, span: KeySpan, retry: &mut Retry) -> Result<Export> {
         loop {
-            match self.0.export(span.start.clone(), span.end.clone(), retry.deadline).await {
+            match self.0.export(span.start.clone(), span.end.clone(), retry.terms()).await {
                 Ok(export) => return Ok(export),
                 Err(fault) => retry.pause(fault).await?,
             }
@@ -71,7 +71,7 @@ impl Shard {
         if Instant::now() >= retry.deadline {
             return Err(retry.failure(Error::Unavailable("no time was left to commit".into())));
         }
-        let answer = match self.0.execute(format::encode(command), retry.deadline).await {
+        let answer = match self.0.execute(format::encode(command), retry.terms()).await {
             Ok(answer) => answer,
             Err(fault) => {
                 retry.in_doubt |= matches!(fault, Fault::Unknown(_));

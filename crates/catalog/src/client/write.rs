@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::buckets::Known;
 use super::request::request_digest;
 use super::retry::Retry;
+use crate::engine::Work;
 use crate::format::commands::{self, Action, Completion, Content, Intent, PartNumber, WriteStep};
 use crate::format::records::{Multipart, Outcome, Progress, Receipt};
 use crate::format::replies::Reply;
@@ -21,6 +22,10 @@ use crate::{Assembly, Catalog, Error, Result, WriteRequest};
 
 /// How often an attempt that was overtaken looks for its successor's result.
 const SUCCESSOR_POLL: Duration = Duration::from_millis(50);
+
+/// While its shard's leader answers, a commit may take this many times as long as another call. By
+/// default that is just over the time for which a client waits.
+const COMMIT_TIMEOUTS: u32 = 4;
 
 /// What a put or a copy stores. Its chunks must be durable already.
 #[derive(Clone, Debug, Default)]
@@ -93,8 +98,10 @@ impl Write {
         part: Option<PartNumber>,
     ) -> Result<Self> {
         let WriteRequest { bucket, name, key, condition, based_on, upload, .. } = request;
-        let retry = &mut catalog.0.router.retry();
+        let retry = &mut catalog.router.retry();
         let (bucket, position) = catalog.buckets().locate(bucket, name, retry).await?;
+        // Before any bytes are written. The commit itself is never refused for overload.
+        catalog.router.admit(Work::Command, &position, retry).await?;
         let same_body = request.source.is_none();
         let request = match part {
             Some(part) => request_digest(&[b"part", &part.encode_to_vec()]),
@@ -216,7 +223,11 @@ impl Write {
 
     /// Gives the key a result, unless it has one.
     async fn finish(&self, step: WriteStep) -> Result<Receipt> {
-        let router = &self.0.catalog.0.router;
+        // The chunks are durable, and would have to be written again if this gave up (P6.d).
+        let mut router = self.0.catalog.router.clone();
+        let patience = COMMIT_TIMEOUTS * router.maps.options.timeout;
+        let limit = || self.0.catalog.router.context.step_deadline(patience);
+        router.context.deadline = Some(limit());
         let (retry, mut successor) = (&mut router.retry(), None);
         // Set while we wait, in case this call is dropped.
         retry.in_doubt = self.0.in_doubt.swap(true, Ordering::Relaxed);
@@ -225,6 +236,7 @@ impl Write {
                 Ok(Reply::Decided(receipt)) => break Ok(receipt),
                 Ok(Reply::Overtaken(size)) => {
                     if successor.replace(size) != Some(size) {
+                        router.context.deadline = Some(limit());
                         retry.deadline = router.retry().deadline;
                     } else if Instant::now() + 4 * SUCCESSOR_POLL >= retry.deadline {
                         break Err(Error::Superseded);
@@ -232,6 +244,12 @@ impl Write {
                     tokio::time::sleep(SUCCESSOR_POLL).await;
                 }
                 Ok(other) => break Err(other.unexpected()),
+                Err(Error::Unavailable(_) | Error::Unknown(_))
+                    if self.0.result.get().is_none()
+                        && router.is_worth_waiting_for(&self.0.intent.position, retry).await =>
+                {
+                    retry.deadline = router.retry().deadline;
+                }
                 Err(error) => break self.0.result.get().copied().ok_or(error),
             }
         };
@@ -245,7 +263,7 @@ impl Write {
         if let Some(&receipt) = self.0.result.get() {
             return Ok(Reply::Decided(receipt));
         }
-        match self.execute(&step, &mut self.0.catalog.0.router.retry()).await {
+        match self.execute(&step, &mut self.0.catalog.router.retry()).await {
             Ok(Reply::Decided(receipt)) => {
                 Ok(Reply::Decided(*self.0.result.get_or_init(|| receipt)))
             }

@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
 pub use remote::Remote;
 pub(crate) use timed::{Timed, Timings};
+use keelhaul_turns::{RequestContext, Tenant};
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;
@@ -31,25 +32,49 @@ pub trait Cluster: Send + Sync + 'static {
 /// One shard: an ordered, durable, strictly serializable map.
 ///
 /// Each call is one attempt, and the caller retries. The engine tells the shard how much time is
-/// left until `deadline`, and returns by then.
+/// left until the deadline, and returns by then.
 pub trait Engine: Send + Sync + 'static {
     /// Answers all of `query` as of one instant during the call.
-    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>>;
+    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>>;
 
     /// Has the shard [evaluate](crate::evaluate::evaluate) `command`, and gives the answer once the
     /// effects are committed.
-    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>>;
+    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>>;
 
     /// The first keys from `start` up to, but not including, `end`, as of one instant during the call.
     fn export(
         &self,
         start: Bytes,
         end: Bytes,
-        deadline: Instant,
+        terms: Terms,
     ) -> BoxFuture<'_, Result<Export, Fault>>;
 
     /// Asks each of the shard's members how it is.
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>>;
+
+    /// Whether a new request that needs this kind of work should be refused (P6.d).
+    fn is_overloaded(&self, work: Work, request: &RequestContext) -> bool;
+
+    /// Whether the shard's leader has been answering this process.
+    fn reaches_leader(&self) -> bool;
+}
+
+/// Whom an attempt is for, and how long it may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// Whose share of the shard it uses.
+    pub tenant: Tenant,
+    /// When its caller stops waiting.
+    pub deadline: Instant,
+}
+
+/// The kinds of work that have a queue each.
+#[derive(Clone, Copy, Debug)]
+pub enum Work {
+    /// Reading single keys.
+    Read,
+    /// Running a command.
+    Command,
 }
 
 /// How one member of a shard is.

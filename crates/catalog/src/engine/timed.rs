@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
+use keelhaul_turns::RequestContext;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query};
+use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Terms, Work};
 
 /// There is no label for the shard: hundreds of shards, times the buckets, times every gateway,
 /// would swamp Prometheus. Each member's own metrics say which shard is slow.
@@ -65,24 +66,32 @@ impl Cluster for Timed<dyn Cluster> {
 }
 
 impl Engine for Timed<dyn Engine> {
-    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
-        Box::pin(self.1.time(&self.1.reads, self.0.read(query, deadline)))
+    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
+        Box::pin(self.1.time(&self.1.reads, self.0.read(query, terms)))
     }
 
-    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
-        Box::pin(self.1.time(&self.1.commits, self.0.execute(command, deadline)))
+    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(self.1.time(&self.1.commits, self.0.execute(command, terms)))
     }
 
     fn export(
         &self,
         start: Bytes,
         end: Bytes,
-        deadline: Instant,
+        terms: Terms,
     ) -> BoxFuture<'_, Result<Export, Fault>> {
-        self.0.export(start, end, deadline)
+        self.0.export(start, end, terms)
     }
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
         self.0.members()
+    }
+
+    fn is_overloaded(&self, work: Work, request: &RequestContext) -> bool {
+        self.0.is_overloaded(work, request)
+    }
+
+    fn reaches_leader(&self) -> bool {
+        self.0.reaches_leader()
     }
 }

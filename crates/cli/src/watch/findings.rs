@@ -29,7 +29,7 @@ pub(super) struct Finding {
 
 /// The cluster's own troubles come before its clients'.
 pub(super) fn draw(picture: &Picture) -> Vec<Finding> {
-    let kinds = [unhealthy, silent_gateways, slow_disks, long_waits, short_memory, stalled_clients];
+    let kinds = [unhealthy, unserved_requests, silent_gateways, slow_disks, long_waits, short_memory, stalled_clients];
     kinds.into_iter().flat_map(|kind| kind(picture).into_iter().take(MOST)).collect()
 }
 
@@ -40,6 +40,18 @@ fn finding(kind: &'static str, culprit: Option<&str>, text: String) -> Finding {
 fn unhealthy(picture: &Picture) -> Vec<Finding> {
     let problems = picture.cluster.problems.iter();
     problems.map(|problem| finding("unhealthy", None, problem.clone())).collect()
+}
+
+fn unserved_requests(picture: &Picture) -> Vec<Finding> {
+    let now = &picture.now;
+    let kinds = [
+        ("overloaded", now.refusals, "are refused as busy"),
+        ("failing requests", now.failures, "fail or time out"),
+    ];
+    let tell = |(kind, rate, what): (_, f64, _)| {
+        finding(kind, None, format!("{rate:.1} of {:.1} requests a second {what}", now.requests))
+    };
+    kinds.into_iter().filter(|(_, rate, _)| *rate > 0.0).map(tell).collect()
 }
 
 fn silent_gateways(picture: &Picture) -> Vec<Finding> {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use keelhaul_gateway::view::{Connection, Disk, Memory, Second, Stream, Tally, Tenant, View, Wait};
+use keelhaul_gateway::view::{Connection, Disk, HotName, Memory, Second, Stream, Tally, Tenant, View, Wait};
 use serde::{Deserialize, Serialize};
 
 use super::findings::{self, Finding};
@@ -14,6 +14,11 @@ const LISTED: usize = 32;
 const LISTED_STREAMS: usize = 16;
 /// Rates and percentiles "now" are taken over this many seconds.
 const NOW_SECONDS: usize = 5;
+/// A name is hot if it takes this share of all requests, and this many a second. Below that rate
+/// the gateways' samples say little.
+const HOT_SHARE: f64 = 0.05;
+const HOT_REQUESTS: f64 = 50.0;
+const LISTED_NAMES: usize = 3;
 
 /// What `keelhaul top --json` prints, and the page draws. Lists have the most telling first.
 #[derive(Default, Serialize)]
@@ -23,6 +28,7 @@ pub(crate) struct Picture {
     pub(super) now: Rates,
     /// One for each second, oldest first.
     pub(super) history: Vec<Rates>,
+    pub(super) hot_names: Vec<HotName>,
     pub(super) total: Tally,
     pub(super) gateways: Vec<Gateway>,
     pub(super) tenants: Vec<Tenant>,
@@ -85,6 +91,7 @@ pub(super) struct Rates {
     pub(super) downloaded_bytes: f64,
     pub(super) requests: f64,
     pub(super) failures: f64,
+    pub(super) refusals: f64,
     pub(super) get_p50_ms: Option<f64>,
     pub(super) get_p99_ms: Option<f64>,
     pub(super) put_p50_ms: Option<f64>,
@@ -111,11 +118,17 @@ impl Rates {
             downloaded_bytes: rate(sum.downloaded_bytes),
             requests: rate(sum.requests),
             failures: rate(sum.failures),
+ refusals: rate(sum.refusals),
             get_p50_ms: sum.small_gets.quantile_ms(0.5),
             get_p99_ms: sum.small_gets.quantile_ms(0.99),
             put_p50_ms: sum.small_puts.quantile_ms(0.5),
             put_p99_ms: sum.small_puts.quantile_ms(0.99),
         }
+    }
+
+    /// Whether every request that ended was served, or failed by its client's doing.
+    pub(super) fn serves_all(&self) -> bool {
+        self.failures + self.refusals == 0.0
     }
 
     fn lately(history: &[Second]) -> Self {
@@ -139,6 +152,7 @@ impl Picture {
             }
         }
         picture.add_history(&views);
+        picture.add_hot_names(&views);
         picture.add_disks(&views);
         picture.add_tenants(&views);
         views.into_iter().for_each(|view| picture.add_gateway(view));
@@ -160,6 +174,18 @@ impl Picture {
         }
         self.now = Rates::lately(&history);
         self.history = history.chunks(1).map(Rates::over).collect();
+    }
+
+    fn add_hot_names(&mut self, views: &[View]) {
+        let mut names = BTreeMap::new();
+        for name in views.iter().flat_map(|view| &view.hot_names) {
+            let none = || HotName { requests: 0.0, ..name.clone() };
+            names.entry((&name.tenant, &name.object)).or_insert_with(none).requests += name.requests;
+        }
+        let least = HOT_REQUESTS.max(HOT_SHARE * self.now.requests);
+        self.hot_names.extend(names.into_values().filter(|name| name.requests >= least));
+        self.hot_names.sort_by(|a, b| b.requests.total_cmp(&a.requests));
+        self.hot_names.truncate(LISTED_NAMES);
     }
 
     /// The median over gateways, so that one gateway's bad link does not accuse a disk.

@@ -1,6 +1,6 @@
 //! A [`Picture`] as lines of text.
 
-use keelhaul_gateway::view::{Tally, Wait};
+use keelhaul_gateway::view::{HotName, Tally, Wait};
 
 use super::picture::{On, Picture, Rates};
 use super::words::{self, bytes, time};
@@ -58,8 +58,11 @@ fn summary(picture: &Picture) -> Vec<Line> {
     let up = cluster.nodes.iter().filter(|node| node.up).count();
     let used: u64 = cluster.nodes.iter().map(|node| node.used_bytes).sum();
     let capacity: u64 = cluster.nodes.iter().map(|node| node.capacity_bytes).sum();
-    let (tone, verdict) =
-        if cluster.healthy { (Tone::Good, "healthy") } else { (Tone::Bad, "NOT HEALTHY") };
+    let (tone, verdict) = match (cluster.healthy, now.serves_all()) {
+        (true, true) => (Tone::Good, "healthy"),
+        (true, false) => (Tone::Bad, "NOT SERVING ALL REQUESTS"),
+        (false, _) => (Tone::Bad, "NOT HEALTHY"),
+    };
     let state = format!(
         "{verdict}   {up} of {} nodes up   {} of {} used   {} chunks to repair   {} groups moving",
         cluster.nodes.len(),
@@ -72,9 +75,10 @@ fn summary(picture: &Picture) -> Vec<Line> {
         (Tone::Plain, format!("{name:<14}{figure:>10}  {}", spark(&picture.history, value)))
     };
     let load = format!(
-        "{:.0} requests/s, {:.0} failing   {} connections   {} streams, waiting for: {}",
+        "{:.0} requests/s, {:.0} failing, {:.0} refused   {} connections   {} streams, waiting for: {}",
         now.requests,
         now.failures,
+ now.refusals,
         total.connections,
         total.streams,
         waits(total),
@@ -87,6 +91,10 @@ fn summary(picture: &Picture) -> Vec<Line> {
         trend("small get p99", latency(now.get_p99_ms), |it| it.get_p99_ms.unwrap_or(0.0)),
         trend("small put p99", latency(now.put_p99_ms), |it| it.put_p99_ms.unwrap_or(0.0)),
     ];
+    lines.extend(picture.hot_names.iter().map(|HotName { tenant, object, requests }| {
+        let text = format!("{:<14}{:>10}  {object} of {tenant}", "hot name", format!("{requests:.0}/s"));
+        (Tone::Plain, printable(&text).into_owned())
+    }));
     if !picture.findings.is_empty() {
         lines.push((Tone::Plain, String::new()));
     }
@@ -236,4 +244,41 @@ fn rate(bytes_a_second: f64) -> String {
 
 fn latency(milliseconds: Option<f64>) -> String {
     milliseconds.map_or_else(|| "-".to_owned(), time)
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_gateway::view::{Second, View};
+
+    use super::super::picture::Report;
+    use super::*;
+
+    /// The summary, when the keeper finds nothing wrong and two gateways each show `view`.
+    fn screen(view: &View) -> Vec<Line> {
+        let report = Report { healthy: true, ..Report::default() };
+        summary(&Picture::new(report, [(); 2].map(|()| (String::new(), Ok(view.clone()))).into()))
+    }
+
+    #[test]
+    fn p6_d_top_is_not_content_while_requests_are_refused_or_time_out() {
+        let tone = |refusals, failures| {
+            let history = vec![Second { requests: 100, refusals, failures, ..Second::default() }];
+            screen(&View { history, ..View::default() })[0].0
+        };
+        assert!([tone(0, 0), tone(9, 0), tone(0, 9)] == [Tone::Good, Tone::Bad, Tone::Bad]);
+    }
+
+    #[test]
+    fn p6_d_top_names_a_hot_name_with_its_rate_over_all_gateways() {
+        let name = |object: &str, requests| HotName {
+            tenant: "farm".into(),
+            object: object.into(),
+            requests,
+        };
+        let history = vec![Second { requests: 5000, ..Second::default() }];
+        let hot_names = vec![name("b/hot", 2000.0), name("b/mild", 100.0)];
+        let lines = screen(&View { history, hot_names, ..View::default() });
+        let hot: Vec<_> = lines.iter().filter(|(_, it)| it.starts_with("hot name")).collect();
+        assert!(matches!(hot[..], [(_, line)] if line.ends_with("4000/s  b/hot of farm")));
+    }
 }

@@ -23,8 +23,6 @@ fn a_seal_waits_for_another_of_the_same_chunk_on_a_slow_disk() {
                 id: UploadId { started_ms: now_ms(), random: rand::random() },
                 owner: Owner { bucket_id: 1, name: "a".into() },
                 salt: 7,
-                size: None,
-                request_id: 0,
             };
             let write = async |upload: Upload, after: Duration| {
                 tokio::time::sleep(after).await;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::checksum::BodySum;
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{PartId, Put, PutEnd, request};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
@@ -25,8 +26,8 @@ use crate::error::Fault;
 use crate::operation::{Opening, Operation};
 use crate::{Client, Condition, Error, PutOptions, Result, Source, Written};
 
-/// A body of up to this many blocks leaves with its request, and so takes one round trip.
-const OPENING_BLOCKS: u32 = 16;
+/// A small body leaves with its request, and so takes one round trip.
+const OPENING_BLOCKS: u32 = (SMALL_BYTES / BLOCK_SIZE as u64) as u32;
 
 /// How long a request waits for the source of a body that may be that small.
 const LINGER: Duration = Duration::from_millis(5);
@@ -98,7 +99,11 @@ impl Client {
                 }
                 Err(stop) => stop.into_fault(),
             };
-            if fault.kind() == ErrorKind::Superseded {
+            // If the commit was begun, ask what became of it before sending anything again (O-73).
+            let may_have_begun = exchange.has_ended_write()
+                && !matches!(fault.kind(), ErrorKind::Busy | ErrorKind::Draining)
+                && body.checkpoint != Checkpoint::Useless;
+            if may_have_begun || fault.kind() == ErrorKind::Superseded {
                 body.checkpoint = Checkpoint::Expected;
             }
             operation.recover(exchange, fault).await?;
@@ -196,7 +201,7 @@ impl<S: Source> Body<S> {
     async fn open(&mut self, salt: u64, size: Option<u64>) -> Result<Opening, Stop> {
         self.rewind(salt, BodySum::default())?;
         let mut opening = Opening::default();
-        if size.is_some_and(|size| size > u64::from(OPENING_BLOCKS) * BLOCK_SIZE as u64) {
+        if size.is_some_and(|size| size > SMALL_BYTES) {
             return Ok(opening);
         }
         opening.body = self.replay(OPENING_BLOCKS)?;

@@ -52,6 +52,11 @@ impl Activity {
         }
     }
 
+    /// `bucket/name`, or nothing if the request is not about one object.
+    pub(crate) fn object(&self) -> &str {
+ &self.object
+ }
+
     pub(crate) fn kind(&self) -> Kind {
         self.kind
     }

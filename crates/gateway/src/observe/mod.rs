@@ -6,6 +6,7 @@
 mod activity;
 mod census;
 mod history;
+mod hot_names;
 
 use std::fmt;
 use std::sync::{Arc, Weak};
@@ -20,6 +21,7 @@ use prometheus_client::metrics::MetricType;
 pub(crate) use self::activity::Activity;
 use self::census::Census;
 pub(crate) use self::history::History;
+pub(crate) use self::hot_names::HotNames;
 use crate::service::Gateway;
 use crate::view::{Client, View, Wait};
 
@@ -50,7 +52,8 @@ impl Observer {
 /// it is not for the threads that serve them.
 pub(crate) fn view(gateway: &Gateway, text: &str) -> View {
     let history = gateway.metrics.history.seconds();
-    View { history, ..Census::take(gateway, Some(text)).into_view(gateway) }
+    let hot_names = gateway.metrics.hot_names.busiest();
+    View { history, hot_names, ..Census::take(gateway, Some(text)).into_view(gateway) }
 }
 
 /// The gauges that take a census when they are scraped.

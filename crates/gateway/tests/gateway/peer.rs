@@ -149,7 +149,7 @@ pub(crate) fn kind(error: keelhaul_mux::Error) -> ErrorKind {
 }
 
 fn request(operation: Operation) -> Bytes {
-    Request { id: rand::random(), operation: Some(operation) }.encode_to_vec().into()
+    Request { id: rand::random(), time_left_ms: 0, operation: Some(operation) }.encode_to_vec().into()
 }
 
 fn end_mark(BodySum { size, checksum }: BodySum) -> Bytes {

@@ -16,7 +16,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{Priority, BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, Service, Stream};
 use keelhaul_node::{Node, Peer, Role, Shutdown};
 use parking_lot::Mutex;
@@ -27,7 +27,8 @@ use tokio::sync::Semaphore;
 use self::metrics::Metrics;
 use self::pace::Pace;
 use self::threads::{Seat, Threads};
-use crate::store::{Blocks, Buffer, Draft, Store, Urgency};
+use self::transfer::Deadline;
+use crate::store::{Blocks, Buffer, Draft, Store};
 
 /// The settings of a storage node's end of a link.
 pub(crate) fn link_config() -> keelhaul_mux::Config {
@@ -52,11 +53,11 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    fn urgency(&self) -> Urgency {
+    fn priority(&self) -> Priority {
         match self.role {
-            Role::Gateway if self.is_bulk => Urgency::Bulk,
-            Role::Gateway => Urgency::Small,
-            _ => Urgency::Background,
+            Role::Gateway if self.is_bulk => Priority::Bulk,
+            Role::Gateway => Priority::Small,
+            _ => Priority::Background,
         }
     }
 }
@@ -119,11 +120,12 @@ impl StorageService {
         &self,
         caller: &Caller,
         operation: Operation,
+        deadline: Deadline,
         stream: &Stream,
     ) -> Result<(), Error> {
         match operation {
-            Operation::Append(append) => self.append(append, caller.urgency(), stream).await,
-            Operation::Read(read) => self.read(read, caller.urgency(), stream).await,
+            Operation::Append(append) => self.append(append, caller.priority(), deadline, stream).await,
+            Operation::Read(read) => self.read(read, caller.priority(), deadline, stream).await,
             Operation::Abandon(abandon) => {
                 self.store.abandon(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
@@ -174,11 +176,12 @@ impl Service for StorageService {
 
     async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: Stream) {
         let (id, outcome) = match Request::decode(request) {
-            Ok(Request { id, operation: Some(operation) }) => {
+            Ok(Request { id, time_left_ms, operation: Some(operation) }) => {
+ let deadline = Deadline::after(time_left_ms);
                 let _counted = self.metrics.begin(&operation);
-                (id, self.perform(&caller, operation, &stream).await)
+                (id, self.perform(&caller, operation, deadline, &stream).await)
             }
-            Ok(Request { id, operation: None }) => (id, Err(ErrorKind::Unsupported.into())),
+            Ok(Request { id, operation: None, .. }) => (id, Err(ErrorKind::Unsupported.into())),
             Err(error) => (0, Err(Error::new(ErrorKind::Invalid, error.to_string()))),
         };
         match outcome {

@@ -1,19 +1,41 @@
 //! Appends and reads.
 
+use std::time::Instant;
+
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Append, Read};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{Priority, BLOCK_SIZE, Error, ErrorKind, time_left};
 use keelhaul_mux::{Account, Block, Page, Stream};
 
 use super::{StorageService, cancelled};
-use crate::store::{Draft, Key, Label, Urgency, block_count};
+use crate::store::{Draft, Key, Label, block_count};
+
+/// When the caller stops waiting, if it has said.
+#[derive(Clone, Copy)]
+pub(super) struct Deadline(Option<Instant>);
+
+impl Deadline {
+    pub(super) fn after(time_left_ms: u32) -> Self {
+        Self(time_left::decode(time_left_ms).map(|left| Instant::now() + left))
+    }
+
+    /// Comes after each wait and before each use of the disk, so that the disk does no work whose
+    /// result nobody wants (P6.d).
+    fn check(self) -> Result<(), Error> {
+        if self.0.is_some_and(|deadline| Instant::now() >= deadline) {
+            return Err(Error::new(ErrorKind::TimedOut, "the caller has stopped waiting"));
+        }
+        Ok(())
+    }
+}
 
 impl StorageService {
     pub(super) async fn append(
         &self,
         append: Append,
-        urgency: Urgency,
+        priority: Priority,
+        deadline: Deadline,
         stream: &Stream,
     ) -> Result<(), Error> {
         let key = Key::try_from(append.id)?;
@@ -27,7 +49,7 @@ impl StorageService {
             return Err(Error::new(ErrorKind::Invalid, "the seal is for another chunk"));
         }
 
-        if urgency == Urgency::Small {
+        if priority == Priority::Small {
             stream.expect_small_body();
         }
         let mut blocks = self.receive(stream).await?;
@@ -40,6 +62,7 @@ impl StorageService {
                 blocks.into_iter().try_for_each(|block| staged.push(&block, block.checksum()))?;
                 blocks = self.receive(stream).await?;
             }
+            deadline.check()?;
             return Ok(self.store.seal_staged(draft, label, *epoch, staged).await?);
         }
 
@@ -47,11 +70,13 @@ impl StorageService {
         let mut next_block = append.first_block;
         while !blocks.is_empty() {
             let count = blocks.len() as u32;
-            self.store.append(draft, position, next_block, blocks, urgency).await?;
+            deadline.check()?;
+            self.store.append(draft, position, next_block, blocks, priority).await?;
             next_block += count;
             blocks = self.receive(stream).await?;
         }
         if let Some((label, epoch)) = &seal {
+            deadline.check()?;
             self.store.seal(draft, label, *epoch).await?;
         }
         Ok(())
@@ -70,7 +95,8 @@ impl StorageService {
     pub(super) async fn read(
         &self,
         read: Read,
-        urgency: Urgency,
+        priority: Priority,
+        deadline: Deadline,
         stream: &Stream,
     ) -> Result<(), Error> {
         let key = Key::try_from(read.id)?;
@@ -83,19 +109,20 @@ impl StorageService {
             return Err(ErrorKind::BadRange.into());
         }
 
-        if urgency != Urgency::Background {
+        if priority != Priority::Background {
             let blocks = end.saturating_sub(read.first_block);
             self.pace.note_served(size.min(blocks * BLOCK_SIZE as u32).into());
         }
-        let account = match urgency {
-            Urgency::Small => &stream.small_account(),
-            Urgency::Bulk | Urgency::Background => stream.account(),
+        let account = match priority {
+            Priority::Small => &stream.small_account(),
+            Priority::Bulk | Priority::Background => stream.account(),
         };
         let mut next = read.first_block;
         while next < end {
             let pages = pages_to_send(stream, account, end - next).await?;
+            deadline.check()?;
             let count = pages.len() as u32;
-            for (mut page, filled) in self.store.read(read.group, key, next, pages, urgency).await?
+            for (mut page, filled) in self.store.read(read.group, key, next, pages, priority).await?
             {
                 page.set_len(filled.length);
                 stream.send(page.into_block(filled.checksum)).map_err(cancelled)?;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::checksum::Position;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, watch};
@@ -24,7 +24,6 @@ use super::chunk::Blocks;
 use super::files::Kind;
 use super::heap::{self, SLOT_BYTES, Slot};
 use super::open::{Draft, Piece};
-use super::read::Urgency;
 use super::run::{RUN_BYTES, Run};
 use super::{Core, Error};
 use crate::disk::{File, Mode};
@@ -86,10 +85,10 @@ impl Appender {
         position: Position,
         first_block: u32,
         blocks: &impl Blocks,
-        urgency: Urgency,
+        priority: Priority,
     ) -> Result<(), Error> {
         let count = blocks.count() as u32;
-        let is_small = urgency == Urgency::Small;
+        let is_small = priority == Priority::Small;
         let room = if is_small { &self.small_room } else { &self.bulk_room };
         let room = room.acquire_many(count).await.map_err(|_| Error::Closed)?;
         let Core { space, open, heap, .. } = &*self.core;

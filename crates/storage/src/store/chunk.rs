@@ -12,8 +12,8 @@ use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_NAME_BYTES};
 use super::Error;
 
 /// A chunk of up to this size is stored whole in its record. The blocks of a larger one stay in
-/// the heap.
-pub(crate) const SMALL_BYTES: u32 = 256 << 10;
+/// the heap. So the format on disk depends on this size.
+pub(crate) const SMALL_BYTES: u32 = keelhaul_model::limits::SMALL_BYTES as u32;
 
 pub(super) const MAX_BLOCKS: u32 = MAX_CHUNK_BYTES / BLOCK_SIZE as u32;
 

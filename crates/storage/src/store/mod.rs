@@ -69,7 +69,7 @@ use self::metrics::Metrics;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
 use self::read::Readers;
-pub(crate) use self::read::{Buffer, Urgency};
+pub(crate) use self::read::Buffer;
 use self::small_traffic::SmallTraffic;
 use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;

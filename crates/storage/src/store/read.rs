@@ -4,7 +4,7 @@
 use std::io::{self, IoSliceMut};
 use std::sync::Arc;
 
-use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::defect::Defect;
 use prometheus_client::metrics::counter::Counter;
 use rustix::io::Errno;
@@ -39,15 +39,6 @@ pub(crate) struct Filled {
     pub(crate) checksum: u32,
 }
 
-/// Which queue a request joins if it has to wait for the device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Urgency {
-    Small,
-    Bulk,
-    /// Repair.
-    Background,
-}
-
 impl Store {
     pub(crate) fn size_of(&self, group: u32, key: Key) -> Result<u32, Error> {
         Ok(self.core.index.read().get(group, key).ok_or(Error::Missing)?.size)
@@ -61,14 +52,14 @@ impl Store {
         key: Key,
         first_block: u32,
         buffers: Vec<B>,
-        urgency: Urgency,
+        priority: Priority,
     ) -> Result<impl Iterator<Item = (B, Filled)> + use<B>, Error> {
         let core = Arc::clone(&self.core);
         let count = buffers.len() as u32;
         let read = move |buffers: &mut Vec<B>, reach| {
             core.with_chunk(group, key, |sealed| core.read(sealed, first_block, buffers, reach))
         };
-        let (buffers, filled) = self.readers.run(urgency, count, buffers, read).await?;
+        let (buffers, filled) = self.readers.run(priority, count, buffers, read).await?;
         Ok(buffers.into_iter().zip(filled?))
     }
 }
@@ -179,7 +170,7 @@ fn is_damage(error: &io::Error) -> bool {
 /// Runs reads on the caller's thread if the page cache has their bytes, and otherwise on a bounded
 /// number of others.
 pub(super) struct Readers {
-    /// For each [`Urgency`], the blocks that may be waiting on threads.
+    /// For each [`Priority`], the blocks that may be waiting on threads.
     queues: [Arc<Semaphore>; 3],
     cache_misses: Counter,
     small_traffic: SmallTraffic,
@@ -197,25 +188,25 @@ impl Readers {
 
     pub(super) async fn run<M: Send + 'static, T: Send + 'static>(
         &self,
-        urgency: Urgency,
+        priority: Priority,
         blocks: u32,
         mut memory: M,
         read: impl Fn(&mut M, Reach) -> io::Result<T> + Send + 'static,
     ) -> Result<(M, T), Error> {
         // Trying the cache sets the device to work, which background reads must wait their turn for.
-        if urgency != Urgency::Background {
+        if priority != Priority::Background {
             match read(&mut memory, Reach::Cache) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.cache_misses.inc(),
                 outcome => return Ok((memory, outcome?)),
             };
         }
-        if urgency == Urgency::Small {
+        if priority == Priority::Small {
             self.small_traffic.note();
         }
-        let queue = Arc::clone(&self.queues[urgency as usize]);
+        let queue = Arc::clone(&self.queues[priority as usize]);
         let turn = queue.acquire_many_owned(blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS));
         let turn = turn.await.map_err(|_| Error::Closed)?;
-        let reach = if urgency == Urgency::Background { Reach::Once } else { Reach::Device };
+        let reach = if priority == Priority::Background { Reach::Once } else { Reach::Device };
         let waiting = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             let value = read(&mut memory, reach)?;

@@ -3,7 +3,7 @@
 use std::io::IoSliceMut;
 use std::sync::Arc;
 
-use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use tokio::sync::OwnedSemaphorePermit;
@@ -13,7 +13,6 @@ use super::epochs::Claim;
 use super::heap::{self, HeldSlots, Slot};
 use super::lane::Escort;
 use super::open::{self, Draft, Piece};
-use super::read::Urgency;
 use super::record::{Record, Row};
 use super::{Error, Store};
 
@@ -60,7 +59,7 @@ impl Store {
         position: Position,
         first_block: u32,
         blocks: impl Blocks,
-        urgency: Urgency,
+        priority: Priority,
     ) -> Result<(), Error> {
         if blocks.count() > MAX_TRANSFER_BLOCKS as usize {
             return Err(Error::Invalid("too many blocks in one append"));
@@ -69,7 +68,7 @@ impl Store {
         if blocks.count() == 0 {
             return Ok(());
         }
-        self.appender.append(draft, position, first_block, &blocks, urgency).await
+        self.appender.append(draft, position, first_block, &blocks, priority).await
     }
 
     pub(crate) fn abandon(&self, draft: Draft) {
@@ -102,7 +101,7 @@ impl Store {
         // After a refusal, the writer may send the seal again without the blocks.
         let is_whole = staged.data.len() == label.size as usize;
         let Some(claim) = is_whole.then(|| self.claim(label, epoch).ok()).flatten() else {
-            self.append(draft, label.position, 0, staged, Urgency::Small).await?;
+            self.append(draft, label.position, 0, staged, Priority::Small).await?;
             return self.seal(draft, label, epoch).await;
         };
         chunk::verify(&staged, label.position, 0)?;
@@ -173,7 +172,7 @@ impl Store {
         self.core.heap.check(&held.slots)?;
         let (data, ()) = self
             .readers
-            .run(Urgency::Small, pieces.len() as u32, data, move |data, reach| {
+            .run(Priority::Small, pieces.len() as u32, data, move |data, reach| {
                 let blocks = data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).zip(&held.slots);
                 let on_disk = blocks.zip(&in_memory).filter(|(_, in_memory)| !**in_memory);
                 let (mut buffers, slots): (Vec<_>, Vec<Slot>) = on_disk.map(|(b, _)| b).unzip();

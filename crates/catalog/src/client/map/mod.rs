@@ -23,7 +23,7 @@ use super::Options;
 use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::shard::Shard;
-use crate::engine::{Cluster, MemberStatus, Query};
+use crate::engine::{Cluster, MemberStatus, Query, Terms};
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::format::records::Counter;
 use crate::{Error, Result, format};
@@ -35,7 +35,7 @@ const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
     cluster: Arc<dyn Cluster>,
-    options: Options,
+    pub(crate) options: Options,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
     routes: RwLock<Option<Arc<Routes>>>,
@@ -114,7 +114,7 @@ impl Maps {
         let _fetching = self.fetching.lock().await;
         let known = self.latest.borrow().clone();
         if known.epoch < epoch {
-            let map = match self.catch_up(&known, epoch, retry.deadline).await {
+            let map = match self.catch_up(&known, epoch, retry.terms()).await {
                 Some(map) => map,
                 None => self.read(MAP, retry).await?,
             };

@@ -60,7 +60,7 @@ pub struct Assembly {
 impl Assembly {
     /// The next few parts; none after the last.
     pub async fn next(&mut self) -> Result<Vec<Part>> {
-        let (router, id) = (&self.catalog.0.router, self.upload.id);
+        let (router, id) = (&self.catalog.router, self.upload.id);
         let parts = parts_after(router, &self.position, id, self.after, MAX_LIST_PARTS).await?;
         self.after = parts.last().map_or(self.after, |part| part.info.number);
         Ok(parts)
@@ -151,7 +151,7 @@ impl Multiparts<'_> {
         let limit = limit.min(MAX_LIST_PARTS);
         let mut parts = Vec::new();
         if limit > 0 {
-            parts = parts_after(&self.0.0.router, &position, record.id, after, limit + 1).await?;
+            parts = parts_after(&self.0.router, &position, record.id, after, limit + 1).await?;
             // Parts are cleared only after their upload has ended, so none was missed.
             self.open(upload).await?;
         }

@@ -4,14 +4,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use keelhaul_turns::{Line, Turn};
+use keelhaul_turns::{FairQueue, Permit};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::members::{Members, Route};
 use super::protocol::Request;
-use crate::engine::Fault;
+use crate::engine::{Fault, Terms};
 
 /// A batch is closed once it has this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
@@ -44,8 +44,8 @@ pub(super) struct Batcher<K: Kind> {
     members: Arc<Members>,
     limits: Limits,
     /// Admits what the batches in flight and the next one can hold. The rest wait there, where
-    /// tenants take turns.
-    admission: Line,
+    /// tenants get equal shares.
+    pub(super) admission: FairQueue,
     state: Mutex<State<K>>,
 }
 
@@ -62,12 +62,12 @@ struct Operation<K: Kind> {
     deadline: Instant,
     reply: oneshot::Sender<Result<K::Output, Fault>>,
     /// Lasts until the shard has answered, even if the caller has gone.
-    permit: Turn,
+    permit: Permit,
 }
 
 impl<K: Kind> Batcher<K> {
     pub(super) fn new(kind: K, members: Arc<Members>, limits: Limits) -> Arc<Self> {
-        let admission = Line::new(((limits.batches + 1) * limits.operations) as u32);
+        let admission = FairQueue::new(((limits.batches + 1) * limits.operations) as u32);
         let state = Mutex::new(State { queue: VecDeque::new(), senders: 0, last_id: 0 });
         Arc::new(Self { kind, members, limits, admission, state })
     }
@@ -75,10 +75,11 @@ impl<K: Kind> Batcher<K> {
     pub(super) async fn call(
         self: &Arc<Self>,
         input: K::Input,
-        deadline: Instant,
+        Terms { tenant, deadline }: Terms,
     ) -> Result<K::Output, Fault> {
         let unsent = || Fault::Unavailable("a shard did not take the request in time".into());
-        let permit = timeout_at(deadline, self.admission.turn()).await.map_err(|_| unsent())?;
+        let permit = timeout_at(deadline, self.admission.acquire(tenant)).await;
+let permit = permit.map_err(|_| unsent())?;
         let (reply, answer) = oneshot::channel();
         let id = {
             let mut state = self.state.lock();

@@ -81,6 +81,10 @@ impl Members {
         self.all[index].status.lock().as_ref().map_or(self.all.len(), |it| it.size as usize)
     }
 
+    pub(super) fn reaches_leader(&self) -> bool {
+        self.route.borrow().is_some_and(|route| !route.is_relay)
+    }
+
     /// The best member to ask, as soon as there is one.
     pub(super) async fn route(self: &Arc<Self>) -> Result<Route, Fault> {
         let (mut routes, give_up) = (self.route.subscribe(), Instant::now() + SILENT_AFTER);

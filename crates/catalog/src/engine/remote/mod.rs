@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use keelhaul_model::cluster;
 use keelhaul_mux::{Budget, Dialer};
+use keelhaul_turns::RequestContext;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -20,7 +21,7 @@ use self::batcher::{Batcher, Kind, Limits};
 use self::members::{Members, Route};
 use self::protocol::{Execute, Found, Operation, Request};
 use self::read::Reader;
-use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Role};
+use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Role, Terms, Work};
 use crate::evaluate::Clock;
 
 const READS: Limits = Limits { batches: 2, operations: 256 };
@@ -92,25 +93,33 @@ impl Root {
 }
 
 impl Engine for Root {
-    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
-        Box::pin(async move { self.current().read(query, deadline).await })
+    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
+        Box::pin(async move { self.current().read(query, terms).await })
     }
 
-    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
-        Box::pin(async move { self.current().execute(command, deadline).await })
+    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(async move { self.current().execute(command, terms).await })
     }
 
     fn export(
         &self,
         start: Bytes,
         end: Bytes,
-        deadline: Instant,
+        terms: Terms,
     ) -> BoxFuture<'_, Result<Export, Fault>> {
-        Box::pin(async move { self.current().export(start, end, deadline).await })
+        Box::pin(async move { self.current().export(start, end, terms).await })
     }
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
         Box::pin(async move { self.current().members().await })
+    }
+
+    fn is_overloaded(&self, work: Work, request: &RequestContext) -> bool {
+        self.0.read().is_overloaded(work, request)
+    }
+
+    fn reaches_leader(&self) -> bool {
+        self.0.read().reaches_leader()
     }
 }
 
@@ -131,10 +140,10 @@ impl Shard {
         Arc::new(Self { endpoints, members, reads, scans, commands })
     }
 
-    async fn find(&self, query: protocol::Query, deadline: Instant) -> Result<Found, Fault> {
+    async fn find(&self, query: protocol::Query, terms: Terms) -> Result<Found, Fault> {
         let (batcher, keys) =
             (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());
-        let found = batcher.call(query, deadline).await?;
+        let found = batcher.call(query, terms).await?;
         let malformed = || Fault::Unknown("a member's response is malformed".into());
         Some(found).filter(|found| found.values.len() == keys).ok_or_else(malformed)
     }
@@ -154,14 +163,14 @@ impl Shard {
 }
 
 impl Engine for Shard {
-    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
+    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
         let span = query.span.map(|span| protocol::Span {
             start: span.start,
             end: span.end,
             limit: Some(u32::try_from(span.limit).unwrap_or(u32::MAX)),
         });
         Box::pin(async move {
-            let found = self.find(protocol::Query { keys: query.keys, span }, deadline).await?;
+            let found = self.find(protocol::Query { keys: query.keys, span }, terms).await?;
             Ok(Answer {
                 values: found.values.into_iter().map(|value| value.bytes).collect(),
                 rows: found.rows.into_iter().map(|row| (row.key, row.value)).collect(),
@@ -171,19 +180,19 @@ impl Engine for Shard {
         })
     }
 
-    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
-        Box::pin(self.commands.call(command, deadline))
+    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(self.commands.call(command, terms))
     }
 
     fn export(
         &self,
         start: Bytes,
         end: Bytes,
-        deadline: Instant,
+        terms: Terms,
     ) -> BoxFuture<'_, Result<Export, Fault>> {
         let span = Some(protocol::Span { start, end, limit: None });
         Box::pin(async move {
-            let found = self.find(protocol::Query { keys: Vec::new(), span }, deadline).await?;
+            let found = self.find(protocol::Query { keys: Vec::new(), span }, terms).await?;
             Ok(Export { file: found.file, next: found.next })
         })
     }
@@ -207,6 +216,17 @@ impl Engine for Shard {
             });
             join_all(states).await
         })
+    }
+
+    fn is_overloaded(&self, work: Work, request: &RequestContext) -> bool {
+        match work {
+            Work::Read => self.reads.admission.is_overloaded(request),
+            Work::Command => self.commands.admission.is_overloaded(request),
+        }
+    }
+
+    fn reaches_leader(&self) -> bool {
+        self.members.reaches_leader()
     }
 }
 

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
-use keelhaul_catalog::engine::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query};
+use keelhaul_turns::RequestContext;
+use keelhaul_catalog::engine::{Terms, Work, Answer, Cluster, Engine, Export, Fault, MemberStatus, Query};
 use keelhaul_model::cluster::Shard;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -108,9 +109,9 @@ impl Cluster for Tapped<dyn Cluster> {
 }
 
 impl Engine for Tapped<dyn Engine> {
-    fn read(&self, query: Query, deadline: Instant) -> BoxFuture<'_, Result<Answer, Fault>> {
+    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
         Box::pin(async move {
-            let answer = self.inner.read(query, deadline).await?;
+            let answer = self.inner.read(query, terms).await?;
             let bytes = answer.values.iter().flatten().map(Bytes::len).sum();
             self.tap.bytes_read.fetch_add(bytes, Relaxed);
             let mut counts = self.tap.counts.lock();
@@ -120,7 +121,7 @@ impl Engine for Tapped<dyn Engine> {
         })
     }
 
-    fn execute(&self, command: Bytes, deadline: Instant) -> BoxFuture<'_, Result<Bytes, Fault>> {
+    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
         let lost = |what| Fault::Unknown(format!("the {what} was lost"));
         let fate = self.tap.script.lock().pop_front().unwrap_or(Fate::Pass);
         *self.tap.last_command.lock() = command.clone();
@@ -129,15 +130,15 @@ impl Engine for Tapped<dyn Engine> {
                 Fate::Pass => {}
                 Fate::Lose => return Err(lost("command")),
                 Fate::LoseAnswer => {
-                    return self.inner.execute(command, deadline).await.and(Err(lost("answer")));
+                    return self.inner.execute(command, terms).await.and(Err(lost("answer")));
                 }
                 Fate::Hold(arrive, released) => {
                     let _ = arrive.send(());
                     let wait = released.or_else(|_| std::future::pending::<Result<(), ()>>());
-                    let _ = timeout_at(deadline, wait).await.map_err(|_| lost("command"))?;
+                    let _ = timeout_at(terms.deadline, wait).await.map_err(|_| lost("command"))?;
                 }
             }
-            let answer = self.inner.execute(command, deadline).await?;
+            let answer = self.inner.execute(command, terms).await?;
             self.tap.counts.lock().commits += 1;
             Ok(answer)
         })
@@ -147,12 +148,20 @@ impl Engine for Tapped<dyn Engine> {
         &self,
         start: Bytes,
         end: Bytes,
-        deadline: Instant,
+        terms: Terms,
     ) -> BoxFuture<'_, Result<Export, Fault>> {
-        self.inner.export(start, end, deadline)
+        self.inner.export(start, end, terms)
     }
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
         self.inner.members()
+    }
+
+    fn is_overloaded(&self, work: Work, request: &RequestContext) -> bool {
+        self.inner.is_overloaded(work, request)
+    }
+
+    fn reaches_leader(&self) -> bool {
+        self.inner.reaches_leader()
     }
 }

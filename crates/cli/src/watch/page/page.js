@@ -96,9 +96,10 @@ function chart(picture, format, series) {
 
 // The page, from top to bottom
 
-function drawSummary({ cluster, total, findings }) {
+function drawSummary({ cluster, total, now, hot_names, findings }) {
   const { nodes, awaited, healthy } = cluster;
   if (awaited) setVerdict("", "Asking a keeper…");
+  else if (healthy && now.failures + now.refusals > 0) setVerdict("bad", "Not serving all requests");
   else setVerdict(healthy ? "good" : "bad", healthy ? "All nodes and copies in place" : "Not healthy");
   const reported = {
     "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
@@ -107,6 +108,7 @@ function drawSummary({ cluster, total, findings }) {
     "Groups moving": whole(cluster.moving_groups),
   };
   const facts = { ...(awaited ? {} : reported), Connections: whole(total.connections), Streams: whole(total.streams) };
+  if (hot_names.length > 0) facts["Hot names"] = hot_names.map((it) => `${it.object} of ${it.tenant}, ${whole(it.requests)}/s`).join("; ");
   show("facts", Object.entries(facts).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))));
   const tell = ({ kind, culprit, text }) =>
     html("li", {}, html("em", {}, kind), " ", culprit ? [html("strong", {}, culprit), " "] : [], text);

@@ -8,7 +8,7 @@ mod space;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
 use keelhaul_model::cluster::ClusterMap;
@@ -142,9 +142,9 @@ impl Sample {
 
     async fn append(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
         let first = blocks.start as u32;
-        let urgency = if self.label.size <= SMALL_BYTES { Urgency::Small } else { Urgency::Bulk };
+        let priority = if self.label.size <= SMALL_BYTES { Priority::Small } else { Priority::Bulk };
         let blocks = self.blocks[blocks].to_vec();
-        store.append(self.draft(), self.label.position, first, blocks, urgency).await
+        store.append(self.draft(), self.label.position, first, blocks, priority).await
     }
 
     /// Sends every block, a few at a time and the last first.
@@ -173,7 +173,7 @@ impl Sample {
     async fn read(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
         let Label { group, key, .. } = self.label;
         let buffers = vec![Box::new([0; BLOCK_SIZE]); blocks.len()];
-        let read = store.read(group, key, blocks.start as u32, buffers, Urgency::Bulk).await?;
+        let read = store.read(group, key, blocks.start as u32, buffers, Priority::Bulk).await?;
         let read: Vec<_> =
             read.map(|(bytes, f)| (bytes[..f.length].to_vec(), f.checksum)).collect();
         assert!(read == self.blocks[blocks], "wrong bytes in {key:?}");

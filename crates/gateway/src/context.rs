@@ -1,0 +1,25 @@
+//! Decides a request's tenant, priority and deadline. Every later step is told them.
+
+use keelhaul_model::object::request::Operation;
+use keelhaul_model::{Priority, time_left};
+use keelhaul_turns::{RequestContext, Tenant};
+use tokio::time::Instant;
+
+/// The context of a request that has just arrived.
+///
+/// A download or a copy learns its size only from the catalog, and sets its priority then.
+pub(crate) fn of(
+    id: u64,
+    tenant: Tenant,
+    time_left_ms: u32,
+    operation: Option<&Operation>,
+) -> RequestContext {
+    let priority = match operation {
+        Some(Operation::Put(put)) => put.size.map_or(Priority::Bulk, Priority::of_size),
+        Some(Operation::Copy(_) | Operation::CompleteMultipart(_)) => Priority::Bulk,
+        _ => Priority::Small,
+    };
+    // Bulk work takes as long as it takes, and is never ended for being slow (O-25, O-70).
+    let time_left = time_left::decode(time_left_ms).filter(|_| priority.is_small());
+    RequestContext { id, tenant, priority, deadline: time_left.map(|left| Instant::now() + left) }
+}

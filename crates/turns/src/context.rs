@@ -1,0 +1,57 @@
+//! What every step of a request needs to know about it.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use keelhaul_model::{Priority, time_left};
+use tokio::time::Instant;
+
+/// Whom some work is for. The default is the process itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tenant(u64);
+
+impl Tenant {
+    /// The tenant with this name.
+    pub fn named(name: &str) -> Self {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(HASHER.hash_one(name))
+    }
+}
+
+/// One request, as the catalog's client and the links to storage see it. The default stands for
+/// the process's own work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RequestContext {
+    /// The client's name for it, for logs.
+    pub id: u64,
+    /// Whose share of each resource it uses.
+    pub tenant: Tenant,
+    /// Which link, threads and memory it uses.
+    pub priority: Priority,
+    /// When its client stops waiting. A transfer that goes at its client's pace has none, and each
+    /// of its steps is bounded by itself.
+    pub deadline: Option<Instant>,
+}
+
+impl RequestContext {
+    /// When a step must end that starts now, and may take `longest` at most.
+    pub fn step_deadline(&self, longest: Duration) -> Instant {
+        let limit = Instant::now() + longest;
+        self.deadline.map_or(limit, |deadline| deadline.min(limit))
+    }
+
+    /// Whether the deadline has passed.
+    pub fn is_expired(&self) -> bool {
+        self.time_left().is_some_and(|left| left.is_zero())
+    }
+
+    /// The time until the deadline, as the next hop is told it.
+    pub fn time_left_ms(&self) -> u32 {
+        self.time_left().map_or(0, time_left::encode)
+    }
+
+    pub(crate) fn time_left(&self) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+}
