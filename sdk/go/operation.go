@@ -88,7 +88,7 @@ func (o *operation) open(opening mux.Opening) error {
 	return nil
 }
 
-// timeLeftMs says how long an attempt that starts now will be waited for (O-70).
+// timeLeftMs says how long an attempt that starts now will be waited for (O-75).
 func (o *operation) timeLeftMs() uint32 {
 	left := o.client.config.Timeout
 	if deadline, ok := o.ctx.Deadline(); ok {

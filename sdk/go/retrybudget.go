@@ -12,7 +12,7 @@ const (
 	probeSpacing = 100 * time.Millisecond
 )
 
-// retryBudget keeps a client's retries from multiplying the load on an overloaded cluster (O-72).
+// retryBudget keeps a client's retries from multiplying the load on an overloaded cluster (O-77).
 // Its zero value is full.
 type retryBudget struct {
 	mutex     sync.Mutex

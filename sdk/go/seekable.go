@@ -43,7 +43,7 @@ func newSeekable(body io.Reader, memory *budget.Budget) *seekable {
 func (s *seekable) rereadable() bool { return true }
 
 func (s *seekable) begin(u *upload) (*piece, error) {
-	if err := s.rewind(); err != nil || s.length > mux.SmallBody*blockSize {
+	if err := s.rewind(); err != nil || u.commitBegun || s.length > mux.SmallBody*blockSize {
 		return nil, err
 	}
 	whole, err := s.fill(u, mux.SmallBody+1)

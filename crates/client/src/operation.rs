@@ -72,7 +72,7 @@ impl Operation {
         let started = Instant::now();
         let open = |link: &Link| {
             let key = self.key_for(link, started).map(|key| key.to_wire());
-            // While a body is still to be sent, its progress restarts the clock (O-70).
+            // While a body is still to be sent, its progress restarts the clock (O-75).
             let time_left = self.retry.limit().saturating_duration_since(Instant::now().into());
             let time_left_ms = if opening.end.is_some() { time_left::encode(time_left) } else { 0 };
             let request = Request { id: self.id, time_left_ms, operation: Some(request(key)) };

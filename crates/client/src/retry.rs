@@ -36,7 +36,7 @@ pub(crate) fn at_least(least: Duration) -> Duration {
     least.mul_f64(1.0 + rand::random::<f64>())
 }
 
-/// The retry budget of all of a client's operations (O-72).
+/// The retry budget of all of a client's operations (O-77).
 ///
 /// An empty budget fails no operation, since that would turn a leader election into errors. It only
 /// makes them wait.

@@ -19,7 +19,7 @@ pub(crate) fn of(
         Some(Operation::Copy(_) | Operation::CompleteMultipart(_)) => Priority::Bulk,
         _ => Priority::Small,
     };
-    // Bulk work takes as long as it takes, and is never ended for being slow (O-25, O-70).
+    // Bulk work takes as long as it takes, and is never ended for being slow (O-25, O-75).
     let time_left = time_left::decode(time_left_ms).filter(|_| priority.is_small());
     RequestContext { id, tenant, priority, deadline: time_left.map(|left| Instant::now() + left) }
 }

@@ -33,7 +33,7 @@ impl Door {
         Self { queue: FairQueue::new(PERMITS_PER_THREAD * threads), latest: Mutex::default() }
     }
 
-    /// Returns when a request that came at `now` may start, or refuses it (O-70, O-71).
+    /// Returns when a request that came at `now` may start, or refuses it (O-75, O-76).
     pub(crate) async fn enter(&self, request: &RequestContext, now: Instant) -> Result<(), Error> {
         if self.is_shared(request.tenant, now) {
             if self.queue.is_overloaded(request) {

@@ -1,7 +1,7 @@
 //! A deadline, as it crosses the network.
 //!
 //! Machines do not share a clock, so a request says how many milliseconds it has left, and the
-//! receiver counts them from its arrival. 0 stands for no deadline (O-70).
+//! receiver counts them from its arrival. 0 stands for no deadline (O-75).
 
 use std::time::Duration;
 

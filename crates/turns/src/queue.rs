@@ -17,7 +17,7 @@ use crate::{RequestContext, Tenant};
 /// a pause that the resource would have made up for.
 const MAX_AGE: Duration = Duration::from_millis(500);
 
-/// The answer to a request that is refused because of [`FairQueue::is_overloaded`] (O-71).
+/// The answer to a request that is refused because of [`FairQueue::is_overloaded`] (O-76).
 pub fn overloaded(resource: &str) -> Error {
     Error::new(ErrorKind::Busy, format!("{resource} is overloaded")).retry_after(MAX_AGE / 2)
 }

@@ -99,7 +99,7 @@ impl Client {
                 }
                 Err(stop) => stop.into_fault(),
             };
-            // If the commit was begun, ask what became of it before sending anything again (O-73).
+            // If the commit was begun, ask what became of it before sending anything again (O-78).
             let may_have_begun = exchange.has_ended_write()
                 && !matches!(fault.kind(), ErrorKind::Busy | ErrorKind::Draining)
                 && body.checkpoint != Checkpoint::Useless;

@@ -124,12 +124,12 @@ impl Maps {
     }
 
     /// The map of `epoch`, if the deltas lead to it from `known`.
-    async fn catch_up(&self, known: &ClusterMap, epoch: u64, until: Instant) -> Option<ClusterMap> {
+    async fn catch_up(&self, known: &ClusterMap, epoch: u64, terms: Terms) -> Option<ClusterMap> {
         if known.epoch == 0 || epoch - known.epoch > DELTAS {
             return None;
         }
         let query = Query::keys((known.epoch + 1..=epoch).map(delta_key));
-        let deltas = self.root.shard.0.read(query, until).await.ok()?.values;
+        let deltas = self.root.shard.0.read(query, terms).await.ok()?.values;
         let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
             format::decode::<Delta>(&delta?).ok()?.apply(&map)
         })?;
