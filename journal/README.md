@@ -60,7 +60,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
-| [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. Overload is held back, not refused. |
+| [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. That holds overload back, and refuses nothing. |
+| [A burst costs nothing after it ends](overload.md) | Deadlines go to every hop, a standing queue refuses its own tenant's new work, and retries have a budget. |
 | [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left, though the Go client stays with a slow gateway. The whole farm ran once: it grew 3.7 times from ten gateways, and hot names held it back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |

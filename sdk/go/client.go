@@ -25,9 +25,9 @@ const blockSize = frame.BlockSize
 
 // Client is safe for concurrent use. A program should make one, and keep it.
 type Client struct {
-	config Config
-	memory *budget.Budget
-	pool   *pool
+	config  Config
+	memory  *budget.Budget
+	pool    *pool
 	retries retryBudget
 }
 

@@ -41,7 +41,7 @@ type operation struct {
 	gateway      *gateway    // the last attempt's
 	failures     int         // since the last progress
 	failingSince time.Time
-	wasRetried bool
+	wasRetried   bool
 	inDoubt      bool // O-14
 	// bodyMayChange is set if each attempt reads the body anew. The key's result may then be an
 	// earlier attempt's, although this one is told that the key was used for other bytes.

@@ -67,14 +67,14 @@ var errOtherBytes = errors.New("what is saved under the key is of other bytes")
 // upload sends one body, in as many attempts as it takes.
 type upload struct {
 	*operation
-	put     *pb.Put
-	saved   uint64 // the furthest checkpoint that has been seen
-	sent    uint64 // the furthest that any attempt has got
-	tried   bool
+	put   *pb.Put
+	saved uint64 // the furthest checkpoint that has been seen
+	sent  uint64 // the furthest that any attempt has got
+	tried bool
 	// commitBegun is set once an attempt may have got as far as its commit. From then on even a
 	// small body waits to hear what became of that, before it is sent again (O-78).
 	commitBegun bool
-	written pb.Written
+	written     pb.Written
 }
 
 func (c *Client) newUpload(ctx context.Context, bucket, name string, options *PutOptions) *upload {

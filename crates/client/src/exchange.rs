@@ -83,8 +83,8 @@ impl Exchange {
     }
 
     pub(crate) fn has_ended_write(&self) -> bool {
- self.ended_write
- }
+        self.ended_write
+    }
 
     pub(crate) fn set_version(&mut self, version: Option<u64>) {
         self.record(|attempt| attempt.version = version);

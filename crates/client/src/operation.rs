@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use keelhaul_model::{ErrorKind, time_left};
 use keelhaul_model::object::{IdempotencyKey, Request, request};
+use keelhaul_model::{ErrorKind, time_left};
 use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open};
 use prost::Message;
 use tokio::time::timeout_at;

@@ -92,7 +92,7 @@ pub(crate) struct Retry {
 impl Retry {
     pub(crate) fn new(limits: Limits) -> Self {
         let progress_at = Instant::now();
-Self { limits, progress_at, failures: 0, garbled: 0, has_retried: false, in_doubt: false }
+        Self { limits, progress_at, failures: 0, garbled: 0, has_retried: false, in_doubt: false }
     }
 
     /// When the operation gives up, unless it makes progress first.

@@ -4,10 +4,10 @@
 use std::pin::pin;
 
 use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds};
-use keelhaul_model::{Error, Priority};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::Copy;
+use keelhaul_model::{Error, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::{Reader, Saved, Upload, Writer};
@@ -71,11 +71,9 @@ async fn rewrite(
 ) -> Result<Layout, Error> {
     let context = RequestContext { priority: Priority::of_size(sum.size), ..*call.context };
     let (replicas, salt) = (&call.replicas(context), rand::random());
-    let mut reader =
-        Reader::new(replicas, source, 0..sum.size, call.stream.account()).await?;
+    let mut reader = Reader::new(replicas, source, 0..sum.size, call.stream.account()).await?;
     reader.set_salt(salt);
-    let upload =
-        Upload { id, owner: write.owner(), salt };
+    let upload = Upload { id, owner: write.owner(), salt };
     let mut writer = Writer::new(replicas, upload, Saved::default());
     let mut checkpoints = Checkpoints::for_copy(call, write);
 

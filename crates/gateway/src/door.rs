@@ -9,8 +9,8 @@ use std::mem;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use keelhaul_turns::{FairQueue, RequestContext, Tenant, overloaded};
 use keelhaul_model::Error;
+use keelhaul_turns::{FairQueue, RequestContext, Tenant, overloaded};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 

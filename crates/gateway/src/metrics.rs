@@ -1,7 +1,7 @@
 //! What the gateway counts. Each series is looked up once, so a request only touches atomics.
 
-use keelhaul_model::{Outcome, Priority};
 use keelhaul_model::object::request::Operation;
+use keelhaul_model::{Outcome, Priority};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -170,7 +170,13 @@ impl Metrics {
     pub(crate) fn totals(&self) -> [u64; 5] {
         let clients = &self.by_kind[..Kind::Admin as usize];
         let requests = clients.iter().flat_map(|series| &series.requests).map(Counter::get).sum();
-        [self.uploaded.get(), self.downloaded.get(), requests, self.failures.get(), self.refusals.get()]
+        [
+            self.uploaded.get(),
+            self.downloaded.get(),
+            requests,
+            self.failures.get(),
+            self.refusals.get(),
+        ]
     }
 }
 

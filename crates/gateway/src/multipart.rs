@@ -28,8 +28,7 @@ pub(crate) async fn create(call: Call<'_>, create: CreateMultipart) -> Answer {
     validate::tag(create.tag.as_ref())?;
     let tenant = call.session.object(Verb::Write, &create.bucket, &create.name)?.tenant;
     let key = call.session.key(create.key.as_ref())?;
-    let id =
-        call.catalog().multiparts().create(tenant, &create, key, new_upload_id()).await?;
+    let id = call.catalog().multiparts().create(tenant, &create, key, new_upload_id()).await?;
     Ok(encode(&MultipartCreated { id: id.map(Vec::from).unwrap_or_default() }))
 }
 
@@ -42,7 +41,8 @@ pub(crate) async fn abort(call: Call<'_>, abort: AbortMultipart) -> Answer {
 pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
     let upload = authorise(call, &list.bucket, &list.name, &list.id)?;
     body::make_and_send(call, u64::from(list.limit.min(MAX_LIST_PARTS) + 1) * PART_BYTES, async {
-        Ok(call.catalog()
+        Ok(call
+            .catalog()
             .multiparts()
             .list_parts(upload, list.after, list.limit)
             .await?

@@ -21,9 +21,7 @@ pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
 pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {
     let bucket = call.session.object(Verb::Delete, &delete.bucket, &delete.name)?;
     let key = call.session.key(delete.key.as_ref())?;
-    Ok(encode(
-        &call.catalog().objects().delete(bucket, &delete.name, key, delete.condition).await?,
-    ))
+    Ok(encode(&call.catalog().objects().delete(bucket, &delete.name, key, delete.condition).await?))
 }
 
 pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
@@ -59,8 +57,7 @@ pub(crate) async fn list_buckets(call: Call<'_>, list: ListBuckets) -> Answer {
     body::make_and_send(call, BUCKET_PAGE_BYTES, async {
         let mut start_after = list.start_after;
         loop {
-            let mut page =
-                call.catalog().buckets().list(&claims.tenant, &start_after).await?;
+            let mut page = call.catalog().buckets().list(&claims.tenant, &start_after).await?;
             let last = page.buckets.last().map(|bucket| bucket.name.clone());
             page.buckets.retain(|bucket| claims.sees_bucket(&bucket.name));
             match last {

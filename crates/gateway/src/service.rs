@@ -95,18 +95,23 @@ impl Service for Gateway {
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
         let (id, time_left_ms, operation) = decode(request);
-let context = &context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
+        let context = &context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
         let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
         stream.set_label(activity.clone());
         let kind = activity.kind();
-        let call =
-            Call { gateway: &self, session: &session, stream: &stream, activity: &activity, context };
+        let call = Call {
+            gateway: &self,
+            session: &session,
+            stream: &stream,
+            activity: &activity,
+            context,
+        };
         let work = match operation {
             Ok(operation) => dispatch(call, operation),
             Err(error) => ready(Err(error)).boxed(),
         };
         let in_flight = self.metrics.begin(kind);
- self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
+        self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
         let work = async {
             // An operator who is only watching should not make a lone tenant share the door.
             if !matches!(kind, Kind::Admin) {
@@ -165,7 +170,9 @@ impl Gateway {
 fn decode(request: Bytes) -> (u64, u32, Result<Operation, Error>) {
     let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know the operation");
     match Request::decode(request) {
-        Ok(Request { id, time_left_ms, operation }) => (id, time_left_ms, operation.ok_or_else(unknown)),
+        Ok(Request { id, time_left_ms, operation }) => {
+            (id, time_left_ms, operation.ok_or_else(unknown))
+        }
         Err(error) => (0, 0, Err(validate::undecodable(error))),
     }
 }
@@ -212,8 +219,8 @@ fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: 
     let period = now_ms() / WARNING_SPACING_MS;
     let request = format_args!("{:016x}", context.id);
     let has_timed_out = error.kind == Cancelled && context.is_expired();
-    let is_ours =
-        has_timed_out || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
+    let is_ours = has_timed_out
+        || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
     metrics.refusals.inc_by((error.kind == Busy).into());
     metrics.failures.inc_by(is_ours.into());
     if is_ours && WARNED_IN.swap(period, Ordering::Relaxed) != period {

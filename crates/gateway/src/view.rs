@@ -226,7 +226,7 @@ impl Second {
         self.downloaded_bytes += other.downloaded_bytes;
         self.requests += other.requests;
         self.failures += other.failures;
- self.refusals += other.refusals;
+        self.refusals += other.refusals;
         self.small_gets.add(&other.small_gets);
         self.small_puts.add(&other.small_puts);
     }

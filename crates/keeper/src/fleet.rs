@@ -13,7 +13,7 @@ use keelhaul_model::chunk::{
     InventoryPage, Layout, NodeStatus, Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Priority, Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
@@ -175,7 +175,7 @@ impl Fleet {
     async fn exchange(&self, node: u32, operation: Operation) -> Result<Vec<u8>, Error> {
         // Whether a node is up is judged by its status, so nothing may delay that.
         let is_status = matches!(operation, Operation::Status(_));
-let priority = if is_status { Priority::Small } else { Priority::Background };
+        let priority = if is_status { Priority::Small } else { Priority::Background };
         let request = Request { id: rand::random(), time_left_ms: 0, operation: Some(operation) };
         let request = Bytes::from(request.encode_to_vec());
         let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };

@@ -112,13 +112,7 @@ impl Destination {
         let seal =
             |epoch| Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch };
         let Chunk { id, salt, origin, .. } = *chunk;
-        Operation::Append(Append {
-            id,
-            first_block,
-            salt,
-            origin,
-            seal: epoch.map(seal),
-        })
+        Operation::Append(Append { id, first_block, salt, origin, seal: epoch.map(seal) })
     }
 }
 
@@ -237,7 +231,10 @@ impl OpenChunk {
             let group = topology.group(self.chunk.group)?;
             let request = self.destination.append_request(&self.chunk, end, Some(group.epoch));
             let seals = members.iter().cloned().map(|(node, caught_up)| {
-                (node.clone(), seal_after(caught_up, node, replicas.caller.for_step(), request.clone()))
+                (
+                    node.clone(),
+                    seal_after(caught_up, node, replicas.caller.for_step(), request.clone()),
+                )
             });
             let terms = Terms { group, quorum: topology.quorum(), late_patience };
             match replicas.seal(terms, seals).await {
@@ -265,7 +262,7 @@ impl Drop for OpenChunk {
             return;
         }
         let request = Operation::Abandon(Abandon { id: self.chunk.id });
-let caller = self.destination.replicas.caller.clone().with_priority(Priority::Background);
+        let caller = self.destination.replicas.caller.clone().with_priority(Priority::Background);
         let nodes = mem::take(&mut self.nodes);
         self.destination.replicas.run_errand(ERRAND_PATIENCE, async move {
             let abandon = |node| Node::call(node, &caller, request.clone(), Vec::new());

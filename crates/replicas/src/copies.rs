@@ -17,9 +17,9 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_mux::Block;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::{Caller, Replicas};
 use crate::health::Health;
 use crate::node::Node;
+use crate::{Caller, Replicas};
 
 /// A replica may lag by this many of the quorum's usual writes, if that is more than the setting.
 const LAG_IN_WRITES: u32 = 8;
@@ -86,7 +86,7 @@ impl Copies {
         }
         for Member { node, appends, .. } in &mut self.members {
             let (node, caller) = (node.clone(), caller.clone());
-let (append, blocks) = (append.clone(), blocks.to_vec());
+            let (append, blocks) = (append.clone(), blocks.to_vec());
             appends.push(Box::pin(async move { node.write(&caller, append, blocks).await }));
         }
     }

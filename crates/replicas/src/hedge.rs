@@ -1,7 +1,7 @@
 //! When a read has taken long enough that another replica should be asked too.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_model::RetryBudget;

@@ -63,7 +63,8 @@ pub(crate) async fn write_manifest(
     destination: &Destination,
 ) -> Result<Extent, Error> {
     let bytes = Layout { extents: extents.to_vec(), ..Layout::default() }.encode_to_vec();
-    let account = destination.replicas.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
+    let account =
+        destination.replicas.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
     let mut page = account.lease(1).await.page().ok_or_else(|| malformed("no page to hold it"))?;
     page.extend(&bytes);
     let origin = Position { salt: rand::random(), offset: 0 };

@@ -30,11 +30,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::chunk::Request;
-use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Error, ErrorKind, Priority, RetryBudget};
-use keelhaul_turns::RequestContext;
 use keelhaul_mux::{Budget, Dialer, Open, Stream};
+use keelhaul_turns::RequestContext;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use prost::Message;

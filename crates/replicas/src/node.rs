@@ -6,17 +6,17 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Block, Credit, Open, Stream};
 use keelhaul_turns::{FairQueue, RequestContext};
-use keelhaul_model::chunk::request::Operation;
 use parking_lot::Mutex;
 
+use crate::Caller;
 use crate::health::{Conduct, Health};
 use crate::link::{Link, Linker};
 use crate::waits::Latency;
-use crate::Caller;
 
 /// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes
 /// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
@@ -74,12 +74,12 @@ impl Node {
             seal_latency: Arc::default(),
             reported_down: AtomicBool::new(false),
             small_link: link(false),
-bulk_link: link(true),
+            bulk_link: link(true),
             writes_in_flight: AtomicU32::new(0),
             bulk_reads: FairQueue::new(BULK_READ_PERMITS),
             small_reads: FairQueue::new(SMALL_READ_PERMITS),
             small_writes: FairQueue::new(WRITE_PERMITS),
-bulk_writes: FairQueue::new(WRITE_PERMITS),
+            bulk_writes: FairQueue::new(WRITE_PERMITS),
             bulk_seals: FairQueue::new(WRITE_PERMITS),
             bulk_write_us: AtomicU64::new(0),
             last_full: Mutex::default(),
@@ -125,7 +125,7 @@ bulk_writes: FairQueue::new(WRITE_PERMITS),
 
     pub(crate) async fn open(&self, priority: Priority, open: Open) -> Result<Stream, Error> {
         let link = if priority.is_small() { &self.small_link } else { &self.bulk_link };
-let connection = link.connection().await?;
+        let connection = link.connection().await?;
         connection.open(open).await.map_err(|error| self.error(error))
     }
 
@@ -158,7 +158,7 @@ let connection = link.connection().await?;
         }
 
         let RequestContext { tenant, priority, .. } = caller.context;
-let _call = caller.waits.call(self.id);
+        let _call = caller.waits.call(self.id);
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
         let started = Instant::now();

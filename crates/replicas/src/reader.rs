@@ -138,7 +138,8 @@ impl Reader {
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
-            && let Ok(permit) = self.queue(&chunk).map(|queue| queue.try_acquire().ok_or(())).transpose()
+            && let Ok(permit) =
+                self.queue(&chunk).map(|queue| queue.try_acquire().ok_or(())).transpose()
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {

@@ -78,7 +78,7 @@ pub(crate) struct Router {
 impl Router {
     pub(crate) fn new(cluster: Arc<dyn Cluster>, options: Options) -> Self {
         let maps = Arc::new(Maps::new(cluster, options));
-Self { maps, handing_over: Arc::default(), context: RequestContext::default() }
+        Self { maps, handing_over: Arc::default(), context: RequestContext::default() }
     }
 
     /// Starts a call's time.

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
+use keelhaul_turns::{RequestContext, Tenant};
 pub use remote::Remote;
 pub(crate) use timed::{Timed, Timings};
-use keelhaul_turns::{RequestContext, Tenant};
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;

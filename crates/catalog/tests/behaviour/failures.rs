@@ -63,8 +63,7 @@ async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
 
 /// The map's record, through a process of its own that asks nothing else, and so learns nothing else.
 async fn read_map(root: &Arc<dyn Engine>) -> Bytes {
-    let read =
-        async || root.read(Query::keys(["Mmap".into()]), terms()).await.ok();
+    let read = async || root.read(Query::keys(["Mmap".into()]), terms()).await.ok();
     eventually("the shard answers", read).await.values.remove(0).unwrap()
 }
 

@@ -29,7 +29,15 @@ pub(super) struct Finding {
 
 /// The cluster's own troubles come before its clients'.
 pub(super) fn draw(picture: &Picture) -> Vec<Finding> {
-    let kinds = [unhealthy, unserved_requests, silent_gateways, slow_disks, long_waits, short_memory, stalled_clients];
+    let kinds = [
+        unhealthy,
+        unserved_requests,
+        silent_gateways,
+        slow_disks,
+        long_waits,
+        short_memory,
+        stalled_clients,
+    ];
     kinds.into_iter().flat_map(|kind| kind(picture).into_iter().take(MOST)).collect()
 }
 

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use keelhaul_gateway::view::{Connection, Disk, HotName, Memory, Second, Stream, Tally, Tenant, View, Wait};
+use keelhaul_gateway::view::{
+    Connection, Disk, HotName, Memory, Second, Stream, Tally, Tenant, View, Wait,
+};
 use serde::{Deserialize, Serialize};
 
 use super::findings::{self, Finding};
@@ -129,7 +131,7 @@ impl Rates {
             downloaded_bytes: rate(sum.downloaded_bytes),
             requests: rate(sum.requests),
             failures: rate(sum.failures),
- refusals: rate(sum.refusals),
+            refusals: rate(sum.refusals),
             get_p50_ms: sum.small_gets.quantile_ms(0.5),
             get_p99_ms: sum.small_gets.quantile_ms(0.99),
             put_p50_ms: sum.small_puts.quantile_ms(0.5),
@@ -191,7 +193,8 @@ impl Picture {
         let mut names = BTreeMap::new();
         for name in views.iter().flat_map(|view| &view.hot_names) {
             let none = || HotName { requests: 0.0, ..name.clone() };
-            names.entry((&name.tenant, &name.object)).or_insert_with(none).requests += name.requests;
+            names.entry((&name.tenant, &name.object)).or_insert_with(none).requests +=
+                name.requests;
         }
         let least = HOT_REQUESTS.max(HOT_SHARE * self.now.requests);
         self.hot_names.extend(names.into_values().filter(|name| name.requests >= least));

@@ -79,7 +79,7 @@ fn summary(picture: &Picture) -> Vec<Line> {
         "{:.0} requests/s, {:.0} failing, {:.0} refused   {} connections   {} streams, waiting for: {}",
         now.requests,
         now.failures,
- now.refusals,
+        now.refusals,
         total.connections,
         total.streams,
         waits(total),
@@ -93,7 +93,8 @@ fn summary(picture: &Picture) -> Vec<Line> {
         trend("small put p99", latency(now.put_p99_ms), |it| it.put_p99_ms.unwrap_or(0.0)),
     ];
     lines.extend(picture.hot_names.iter().map(|HotName { tenant, object, requests }| {
-        let text = format!("{:<14}{:>10}  {object} of {tenant}", "hot name", format!("{requests:.0}/s"));
+        let text =
+            format!("{:<14}{:>10}  {object} of {tenant}", "hot name", format!("{requests:.0}/s"));
         (Tone::Plain, printable(&text).into_owned())
     }));
     if !picture.findings.is_empty() {

@@ -263,6 +263,33 @@ async fn relay(address: String) -> (String, watch::Sender<Duration>) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
+    let farm = Farm::single().await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[0], delay) = relay(addresses[0].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 1);
+    });
+    for (name, is_replayable) in [("file", true), ("pipe", false)] {
+        client.ready().await.unwrap();
+        let body = random_bytes(7, 100);
+        let (source, gate) = Gated::new(&body, is_replayable, body.len());
+        gate.open();
+        delay.send_replace(Duration::from_secs(3600));
+        let lose_the_answer = async {
+            while farm.read(name).await.is_err() {}
+            delay.send_replace(Duration::ZERO);
+            client.drop_connections();
+        };
+        let (put, ()) = tokio::join!(client.put(BUCKET, name, source, keyed("k")), lose_the_answer);
+        put.unwrap();
+        let attempts = log.take_attempts();
+        assert!(attempts.len() > 1 && bytes_sent(&attempts) == body.len(), "{attempts:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
     let farm = Farm::replicated(|_| {}).await;
     let master = random_bytes(9, 24 * MIB);

@@ -54,8 +54,8 @@ impl Activity {
 
     /// `bucket/name`, or nothing if the request is not about one object.
     pub(crate) fn object(&self) -> &str {
- &self.object
- }
+        &self.object
+    }
 
     pub(crate) fn kind(&self) -> Kind {
         self.kind

@@ -125,7 +125,7 @@ impl Census {
             streams: self.streams.into_iter().map(stream).collect(),
             disks: listed,
             typical_disk_ms: used.get(used.len().saturating_sub(1) / 2).copied().unwrap_or(0.0),
-            history: Vec::new(),
+            ..View::default()
         }
     }
 }

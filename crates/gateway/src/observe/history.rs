@@ -42,7 +42,7 @@ impl History {
             let [uploaded_bytes, downloaded_bytes, requests, failures, refusals] =
                 std::array::from_fn(|index| now[index] - before[index]);
             before = now;
- metrics.hot_names.close_second();
+            metrics.hot_names.close_second();
             let [small_gets, small_puts] = self.small.each_ref().map(|buckets| {
                 let counts = (0..).zip(buckets.iter().map(|count| count.swap(0, Relaxed)));
                 Latencies(counts.filter(|(_, count)| *count > 0).collect())
@@ -56,7 +56,7 @@ impl History {
                 downloaded_bytes,
                 requests,
                 failures,
- refusals,
+                refusals,
                 small_gets,
                 small_puts,
             });

@@ -42,7 +42,8 @@ impl HotNames {
             let (tenant, object) = (tenant.to_owned(), object.to_owned());
             Counter { tenant, object, count: inherited + 1, inherited }
         };
-        if let Some(own) = counters.iter_mut().find(|it| it.object == object && it.tenant == tenant) {
+        if let Some(own) = counters.iter_mut().find(|it| it.object == object && it.tenant == tenant)
+        {
             own.count += 1;
         } else if counters.len() < COUNTERS {
             counters.push(new(0));

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::object::range::Kind;
 use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{CreateBucket, Get, GetStart, IdempotencyKey, Put, PutEnd, Range, Request, Written};
+use keelhaul_model::object::{
+    CreateBucket, Get, GetStart, IdempotencyKey, Put, PutEnd, Range, Request, Written,
+};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Block, Budget, Connection, Credit, Open, Stream};
 use prost::Message;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding, LinkHello, Read, Request};
-use keelhaul_model::{Priority, BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block, Connection, Credit, Open};
 use prost::Message;
 use tokio::sync::OnceCell;
@@ -152,7 +152,8 @@ impl StorageService {
         let (first_block, count) = (wanted.start, lease.pages());
         let read =
             Read { id: Some(label.key.into()), group: label.group, first_block, blocks: count };
-        let request = Request { id: 0, time_left_ms: 0, operation: Some(Operation::Read(read)) }.encode_to_vec();
+        let request = Request { id: 0, time_left_ms: 0, operation: Some(Operation::Read(read)) }
+            .encode_to_vec();
         let open =
             Open { end: Some(Bytes::new()), credit: Credit::Exactly(lease), ..Open::new(request) };
         let stream = link.open(open).await.map_err(from_peer)?;

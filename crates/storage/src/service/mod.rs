@@ -16,7 +16,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{Priority, BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, Service, Stream};
 use keelhaul_node::{Node, Peer, Role, Shutdown};
 use parking_lot::Mutex;
@@ -124,7 +124,9 @@ impl StorageService {
         stream: &Stream,
     ) -> Result<(), Error> {
         match operation {
-            Operation::Append(append) => self.append(append, caller.priority(), deadline, stream).await,
+            Operation::Append(append) => {
+                self.append(append, caller.priority(), deadline, stream).await
+            }
             Operation::Read(read) => self.read(read, caller.priority(), deadline, stream).await,
             Operation::Abandon(abandon) => {
                 self.store.abandon(Draft::by_writer(abandon.id.try_into()?));
@@ -177,7 +179,7 @@ impl Service for StorageService {
     async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: Stream) {
         let (id, outcome) = match Request::decode(request) {
             Ok(Request { id, time_left_ms, operation: Some(operation) }) => {
- let deadline = Deadline::after(time_left_ms);
+                let deadline = Deadline::after(time_left_ms);
                 let _counted = self.metrics.begin(&operation);
                 (id, self.perform(&caller, operation, deadline, &stream).await)
             }

@@ -5,7 +5,7 @@ use std::time::Instant;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Append, Read};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{Priority, BLOCK_SIZE, Error, ErrorKind, time_left};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
 use keelhaul_mux::{Account, Block, Page, Stream};
 
 use super::{StorageService, cancelled};
@@ -122,7 +122,8 @@ impl StorageService {
             let pages = pages_to_send(stream, account, end - next).await?;
             deadline.check()?;
             let count = pages.len() as u32;
-            for (mut page, filled) in self.store.read(read.group, key, next, pages, priority).await?
+            for (mut page, filled) in
+                self.store.read(read.group, key, next, pages, priority).await?
             {
                 page.set_len(filled.length);
                 stream.send(page.into_block(filled.checksum)).map_err(cancelled)?;

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::checksum::Position;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, watch};
 

@@ -4,8 +4,8 @@
 use std::io::{self, IoSliceMut};
 use std::sync::Arc;
 
-use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::defect::Defect;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use prometheus_client::metrics::counter::Counter;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;

@@ -3,9 +3,9 @@
 use std::io::IoSliceMut;
 use std::sync::Arc;
 
-use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};

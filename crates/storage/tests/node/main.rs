@@ -12,14 +12,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Abandon, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Health, Inventory, InventoryPage,
-    NodeStatus, Remove, Status,
+    Abandon, Append, Chunk, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Health, Holding,
+    Inventory, InventoryPage, NodeStatus, Remove, Request, Seal, Status,
 };
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::Open;
 use keelhaul_node::{Role, Shutdown};
 use keelhaul_storage::{Config, Error, OpenError, Storage};
+use prost::Message;
 
 use crate::harness::{Caller, Running, Sample, Site, kind};
 
@@ -107,6 +108,26 @@ async fn p2_c_an_open_chunk_is_never_served_and_can_be_abandoned() {
     assert_eq!(gateway.append(&abandoned, 0..0, Some(1)).await, Err(ErrorKind::ChunkMissing));
     gateway.append(&kept, 0..0, Some(1)).await.unwrap();
     gateway.get(&kept).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_d_a_seal_whose_time_has_run_out_is_not_made() {
+    let site = Site::new();
+    let node = site.start(site.config("a")).await;
+    let gateway = site.call(Role::Gateway, &node).await;
+    let sample = Sample::new(1, KIB);
+    gateway.append(&sample, 0..1, None).await.unwrap();
+
+    let Holding { chunk, owner, .. } = sample.holding();
+    let Chunk { id, salt, origin, .. } = sample.chunk;
+    let seal = Some(Seal { chunk, owner, epoch: 1 });
+    let operation = Some(Operation::Append(Append { id, first_block: 0, salt, origin, seal }));
+    let request = Request { id: 1, time_left_ms: 1, operation }.encode_to_vec();
+    let stream = gateway.link.open(Open::new(request)).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    stream.end(Bytes::new());
+    assert_eq!(stream.answer().await.map_err(kind), Err(ErrorKind::TimedOut));
+    assert_eq!(gateway.get(&sample).await, Err(ErrorKind::ChunkMissing));
 }
 
 #[tokio::test(flavor = "multi_thread")]

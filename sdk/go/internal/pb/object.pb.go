@@ -212,6 +212,8 @@ type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and repeated in every log line about this request.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How much longer the client will wait for the answer. 0 leaves it to the gateway (O-75).
+	TimeLeftMs uint32 `protobuf:"varint,15,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Put
@@ -230,6 +232,8 @@ type Request struct {
 	//	*Request_ListParts
 	//	*Request_ListMultiparts
 	//	*Request_AdminApply
+	//	*Request_AdminView
+	//	*Request_AdminPolicy
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,6 +272,13 @@ func (*Request) Descriptor() ([]byte, []int) {
 func (x *Request) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Request) GetTimeLeftMs() uint32 {
+	if x != nil {
+		return x.TimeLeftMs
 	}
 	return 0
 }
@@ -423,6 +434,24 @@ func (x *Request) GetAdminApply() *AdminApply {
 	return nil
 }
 
+func (x *Request) GetAdminView() *AdminView {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_AdminView); ok {
+			return x.AdminView
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAdminPolicy() *AdminPolicy {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_AdminPolicy); ok {
+			return x.AdminPolicy
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -491,6 +520,14 @@ type Request_AdminApply struct {
 	AdminApply *AdminApply `protobuf:"bytes,30,opt,name=admin_apply,json=adminApply,proto3,oneof"`
 }
 
+type Request_AdminView struct {
+	AdminView *AdminView `protobuf:"bytes,40,opt,name=admin_view,json=adminView,proto3,oneof"`
+}
+
+type Request_AdminPolicy struct {
+	AdminPolicy *AdminPolicy `protobuf:"bytes,50,opt,name=admin_policy,json=adminPolicy,proto3,oneof"`
+}
+
 func (*Request_Put) isRequest_Operation() {}
 
 func (*Request_Get) isRequest_Operation() {}
@@ -522,6 +559,10 @@ func (*Request_ListParts) isRequest_Operation() {}
 func (*Request_ListMultiparts) isRequest_Operation() {}
 
 func (*Request_AdminApply) isRequest_Operation() {}
+
+func (*Request_AdminView) isRequest_Operation() {}
+
+func (*Request_AdminPolicy) isRequest_Operation() {}
 
 // Makes a write take effect at most once. Scoped to (identity, bucket, name).
 type IdempotencyKey struct {
@@ -3071,6 +3112,52 @@ func (*AdminStatus) Descriptor() ([]byte, []int) {
 	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
+// Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
+type AdminView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lists only the connections and streams in which this occurs. Totals are not affected.
+	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminView) Reset() {
+	*x = AdminView{}
+	mi := &file_object_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminView) ProtoMessage() {}
+
+func (x *AdminView) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
+func (*AdminView) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AdminView) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 // Says which nodes the cluster is to have. The client's body is a roster, as JSON.
 type AdminApply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3082,7 +3169,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3181,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3194,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -3115,6 +3202,52 @@ func (x *AdminApply) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+// Changes the cluster's policy, or only asks for it. The server's body is a `keelhaul.cluster.Policy`.
+type AdminPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded `keelhaul.cluster.PolicyChange`, or nothing.
+	Change        []byte `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminPolicy) Reset() {
+	*x = AdminPolicy{}
+	mi := &file_object_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminPolicy) ProtoMessage() {}
+
+func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
+func (*AdminPolicy) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *AdminPolicy) GetChange() []byte {
+	if x != nil {
+		return x.Change
+	}
+	return nil
 }
 
 // From `start` up to, but not including, `end`.
@@ -3128,7 +3261,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3273,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3314,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3326,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,9 +3371,11 @@ const file_object_proto_rawDesc = "" +
 	"\bgateways\x18\x03 \x03(\tR\bgateways\"G\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xff\a\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xa1\t\n" +
 	"\aRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
+	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
+	"timeLeftMs\x12(\n" +
 	"\x03put\x18\x02 \x01(\v2\x14.keelhaul.object.PutH\x00R\x03put\x12(\n" +
 	"\x03get\x18\x03 \x01(\v2\x14.keelhaul.object.GetH\x00R\x03get\x12+\n" +
 	"\x04head\x18\x04 \x01(\v2\x15.keelhaul.object.HeadH\x00R\x04head\x121\n" +
@@ -3259,7 +3394,10 @@ const file_object_proto_rawDesc = "" +
 	"list_parts\x18\x17 \x01(\v2\x1a.keelhaul.object.ListPartsH\x00R\tlistParts\x12J\n" +
 	"\x0flist_multiparts\x18\x18 \x01(\v2\x1f.keelhaul.object.ListMultipartsH\x00R\x0elistMultiparts\x12>\n" +
 	"\vadmin_apply\x18\x1e \x01(\v2\x1b.keelhaul.object.AdminApplyH\x00R\n" +
-	"adminApplyB\v\n" +
+	"adminApply\x12;\n" +
+	"\n" +
+	"admin_view\x18( \x01(\v2\x1a.keelhaul.object.AdminViewH\x00R\tadminView\x12A\n" +
+	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicyB\v\n" +
 	"\toperation\"=\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -3459,11 +3597,15 @@ const file_object_proto_rawDesc = "" +
 	"BucketPage\x125\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1b.keelhaul.object.BucketInfoR\abuckets\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\r\n" +
-	"\vAdminStatus\"+\n" +
+	"\vAdminStatus\"\x1f\n" +
+	"\tAdminView\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"+\n" +
 	"\n" +
 	"AdminApply\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterIdb\x06proto3"
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"%\n" +
+	"\vAdminPolicy\x12\x16\n" +
+	"\x06change\x18\x01 \x01(\fR\x06changeb\x06proto3"
 
 var (
 	file_object_proto_rawDescOnce sync.Once
@@ -3477,7 +3619,7 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_object_proto_goTypes = []any{
 	(*Hello)(nil),             // 0: keelhaul.object.Hello
 	(*Welcome)(nil),           // 1: keelhaul.object.Welcome
@@ -3520,10 +3662,12 @@ var file_object_proto_goTypes = []any{
 	(*BucketInfo)(nil),        // 38: keelhaul.object.BucketInfo
 	(*BucketPage)(nil),        // 39: keelhaul.object.BucketPage
 	(*AdminStatus)(nil),       // 40: keelhaul.object.AdminStatus
-	(*AdminApply)(nil),        // 41: keelhaul.object.AdminApply
-	nil,                       // 42: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),     // 43: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),    // 44: keelhaul.object.ListPage.Entry
+	(*AdminView)(nil),         // 41: keelhaul.object.AdminView
+	(*AdminApply)(nil),        // 42: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),       // 43: keelhaul.object.AdminPolicy
+	nil,                       // 44: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),     // 45: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),    // 46: keelhaul.object.ListPage.Entry
 }
 var file_object_proto_depIdxs = []int32{
 	9,  // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
@@ -3541,52 +3685,54 @@ var file_object_proto_depIdxs = []int32{
 	28, // 12: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
 	29, // 13: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
 	33, // 14: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	41, // 15: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	42, // 16: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	6,  // 17: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 18: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	4,  // 19: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 20: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	6,  // 21: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	26, // 22: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	11, // 23: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	7,  // 24: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	43, // 25: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	15, // 26: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	5,  // 27: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	8,  // 28: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	5,  // 29: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	4,  // 30: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 31: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	44, // 32: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	4,  // 33: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 34: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	6,  // 35: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	5,  // 36: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	4,  // 37: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 38: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 39: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 40: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 41: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	6,  // 42: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	11, // 43: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	7,  // 44: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 45: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 46: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 47: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	30, // 48: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	7,  // 49: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 50: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	32, // 51: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	4,  // 52: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	4,  // 53: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	38, // 54: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	8,  // 55: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	42, // 15: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	41, // 16: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	43, // 17: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	44, // 18: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	6,  // 19: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	7,  // 20: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	4,  // 21: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 22: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	6,  // 23: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	26, // 24: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	11, // 25: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	7,  // 26: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	45, // 27: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	15, // 28: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	5,  // 29: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	8,  // 30: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	5,  // 31: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	4,  // 32: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 33: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	46, // 34: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	4,  // 35: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 36: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	6,  // 37: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	5,  // 38: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	4,  // 39: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 40: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	7,  // 41: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 42: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 43: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	6,  // 44: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	11, // 45: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	7,  // 46: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 47: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 48: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 49: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	30, // 50: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	7,  // 51: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 52: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	32, // 53: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	4,  // 54: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	4,  // 55: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	38, // 56: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	8,  // 57: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3611,6 +3757,8 @@ func file_object_proto_init() {
 		(*Request_ListParts)(nil),
 		(*Request_ListMultiparts)(nil),
 		(*Request_AdminApply)(nil),
+		(*Request_AdminView)(nil),
+		(*Request_AdminPolicy)(nil),
 	}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
@@ -3633,7 +3781,7 @@ func file_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,7 +79,7 @@ impl<K: Kind> Batcher<K> {
     ) -> Result<K::Output, Fault> {
         let unsent = || Fault::Unavailable("a shard did not take the request in time".into());
         let permit = timeout_at(deadline, self.admission.acquire(tenant)).await;
-let permit = permit.map_err(|_| unsent())?;
+        let permit = permit.map_err(|_| unsent())?;
         let (reply, answer) = oneshot::channel();
         let id = {
             let mut state = self.state.lock();

@@ -108,7 +108,7 @@ impl World {
 
 /// For one attempt on an engine.
 pub(crate) fn terms() -> Terms {
- Terms { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
+    Terms { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
 }
 
 /// Asks until `attempt` gives something.

@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
-use keelhaul_turns::RequestContext;
-use keelhaul_catalog::engine::{Terms, Work, Answer, Cluster, Engine, Export, Fault, MemberStatus, Query};
+use keelhaul_catalog::engine::{
+    Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Terms, Work,
+};
 use keelhaul_model::cluster::Shard;
+use keelhaul_turns::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};

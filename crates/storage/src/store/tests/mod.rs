@@ -8,10 +8,10 @@ mod space;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -142,7 +142,8 @@ impl Sample {
 
     async fn append(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
         let first = blocks.start as u32;
-        let priority = if self.label.size <= SMALL_BYTES { Priority::Small } else { Priority::Bulk };
+        let priority =
+            if self.label.size <= SMALL_BYTES { Priority::Small } else { Priority::Bulk };
         let blocks = self.blocks[blocks].to_vec();
         store.append(self.draft(), self.label.position, first, blocks, priority).await
     }

@@ -1,0 +1,1 @@
+# A burst costs nothing after it ends
