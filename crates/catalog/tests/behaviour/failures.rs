@@ -14,7 +14,7 @@ use keelhaul_catalog::{Catalog, Error, Options};
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use keelhaul_model::object::List;
 use keelhaul_model::object::condition::Test;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::harness::{BUCKET, Shards, TIMEOUT, World, eventually, new_key, sample_rows, terms};
 

@@ -13,7 +13,7 @@ use keelhaul_model::cluster::Shard;
 use keelhaul_turns::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 
 #[derive(Default)]
 pub(crate) struct Tap {
