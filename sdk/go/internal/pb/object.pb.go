@@ -1948,8 +1948,12 @@ type Copy struct {
 	SourceBucket    string     `protobuf:"bytes,6,opt,name=source_bucket,json=sourceBucket,proto3" json:"source_bucket,omitempty"`
 	SourceName      string     `protobuf:"bytes,7,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
 	SourceCondition *Condition `protobuf:"bytes,8,opt,name=source_condition,json=sourceCondition,proto3" json:"source_condition,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the source that the client has examined. No other is copied.
+	BasedOn *uint64 `protobuf:"varint,9,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
+	// In place of the source's.
+	Tag           *Tag `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
@@ -2034,6 +2038,20 @@ func (x *Copy) GetSourceName() string {
 func (x *Copy) GetSourceCondition() *Condition {
 	if x != nil {
 		return x.SourceCondition
+	}
+	return nil
+}
+
+func (x *Copy) GetBasedOn() uint64 {
+	if x != nil && x.BasedOn != nil {
+		return *x.BasedOn
+	}
+	return 0
+}
+
+func (x *Copy) GetTag() *Tag {
+	if x != nil {
+		return x.Tag
 	}
 	return nil
 }
@@ -2238,8 +2256,10 @@ type CompleteMultipart struct {
 	// Part `n` is wanted if bit `n % 8` of byte `n / 8` is set. They are joined in order of number.
 	Parts []byte `protobuf:"bytes,7,opt,name=parts,proto3" json:"parts,omitempty"`
 	// What they must come to. If absent, the request only asks for the result that the key has.
-	Whole         *Progress `protobuf:"bytes,8,opt,name=whole,proto3" json:"whole,omitempty"`
-	Tag           *Tag      `protobuf:"bytes,9,opt,name=tag,proto3" json:"tag,omitempty"`
+	Whole *Progress `protobuf:"bytes,8,opt,name=whole,proto3" json:"whole,omitempty"`
+	Tag   *Tag      `protobuf:"bytes,9,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The version of this same object that some parts were copied from. No other is replaced.
+	BasedOn       *uint64 `protobuf:"varint,10,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2335,6 +2355,13 @@ func (x *CompleteMultipart) GetTag() *Tag {
 		return x.Tag
 	}
 	return nil
+}
+
+func (x *CompleteMultipart) GetBasedOn() uint64 {
+	if x != nil && x.BasedOn != nil {
+		return *x.BasedOn
+	}
+	return 0
 }
 
 // Ends a multipart upload, and frees its parts. The answer is empty.
@@ -3509,7 +3536,7 @@ const file_object_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x1aP\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\xe3\x02\n" +
+	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\xb8\x03\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -3519,7 +3546,11 @@ const file_object_proto_rawDesc = "" +
 	"\rsource_bucket\x18\x06 \x01(\tR\fsourceBucket\x12\x1f\n" +
 	"\vsource_name\x18\a \x01(\tR\n" +
 	"sourceName\x12E\n" +
-	"\x10source_condition\x18\b \x01(\v2\x1a.keelhaul.object.ConditionR\x0fsourceCondition\"\xe8\x01\n" +
+	"\x10source_condition\x18\b \x01(\v2\x1a.keelhaul.object.ConditionR\x0fsourceCondition\x12\x1e\n" +
+	"\bbased_on\x18\t \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12&\n" +
+	"\x03tag\x18\n" +
+	" \x01(\v2\x14.keelhaul.object.TagR\x03tagB\v\n" +
+	"\t_based_on\"\xe8\x01\n" +
 	"\x0fCreateMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -3531,7 +3562,7 @@ const file_object_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\">\n" +
 	"\x06PartId\x12\x1c\n" +
 	"\tmultipart\x18\x01 \x01(\fR\tmultipart\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xe2\x02\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\x8f\x03\n" +
 	"\x11CompleteMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
@@ -3541,7 +3572,10 @@ const file_object_proto_rawDesc = "" +
 	"\bmetadata\x18\x06 \x01(\v2\x19.keelhaul.object.MetadataR\bmetadata\x12\x14\n" +
 	"\x05parts\x18\a \x01(\fR\x05parts\x12/\n" +
 	"\x05whole\x18\b \x01(\v2\x19.keelhaul.object.ProgressR\x05whole\x12&\n" +
-	"\x03tag\x18\t \x01(\v2\x14.keelhaul.object.TagR\x03tag\"\x7f\n" +
+	"\x03tag\x18\t \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1e\n" +
+	"\bbased_on\x18\n" +
+	" \x01(\x04H\x00R\abasedOn\x88\x01\x01B\v\n" +
+	"\t_based_on\"\x7f\n" +
 	"\x0eAbortMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
@@ -3709,30 +3743,31 @@ var file_object_proto_depIdxs = []int32{
 	5,  // 36: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
 	6,  // 37: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
 	5,  // 38: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	4,  // 39: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 40: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 41: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 42: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 43: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	6,  // 44: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	11, // 45: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	7,  // 46: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 47: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 48: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 49: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	30, // 50: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	7,  // 51: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 52: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	32, // 53: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	4,  // 54: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	4,  // 55: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	38, // 56: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	8,  // 57: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	7,  // 39: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	4,  // 40: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 41: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	7,  // 42: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 43: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 44: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	6,  // 45: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	11, // 46: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	7,  // 47: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	4,  // 48: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 49: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 50: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	30, // 51: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	7,  // 52: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	32, // 53: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	32, // 54: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	4,  // 55: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	4,  // 56: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	38, // 57: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	8,  // 58: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3775,6 +3810,8 @@ func file_object_proto_init() {
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_object_proto_msgTypes[20].OneofWrappers = []any{}
+	file_object_proto_msgTypes[23].OneofWrappers = []any{}
+	file_object_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
