@@ -1,4 +1,4 @@
-//! Sequences of faults that aim at the rules of rejoining.
+//! Sequences of faults that each aim at one safeguard.
 //!
 //! Each needs five or six things to go wrong in order, which random faults bring about in fewer than
 //! one history in a thousand. They run among the random faults, and with random parts of their own.
@@ -18,11 +18,13 @@ impl World {
         let mut followers: Vec<_> = self.seats().filter(|seat| *seat != leader).collect();
         self.rng.shuffle(&mut followers);
         self.counts.note(Count::Attack);
-        match self.rng.usize(..self.plan.size + 1) {
+        match self.rng.usize(..if self.plan.size == 5 { 8 } else { 5 }) {
             0 | 1 => self.forget_entries(leader, &followers),
             2 => self.forget_terms(&followers),
             3 => self.repeat_replies(followers[0]),
-            4 => self.forget_acknowledgement(leader, &followers),
+            4 => self.outlast_term(leader),
+            5 => self.copy_across_election(leader, &followers),
+            6 => self.forget_acknowledgement(leader, &followers),
             _ => self.forget_vote(&followers),
         }
     }
@@ -117,7 +119,10 @@ impl World {
         self.block(timeout * 9, Some(Kind::PreVoteRequest), Harm::Drop, |from, _| from != first);
         self.block(timeout * 9, Some(Kind::VoteRequest), Harm::Drop, |_, to| to != victim);
         self.run_until(timeout * 4, |world| term(world, victim) > old_term)?;
-        self.run_for(timeout / 8)?;
+        // The candidate may go on to further terms.
+        let longer = timeout * self.rng.pick(&[1, 1, 24]) / 8;
+        self.run_for(longer)?;
+        let old_term = followers[2..].iter().map(|seat| term(self, *seat)).fold(old_term, u64::max);
 
         self.network.heal();
         self.block(timeout * 6, None, Harm::Drop, |from, to| from == first || to == first);
@@ -132,6 +137,45 @@ impl World {
         self.run_until(timeout * 4, has_stood)?;
         self.block(timeout * 3, Some(Kind::PreVoteRequest), Harm::Drop, is_near);
         self.run_for(timeout * 3)
+    }
+
+    /// Reads that began under one leader end under the next, whose own disk is slower than its followers'.
+    fn outlast_term(&mut self, leader: Seat) -> Verdict {
+        let timeout = self.plan.timeout;
+        trace!(self, "ATTACK reads on m{} outlast its term", leader + 1);
+        self.members[leader].reads_wait_until = self.now + timeout * 2;
+        self.run_for(timeout / 2)?;
+        self.hand_over(leader);
+        self.run_for(timeout / 2)?;
+        if let Some(successor) = self.serving() {
+            self.members[successor].slow_disk = (self.now + timeout, timeout * 2);
+        }
+        self.run_for(timeout * 2)
+    }
+
+    /// Of five members, one misses an election. It is given a store that ends with entries of the term
+    /// that it is in, which only the next leader has committed.
+    fn copy_across_election(&mut self, leader: Seat, followers: &[Seat]) -> Verdict {
+        let (timeout, victim, source) = (self.plan.timeout, followers[0], followers[1]);
+        trace!(self, "ATTACK m{} copies m{} across an election", victim + 1, source + 1);
+        let is_cut = |from, to| from == victim || to == victim;
+        self.block(timeout * 8, None, Harm::Drop, is_cut);
+        self.block(timeout * 2, None, Harm::Drop, |_, to| to == leader);
+        self.run_for(timeout * 3 / 4)?;
+        self.block(timeout * 6, Some(Kind::Append), Harm::Drop, |_, to| to == source);
+        let term = self.oracle.last().position.term;
+        self.run_until(timeout * 5, |world| world.oracle.last().position.term > term)?;
+
+        // A member applies only what it has synced, so the source stops short of the new term.
+        self.members[source].slow_disk = (self.now + timeout, timeout * 2);
+        self.network.heal();
+        self.block(timeout, None, Harm::Drop, is_cut);
+        self.run_for(timeout / 2)?;
+        let is_fenced = self.members[victim].status().is_some_and(|status| status.term > 0);
+        if is_fenced {
+            self.copy(source, victim, 0);
+        }
+        self.run_for(timeout)
     }
 
     fn block(

@@ -239,7 +239,8 @@ impl World {
         if !status.is_serving {
             return self.end(call, false);
         }
-        let delay = self.travel_time();
+        let delay =
+            self.travel_time() + self.members[seat].reads_wait_until.saturating_sub(self.now);
         self.schedule(delay, Event::Client(ClientEvent::LookUp(call, run, status)));
     }
 

@@ -30,7 +30,7 @@ counts! {
     OldDisk: "starts with an old disk",
     EmptyDisk: "starts with an empty disk",
     TwoEmptyDisks: "starts with an empty disk while another was empty",
-    Attack: "attacks on the rules of rejoining",
+    Attack: "attacks on one safeguard",
     Election: "leaders elected",
     VoteWhileRejoining: "votes by a member that had not caught up",
     Rejoin: "members that caught up after a start",

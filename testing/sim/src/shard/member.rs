@@ -29,6 +29,8 @@ pub(super) struct Member {
     /// Until this time, each sync takes so much longer.
     pub(super) slow_disk: (Duration, Duration),
     pub(super) full_until: Duration,
+    /// Until this time, reads wait between taking the status and reading the store.
+    pub(super) reads_wait_until: Duration,
 }
 
 /// One run of a member, from its start until it crashes.
@@ -85,6 +87,7 @@ impl Member {
             stays_down: false,
             slow_disk: Default::default(),
             full_until: Duration::ZERO,
+            reads_wait_until: Duration::ZERO,
         }
     }
 
@@ -237,18 +240,21 @@ impl World {
 
         // The oracle must know an entry before it hears that the entry was applied.
         let mut evaluations = rules::take_evaluations();
+        if evaluations.iter().any(|evaluation| evaluation.context.is_full) {
+            self.check_full()?;
+        }
         for action in actions.iter().rev() {
             if let Action::Write(write) = action {
                 self.oracle.on_evaluated(write, &mut evaluations, self.now);
             }
         }
         require!(evaluations.is_empty(), Evaluation, "commands were evaluated for no entry");
-        let (mut sent, mut rest) = (Vec::new(), Vec::new());
+        let (mut sent, mut answers) = (Vec::new(), Vec::new());
         for action in actions {
             match action {
                 Action::Write(write) => self.write(seat, write),
                 Action::Send(to, message) => sent.push((to.0 as usize - 1, message)),
-                Action::Answer(call, answer) => rest.push((call, answer)),
+                Action::Answer(call, answer) => answers.push((call, answer)),
                 Action::FetchStore { leader, at_least } => self.fetch(seat, leader, at_least),
             }
         }
@@ -257,13 +263,24 @@ impl World {
             self.on_send(seat, *to, message)?;
             self.send(seat, run, *to, message);
         }
-        rest.into_iter().try_for_each(|(call, answer)| self.on_answer(call, answer))?;
+        answers.into_iter().try_for_each(|(call, answer)| self.on_answer(call, answer))?;
 
         let process = self.process(seat);
         let rest = (process.replica.next_wake(now) - now).div_f64(process.clock_rate);
         process.next_step = Duration::MAX;
         self.wake(seat, self.now + rest + Duration::from_micros(1));
         self.spring_ambush(seat, &sent);
+        Ok(())
+    }
+
+    /// News of a full disk can be very late, so this asks only that most disks have been full.
+    fn check_full(&self) -> Verdict {
+        let full = self.members.iter().filter(|member| !member.full_until.is_zero()).count();
+        require!(
+            full > self.plan.size / 2,
+            Evaluation,
+            "the shard is full, and only {full} disks were"
+        );
         Ok(())
     }
 
@@ -368,8 +385,11 @@ impl World {
         }
     }
 
-    fn copy(&mut self, source: Seat, seat: Seat, at_least: u64) {
-        let is_reachable = self.network.obstacle((source, seat), Kind::Other, self.now).is_none();
+    /// Sends the store of `source` to `seat`, if it can.
+    pub(super) fn copy(&mut self, source: Seat, seat: Seat, at_least: u64) {
+        // A copy has its own connection, which a fault may spare.
+        let is_reachable = self.network.obstacle((source, seat), Kind::Other, self.now).is_none()
+            || self.rng.bool();
         let process = self.members[source].process.as_ref().filter(|it| {
             is_reachable
                 && it.status.waiting.is_none()

@@ -80,7 +80,7 @@ pub struct Violation {
 ///
 /// The checks whose names begin with `Lemma` are steps in the argument for the others. Harm follows
 /// from breaking one only after more bad luck, so they find a bug in far fewer histories. A history
-/// goes on after such a failure, and reports the harm instead if there is any.
+/// goes on after such a failure, and reports the harm instead if there is any. The gravest come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
     /// A term has at most one leader.

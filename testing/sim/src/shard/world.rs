@@ -119,10 +119,10 @@ impl World {
         Ok(true)
     }
 
-    /// Keeps the first failure of a lemma, and lets the history go on.
+    /// Keeps the gravest failure of a lemma, and lets the history go on.
     pub(super) fn note_lemma(&mut self, verdict: Verdict) {
         if let Err(violation) = verdict
-            && self.broken_lemma.is_none()
+            && self.broken_lemma.as_ref().is_none_or(|known| violation.check < known.check)
         {
             trace!(self, "BROKEN {violation:?}");
             self.broken_lemma = Some(violation);
