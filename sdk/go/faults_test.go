@@ -115,6 +115,28 @@ func loseAnswers(count *atomic.Int32) testcluster.Tap {
 	}
 }
 
+func TestP6dAPutWhoseAnswerIsLostDoesNotSendItsBytesAgain(t *testing.T) {
+	for kind, source := range sources {
+		t.Run(kind, func(t *testing.T) {
+			var toLose, blocks atomic.Int32
+			lose := loseAnswers(&toLose)
+			s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {
+				if fromClient && f.Type == frame.Data {
+					blocks.Add(1)
+				}
+				return lose(fromClient, f)
+			}))
+			data := random(2*block + 5)
+			toLose.Store(1)
+			must(s.Put(t.Context(), s.bucket, "a", source(bytes.NewReader(data)), nil))
+			if blocks.Load() != 3 || toLose.Load() >= 0 {
+				t.Errorf("%d blocks were sent, and %d answers are yet to be lost", blocks.Load(), toLose.Load())
+			}
+			s.expect("a", data)
+		})
+	}
+}
+
 func TestP3hALostAnswerIsFetchedAgainWithTheSameKey(t *testing.T) {
 	var toLose atomic.Int32
 	s, ctx := newStore(t, through(t, loseAnswers(&toLose))), t.Context()

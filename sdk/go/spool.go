@@ -130,7 +130,7 @@ func (s *spool) begin(u *upload) (*piece, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.taken, s.asked = 0, 0
-	for s.forgotten.Size == 0 && len(s.blocks) <= mux.SmallBody {
+	for !u.commitBegun && s.forgotten.Size == 0 && len(s.blocks) <= mux.SmallBody {
 		if s.ended {
 			return new(s.take()), nil
 		}

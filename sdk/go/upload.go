@@ -67,11 +67,14 @@ var errOtherBytes = errors.New("what is saved under the key is of other bytes")
 // upload sends one body, in as many attempts as it takes.
 type upload struct {
 	*operation
-	put     *pb.Put
-	saved   uint64 // the furthest checkpoint that has been seen
-	sent    uint64 // the furthest that any attempt has got
-	tried   bool
-	written pb.Written
+	put   *pb.Put
+	saved uint64 // the furthest checkpoint that has been seen
+	sent  uint64 // the furthest that any attempt has got
+	tried bool
+	// commitBegun is set once an attempt may have got as far as its commit. From then on even a
+	// small body waits to hear what became of that, before it is sent again (O-78).
+	commitBegun bool
+	written     pb.Written
 }
 
 func (c *Client) newUpload(ctx context.Context, bucket, name string, options *PutOptions) *upload {
@@ -109,12 +112,23 @@ func (u *upload) run(body source) (ObjectInfo, error) {
 			err = u.attempt(body, false, true)
 		}
 		u.tried = true
+		u.commitBegun = u.commitBegun || u.mayHaveBegunCommit(err)
 		return err
 	})
 	if err != nil {
 		return ObjectInfo{}, err
 	}
 	return infoOfWrite(&u.written), nil
+}
+
+// mayHaveBegunCommit reports on the present attempt, which has ended with err.
+func (u *upload) mayHaveBegunCommit(err error) bool {
+	answer, answered := err.(*mux.Closed)
+	if u.stream == nil || (answered && (Code(answer.Code) == ErrBusy || Code(answer.Code) == ErrDraining)) {
+		return false
+	}
+	_, end := u.stream.Sent()
+	return end
 }
 
 func (u *upload) attempt(body source, resume, startOver bool) error {

@@ -13,5 +13,6 @@ mod harness;
 mod lists;
 mod moves;
 mod multipart;
+mod overload;
 mod receipts;
 mod uploads;
