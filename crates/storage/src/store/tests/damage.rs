@@ -157,8 +157,10 @@ async fn nothing_is_reclaimed_that_an_unreadable_sector_may_name() {
         store.core.space.note_refusal();
         reclaim_all(&store).await;
 
+        // Not a power cut, which could undo the reclaiming.
+        drop(store);
         disk.set_unreadable(&name, offset, false);
-        let store = cut_power(&disk, store);
+        let store = open(&disk);
         for sample in &samples {
             sample.read_all(&store).await.unwrap();
         }
