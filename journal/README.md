@@ -18,6 +18,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Credit and replication](credit-and-replication.md) | Bounded appends share the client's pages. A late third copy gets a short margin, then is left behind. |
 | [The storage layout](storage-layout.md) | Blocks in order of arrival; segments with a table at the front, and no log to replay. |
 | [The catalog and its receipts](catalog-receipts.md) | A commit is a pure function of the keys that it read, and its receipt lives in the record. |
+| [The catalog's rules run in the shard](rules-in-the-shard.md) | A write is one command, so gateways no longer race, and six mechanisms against the race are gone. |
 | [Multipart uploads](multipart.md) | A part is an ordinary write, and completing moves no bytes. |
 | [Copying an object onto itself](self-copies.md) | It commits only over the version that it read, and that version is no part of the request's identity. |
 | [What a deleted bucket leaves behind](bucket-generations.md) | Uploads and checkpoints name their bucket's generation, and each range knows the current one. |
@@ -38,7 +39,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
 | [Creep](creep.md) | Abandonment is counted in the catalog too. Its own growth was receipts that the purge passed over, and fences. |
-| [`retention` still trusts clocks](retention-and-clocks.md) | Open: a gateway whose clock is far behind can have an application's key applied twice. It should be counted in ticks. |
+| [`retention` still trusts clocks](retention-and-clocks.md) | A gateway whose clock was far behind could have an application's key applied twice. |
+| [The logical clock](logical-clock.md) | Every wait is counted by the shard. Old keys are refused by spans of dates, so a wrong clock blocks no write for long. |
 | [Flaky tests](flaky-tests.md) | Three were bugs: in form uploads, in popular names, and in when the heap is synced. The rest were the tests' own. |
 | [How long the tests take](test-time.md) | Most of them wait, so they run side by side. The fault suite computes, and runs alone. |
 
@@ -56,6 +58,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Reads in one round trip](catalog-reads.md) | The leader answers, and one follower vouches for its term. |
 | [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |
 | [A catalog that stops growing](catalog-size.md) | A library's keys are remembered for minutes, versions need no fence, and grace is counted in the catalog. |
+| [Collection keeps up](collection-keeps-up.md) | Large commands that read nothing, several at once; and deletions that share their syncs. |
 | [Watching 500 nodes](keeper-squads.md) | The keeper asks sixteen of them, and they ask the rest. |
 | [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. A busy winner must look for them, or slow commits starve the rest. On the whole farm, wasted races and abandoned offers stopped puts for good; both are fixed. |
 
@@ -64,6 +67,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
+| [Moves by files](moves-by-files.md) | Table files, then a numbered log of changes. The median is estimated from 64 paths through the names. |
 | [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. That holds overload back, and refuses nothing. |
 | [A burst costs nothing after it ends](overload.md) | Deadlines go to every hop, a standing queue refuses its own tenant's new work, and retries have a budget. |
 | [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left, though the Go client stays with a slow gateway. The whole farm ran once: it grew 3.7 times from ten gateways, and hot names held it back. |

@@ -1,5 +1,7 @@
 # The catalog and its receipts
 
+**Partly replaced:** the rules now [run in the shard](rules-in-the-shard.md), and waits are [counted by its clock](logical-clock.md). Receipts are as described here.
+
 ## The problem
 
 A write must take effect at most once and give every retry the same answer. The gateway that drives it may be paused at any

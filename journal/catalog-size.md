@@ -1,5 +1,7 @@
 # A catalog that stops growing
 
+**Partly replaced:** ticks and horizons by [the logical clock](logical-clock.md), and paced batches by [larger ones, several at once](collection-keeps-up.md).
+
 ## The problem
 
 Each overwrite left a receipt, and its collection a fence, for the whole retention of a day. The farm overwrites 7,200 times a second: 1.2 billion keys, and

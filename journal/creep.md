@@ -1,5 +1,7 @@
 # Creep: three leaks that only a long run shows
 
+**Partly replaced:** the keeper's ticks and the horizons have given way to [the logical clock](logical-clock.md).
+
 Two soaks of 36 minutes on `73de7e9` gave no wrong answer, but a storage node's disk use rose by 40% in one, and a catalog member's memory by about 1 MiB a minute.
 We had a cause for the first, and a guess for the second: the fences of abandoned uploads. The guess was about a third right.
 

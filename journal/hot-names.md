@@ -1,5 +1,7 @@
 # One name, forty gateways
 
+**Replaced** by [The catalog's rules run in the shard](rules-in-the-shard.md). There are no offers or lanes any more.
+
 ## The problem
 
 `farm-cluster.toml` overwrites 400,000 thumbnails at 7,200 a second with a Zipf exponent of 1.05. Working that out, before any

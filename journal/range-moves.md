@@ -1,5 +1,7 @@
 # Moving a key range, and growing the cluster
 
+**Partly replaced:** a range now [moves as files and a log of changes](moves-by-files.md).
+
 ## The problem
 
 A shard holds a few million objects, so a growing cluster has to hand keys to new shards while they are written. All that a name has
