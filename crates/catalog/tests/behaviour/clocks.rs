@@ -59,6 +59,7 @@ async fn p3_g_a_result_is_kept_for_its_time_however_old_its_dates_are() {
 async fn p3_g_the_leader_purges_only_what_both_its_clocks_call_old() {
     let world = World::on(Shards::start(1, 1)).await;
     let (keeper, issued_ms) = (world.gateway(), now_ms() - 60_000);
+    let before = world.clock(0).await;
     keeper.remove("a", dated(issued_ms)).await.unwrap();
     let (mut store, committed) = (Store(world.rows(0, 0..0x80).await), world.clock(0).await);
     let retention = Retention { brief: Duration::from_millis(500), lasting: HOUR };
@@ -72,7 +73,7 @@ async fn p3_g_the_leader_purges_only_what_both_its_clocks_call_old() {
     };
     let later_ms = committed.stamp_ms() + 500;
     assert!(removes(later_ms, now_ms()));
-    assert!(!removes(committed.now_ms, u64::MAX), "a fast wall clock does not shorten the wait");
+    assert!(!removes(before.now_ms + 499, u64::MAX), "a fast wall clock does not shorten the wait");
     assert!(!removes(later_ms, issued_ms + 499), "keys of that date may be in use");
 }
 

@@ -160,6 +160,24 @@ async fn p3_e_a_mover_may_sleep_before_any_commit_and_wake_at_any_time() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_a_range_is_not_released_with_writes_that_came_after_its_freeze_was_lifted() {
+    let world = World::start().await;
+    let (writer, mover, names) = (world.gateway(), world.gateway(), names("name"));
+    begin(&mover, 8).await;
+    advance_to(&mover, Step::Frozen).await;
+    let mut pause = mover.tap.pause_after(0);
+    let write = async {
+        pause.reached().await;
+        join_all(names.iter().map(async |it| writer.put(it, new_key(), "x").await.unwrap())).await;
+        pause.wake();
+    };
+    let (release, ()) = tokio::join!(mover.moves().advance(), write);
+    assert_eq!(release, Ok(Some(Step::Overtaken)));
+    finish(&mover).await;
+    assert_eq!(join_all(names.iter().map(|name| writer.version(name))).await, [Some(1); NAMES]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_rival_movers_under_load_lose_no_write_and_bring_back_no_deleted_object() {
     let world = World::start().await;
     let (keeper, rival, lister) = (world.gateway(), world.gateway(), world.gateway());
