@@ -21,7 +21,7 @@ use tokio::sync::watch;
 pub use self::config::{Config, Member};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
-use self::replica::DiskError;
+use self::replica::{DiskError, Store};
 use self::server::{Server, open_folder};
 
 /// Why a member cannot start, or cannot go on.
@@ -39,6 +39,9 @@ pub enum Error {
     /// Its data folder was written by another member.
     #[error("the data folder belongs to {0}")]
     OtherOwner(String),
+    /// Its data folder is that of some other program.
+    #[error("the data folder is not a catalog member's: it holds {0}")]
+    Foreign(String),
     /// [`create`] was given the folder of a member that has run.
     #[error("the data folder is not empty; a shard is created only once")]
     NotEmpty,
@@ -54,12 +57,16 @@ pub enum Error {
 pub fn create(config: &Config) -> Result<RocksStore, Error> {
     config.check()?;
     let folder = open_folder(config)?;
-    let log = DiskLog::open(&folder.log().map_err(DiskError::from)?)?;
+    let log = DiskLog::open(&folder)?;
     // A member that was started too early has a log, but it has taken no part in the shard.
     if log.owner().is_some() && (log.stored()?.last_index > 0 || log.stored()?.state.term > 0) {
         return Err(Error::NotEmpty);
     }
     let store = RocksStore::open_current(&folder, &rocksdb::Cache::new_lru_cache(1 << 20))?;
+    // This member has lost its log, and with it the promises that it made.
+    if store.applied().position.index > 0 {
+        return Err(Error::NotEmpty);
+    }
     log.claim(&config.identity(), true)?;
     Ok(store)
 }

@@ -37,12 +37,32 @@ impl Folder {
         lock.try_lock()?;
         let mut last_number = 0;
         for folder in [path, &path.join(DAMAGED)].into_iter().filter(|it| it.exists()) {
-            last_number = numbered(folder, "")?.last().map_or(0, |it| it.0).max(last_number);
+            for (number, _) in [numbered(folder, "log")?, numbered(folder, "store")?].concat() {
+                last_number = last_number.max(number);
+            }
         }
         let folder = Self { path: path.to_owned(), last_number: last_number.into(), _lock: lock };
         // One that was left from earlier was not meant for this start.
         folder.take_override();
         Ok(folder)
+    }
+
+    /// The name of a file that shows this to be some other program's folder, if there is one.
+    pub(crate) fn foreign_file(&self) -> io::Result<Option<String>> {
+        if !numbered(&self.path, "log")?.is_empty() {
+            return Ok(None);
+        }
+        let stores = numbered(&self.path, "store")?;
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_known = [SCRATCH, DAMAGED, OVERRIDE, "lost+found"].contains(&&*name)
+                || stores.iter().any(|(_, store)| *store == entry.path());
+            if !is_known && !name.starts_with('.') {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
     }
 
     /// The log's folder, which is made if there is none.
@@ -125,14 +145,13 @@ impl Folder {
     }
 }
 
-/// The entries of `folder` that are named like `log-7` and begin with `kind`, in order of number.
+/// The entries of `folder` that are named `kind` and a number, like `log-7`, in order of number.
 fn numbered(folder: &Path, kind: &str) -> io::Result<Vec<(u64, PathBuf)>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
-        let name =
-            path.file_name().and_then(|name| name.to_str()).filter(|it| it.starts_with(kind));
-        if let Some(number) = name.and_then(|name| name.split_once('-')?.1.parse().ok()) {
+        let rest = path.file_name().and_then(|name| name.to_str()?.strip_prefix(kind));
+        if let Some(number) = rest.and_then(|rest| rest.strip_prefix('-')?.parse().ok()) {
             found.push((number, path));
         }
     }

@@ -10,7 +10,9 @@ use prost::Message;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
-use crate::replica::{DiskError, LogReader, LogState, LogWrite, StoredLog};
+use super::Folder;
+use super::log_files::LogFiles;
+use crate::replica::{DiskError, LogReader, LogState, LogWrite, Position, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
 const GROUP: u64 = 1;
@@ -26,10 +28,21 @@ const RECYCLE_ABOVE: ReadableSize = ReadableSize::mb(64);
 
 /// Clones share the log.
 #[derive(Clone)]
-pub(crate) struct DiskLog {
-    engine: Arc<Engine>,
+pub(crate) struct DiskLog(Arc<Shared>);
+
+struct Shared {
+    engine: Engine<LogFiles>,
+    files: Arc<LogFiles>,
     /// Held while files are recycled.
-    recycling: Arc<Mutex<()>>,
+    recycling: Mutex<()>,
+    /// Last, so that the folder counts as in use until the engine has closed.
+    _folder: Arc<Folder>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.files.stop_syncing();
+    }
 }
 
 struct RaftEntries;
@@ -43,7 +56,8 @@ impl MessageExt for RaftEntries {
 }
 
 impl DiskLog {
-    pub(crate) fn open(path: &Path) -> Result<Self, DiskError> {
+    pub(crate) fn open(folder: &Arc<Folder>) -> Result<Self, DiskError> {
+        let (path, files) = (&folder.log()?, Arc::<LogFiles>::default());
         forget_cached_pages(path)?;
         let config = raft_engine::Config {
             dir: path.to_string_lossy().into_owned(),
@@ -53,13 +67,19 @@ impl DiskLog {
             batch_compression_threshold: ReadableSize(0),
             ..raft_engine::Config::default()
         };
-        let engine = Arc::new(guarded(DiskError::Damaged, || Engine::open(config))?);
-        Ok(Self { engine, recycling: Arc::default() })
+        let open = || Engine::open_with_file_system(config, files.clone());
+        let engine = guarded(DiskError::Damaged, open)?;
+        let shared = Shared { engine, files, recycling: Mutex::new(()), _folder: folder.clone() };
+        let log = Self(Arc::new(shared));
+        if log.owner().is_none() && !log.0.engine.is_empty() {
+            return Err(DiskError::Damaged("the log's owner is missing".into()));
+        }
+        Ok(log)
     }
 
     /// The member whose log this is, unless it is new.
     pub(crate) fn owner(&self) -> Option<String> {
-        self.engine.get(GROUP, OWNER_KEY).map(|owner| String::from_utf8_lossy(&owner).into_owned())
+        self.0.engine.get(GROUP, OWNER_KEY).map(|owner| String::from_utf8_lossy(&owner).into_owned())
     }
 
     /// Gives a new log its owner. `is_intact` says that the owner has never promised anything.
@@ -69,18 +89,26 @@ impl DiskLog {
             let mut batch = LogBatch::default();
             batch.put(GROUP, OWNER_KEY.to_vec(), owner.as_bytes().to_vec())?;
             batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())?;
-            self.engine.write(&mut batch, true).map(drop)
+            self.0.engine.write(&mut batch, true).map(drop)
         })
     }
 
     pub(crate) fn stored(&self) -> Result<StoredLog, DiskError> {
-        let state = LogState::decode(&*self.engine.get(GROUP, STATE_KEY).unwrap_or_default())
+        let state = LogState::decode(&*self.0.engine.get(GROUP, STATE_KEY).unwrap_or_default())
             .map_err(|error| DiskError::Damaged(format!("the log's state: {error}")))?;
-        if self.engine.first_index(GROUP).is_some_and(|first| first > state.trimmed.index + 1) {
+        if self.0.engine.first_index(GROUP).is_some_and(|first| first > state.trimmed.index + 1) {
             return Err(DiskError::Damaged("the start of the log is missing".into()));
         }
-        let last_index = self.engine.last_index(GROUP).unwrap_or(0);
-        Ok(StoredLog { state, last_index, bytes: self.engine.get_used_size() as u64 })
+        let last_index = self.0.engine.last_index(GROUP).unwrap_or(0);
+        // The state and the entries can be in different files, and damage can cut either short.
+        let last_start = state.term_starts.last().unwrap_or(&state.trimmed);
+        if last_index < last_start.index
+            || last_index > 0
+                && self.read(last_index, last_index + 1, 0)?[0].term != last_start.term
+        {
+            return Err(DiskError::Damaged("the log's state does not match its entries".into()));
+        }
+        Ok(StoredLog { state, last_index, bytes: self.0.engine.get_used_size() as u64 })
     }
 
     /// Makes `writes` durable together, with one sync.
@@ -89,38 +117,39 @@ impl DiskLog {
             let mut batch = LogBatch::default();
             for LogWrite { clear, state, entries, .. } in writes {
                 if let Some(state) = state {
-                    let index = state.trimmed.index;
+                    // The last trimmed entry stays. raft-engine recovers several files at once, and
+                    // forgets that entries were replaced if their replacements are all trimmed.
+                    let Position { term, index } = state.trimmed;
+                    batch.add_command(GROUP, Command::Compact { index });
                     if *clear {
                         // raft-engine removes later entries only when an earlier one is replaced.
-                        let filler = Entry { index, ..Entry::default() };
-                        batch.add_command(GROUP, Command::Compact { index });
+                        let filler = Entry { term, index, ..Entry::default() };
                         batch.add_entries::<RaftEntries>(GROUP, &[filler])?;
                     }
-                    batch.add_command(GROUP, Command::Compact { index: index + 1 });
                     batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())?;
                 }
                 if !entries.is_empty() {
                     batch.add_entries::<RaftEntries>(GROUP, entries)?;
                 }
             }
-            self.engine.write(&mut batch, true).map(drop)
+            self.0.engine.write(&mut batch, true).map(drop)
         })
     }
 
     /// Frees the files that hold only trimmed entries.
     pub(crate) fn recycle(&self) -> Result<(), DiskError> {
-        let _recycling = self.recycling.lock();
-        guarded(DiskError::Failed, || self.engine.purge_expired_files().map(drop))
+        let _recycling = self.0.recycling.lock();
+        guarded(DiskError::Failed, || self.0.engine.purge_expired_files().map(drop))
     }
 
     pub(crate) fn bytes(&self) -> u64 {
-        self.engine.get_used_size() as u64
+        self.0.engine.get_used_size() as u64
     }
 }
 
 impl LogReader for DiskLog {
     fn read(&self, first: u64, end: u64, max_bytes: u64) -> Result<Vec<Entry>, DiskError> {
-        let (engine, max_bytes) = (&self.engine, usize::try_from(max_bytes).ok());
+        let (engine, max_bytes) = (&self.0.engine, usize::try_from(max_bytes).ok());
         let fetch = || {
             let mut entries = Vec::new();
             engine.fetch_entries_to::<RaftEntries>(GROUP, first, end, max_bytes, &mut entries)?;
@@ -128,7 +157,7 @@ impl LogReader for DiskLog {
         };
         // A read can fail because its entries were moved to another file meanwhile.
         guarded(DiskError::Damaged, fetch).or_else(|_| {
-            let _recycling = self.recycling.lock();
+            let _recycling = self.0.recycling.lock();
             guarded(DiskError::Damaged, fetch)
         })
     }
@@ -140,10 +169,13 @@ fn guarded<T>(
     panicked: fn(String) -> DiskError,
     call: impl FnOnce() -> raft_engine::Result<T>,
 ) -> Result<T, DiskError> {
-    use raft_engine::Error::{Full, Io, TryAgain};
+    use raft_engine::Error::{Full, Io, Other, TryAgain};
     match catch_unwind(AssertUnwindSafe(call)) {
         Ok(Ok(value)) => Ok(value),
-        Ok(Err(error @ (Io(_) | Full | TryAgain(_)))) => Err(DiskError::Failed(error.to_string())),
+        // `Other` is, for one, a lock that could not be taken.
+        Ok(Err(error @ (Io(_) | Full | TryAgain(_) | Other(_)))) => {
+            Err(DiskError::Failed(format!("the log: {error}")))
+        }
         Ok(Err(error)) => Err(DiskError::Damaged(format!("the log: {error}"))),
         Err(_) => Err(panicked("the log's engine panicked".into())),
     }

@@ -2,7 +2,10 @@
 
 mod folder;
 mod log;
+mod log_files;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 

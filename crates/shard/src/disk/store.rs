@@ -31,6 +31,10 @@ const ROWS_BYTES: usize = 1 << 20;
 /// Smaller files would delay them less, and stay as more open files.
 const EXPORT_BYTES: u64 = 4 << 20;
 
+/// Ingested files fill the log and not the memtable, so the store is flushed after this much of them.
+/// Otherwise the log would grow for as long as a move lasts, and a restart would replay all of it.
+const FLUSH_AFTER_INGESTING: usize = 2 * MEMTABLE_BYTES;
+
 /// A shard's keys. Clones share them.
 #[derive(Clone)]
 pub struct RocksStore {
@@ -39,6 +43,8 @@ pub struct RocksStore {
     folder: Arc<Folder>,
     /// Kept up to date only in the clone that applies entries.
     applied: Applied,
+    /// Likewise: the size of the files that were ingested since a flush was last asked for.
+    ingested_bytes: usize,
 }
 
 /// Where a read may look.
@@ -58,12 +64,13 @@ pub(crate) enum ReadError {
 impl From<rocksdb::Error> for DiskError {
     fn from(error: rocksdb::Error) -> Self {
         let message = format!("the store: {error}");
-        match error.kind() {
-            ErrorKind::IOError if !message.contains("No such file") => Self::Failed(message),
-            ErrorKind::Busy | ErrorKind::TimedOut | ErrorKind::TryAgain => Self::Failed(message),
-            // A damaged file's name or header shows as a missing file or a wrong argument.
-            _ => Self::Damaged(message),
-        }
+        // RocksDB passes some errors on inside others, so the text says more than the kind. A
+        // damaged file's name or header shows as a missing file or a wrong argument.
+        let says = |words: &[&str]| words.iter().any(|word| message.contains(word));
+        let is_damage = says(&["No such file"])
+            || !says(&["IO error"])
+                && says(&["Corruption", "Invalid argument", "Not implemented", "NotFound"]);
+        if is_damage { Self::Damaged(message) } else { Self::Failed(message) }
     }
 }
 
@@ -99,7 +106,7 @@ impl RocksStore {
     fn open(folder: &Arc<Folder>, path: &Path, options: Options) -> Result<Self, DiskError> {
         let db = Arc::new(DB::open(&options, path)?);
         let applied = read_applied(&db, ReadTier::All)?;
-        Ok(Self { db, options: Arc::new(options), folder: folder.clone(), applied })
+        Ok(Self { db, options: Arc::new(options), folder: folder.clone(), applied, ingested_bytes: 0 })
     }
 
     pub(crate) fn path(&self) -> PathBuf {
@@ -183,6 +190,26 @@ impl RocksStore {
         Ok(self.db.ingest_external_file_opts(&options, vec![path])?)
     }
 
+    /// Whether `file` is a table that can be ingested and then read. Every member would take one
+    /// that is not for damage to its own disk, so such a file must never enter the log.
+    pub(crate) fn can_ingest(&self, file: &[u8]) -> Result<bool, DiskError> {
+        // RocksDB's C interface can read a table only as part of a database.
+        let (path, table) = (self.folder.scratch(), self.folder.scratch());
+        let mut options = Options::clone(&self.options);
+        options.create_if_missing(true);
+        let result = Self::open(&self.folder, &path, options).and_then(|trial| {
+            std::fs::write(&table, file)?;
+            trial.ingest(&table)?;
+            trial.verify(b"", None)
+        });
+        // The next start removes whatever is left.
+        let _ = (std::fs::remove_dir_all(path), std::fs::remove_file(table));
+        match result {
+            Err(DiskError::Damaged(_)) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
     /// Makes a copy of the store at `path`. Its table files are hard links, so this is quick.
     pub(crate) fn checkpoint(&self, path: &Path) -> Result<(), DiskError> {
         Ok(Checkpoint::new(&self.db)?.create_checkpoint(path)?)
@@ -260,6 +287,7 @@ impl Store for RocksStore {
                 Effect::Ingest(file) if !file.is_empty() => {
                     self.write(std::mem::take(&mut batch))?;
                     let path = self.folder.scratch();
+                    self.ingested_bytes += file.len();
                     std::fs::write(&path, file)?;
                     self.ingest(&path)?;
                 }
@@ -269,6 +297,12 @@ impl Store for RocksStore {
         batch.put(APPLIED_KEY, applied.encode_to_vec());
         self.write(batch)?;
         self.applied = applied;
+        if self.ingested_bytes >= FLUSH_AFTER_INGESTING {
+            let mut options = rocksdb::FlushOptions::default();
+            options.set_wait(false);
+            self.db.flush_opt(&options)?;
+            self.ingested_bytes = 0;
+        }
         Ok(())
     }
 }
@@ -329,25 +363,4 @@ fn options(cache: &Cache) -> Options {
     options.set_keep_log_file_num(2);
     options.set_max_manifest_file_size(4 << 20);
     options
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn p4_a_a_key_that_is_only_on_the_disk_is_neither_absent_nor_empty() {
-        let folder = tempfile::tempdir().unwrap();
-        let folder = Arc::new(Folder::open(folder.path()).unwrap());
-        let store = RocksStore::open_current(&folder, &Cache::new_lru_cache(1 << 20)).unwrap();
-        let key = |number: u32| Bytes::from(format!("o{number:06}"));
-        store.load((0..10_000).map(|number| (key(number), Bytes::from("value")))).unwrap();
-
-        let query = Query { keys: vec![key(5000), key(5001)], span: None };
-        assert!(matches!(store.query(Tier::Memory, &query), Err(ReadError::NotInMemory)));
-        for tier in [Tier::Disk, Tier::Memory] {
-            let Ok(found) = store.query(tier, &query) else { panic!("the read failed") };
-            assert!(found.values.iter().all(|it| it.bytes.as_deref() == Some(b"value")));
-        }
-    }
 }

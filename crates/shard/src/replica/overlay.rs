@@ -19,6 +19,8 @@ pub struct Prefetched {
     /// Each value is as of this index or a later one.
     index: u64,
     values: HashMap<Bytes, Option<Bytes>>,
+    /// The files that the commands would ingest, for the driver to check before it submits them.
+    pub files: Vec<Bytes>,
 }
 
 impl Prefetched {
@@ -31,10 +33,15 @@ impl Prefetched {
         get: impl FnMut(&[u8]) -> Result<Option<Bytes>, E>,
     ) -> Result<Self, E> {
         let mut recorder = Recorder { get, values: HashMap::new(), failure: None };
+        let mut files = Vec::new();
         for command in commands {
-            (settings.rules)(command, &mut recorder, &Context::default());
+            for effect in (settings.rules)(command, &mut recorder, &Context::default()).effects {
+                if let Effect::Ingest(file) = effect {
+                    files.push(file);
+                }
+            }
         }
-        recorder.failure.map_or(Ok(Self { index, values: recorder.values }), Err)
+        recorder.failure.map_or(Ok(Self { index, values: recorder.values, files }), Err)
     }
 }
 

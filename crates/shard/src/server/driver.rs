@@ -165,6 +165,16 @@ impl Driver {
     }
 }
 
+impl Drop for Driver {
+    /// A request that is still being served must not report the term of a replica that is gone.
+    fn drop(&mut self) {
+        let mut status = self.run.status.write();
+        (status.term, status.leader, status.is_serving) = (0, None, false);
+        self.run.server.metrics.has_leader.set(0);
+        self.run.server.metrics.is_leader.set(0);
+    }
+}
+
 /// Writes what has queued while the last sync was under way, until the driver ends.
 fn write_log(
     log: &DiskLog,

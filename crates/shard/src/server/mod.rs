@@ -29,6 +29,8 @@ use crate::{Config, Error, Member};
 const INBOX_EVENTS: usize = 1024;
 /// How long a member leaves a disk that has failed before it tries it again.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How often it looks whether the files of the run that failed have been closed.
+const CLOSED_POLL: Duration = Duration::from_millis(10);
 
 type Caller = oneshot::Sender<Result<Vec<Bytes>, CallError>>;
 type Replica = replica::Replica<RocksStore, DiskLog, Caller>;
@@ -93,10 +95,17 @@ impl Server {
             self.node.set_ready(false);
             self.metrics.disk_failures.inc();
             tracing::error!(%error, "this member cannot use its data folder");
-            if let (DiskError::Damaged(_), Some(folder)) = (&error, folder.clone()) {
-                if self.settings.size == 1 {
-                    return Err(error.into());
+            let is_damaged = matches!(error, DiskError::Damaged(_));
+            if is_damaged && self.settings.size == 1 {
+                return Err(error.into());
+            }
+            // A read or a sync may still be waiting for the disk, and keeps the log or the store open.
+            while folder.as_ref().is_some_and(|folder| Arc::strong_count(folder) > 1) {
+                if shutdown.run_until_cancelled(tokio::time::sleep(CLOSED_POLL)).await.is_none() {
+                    return Ok(());
                 }
+            }
+            if let Some(folder) = folder.clone().filter(|_| is_damaged) {
                 match blocking(move || Ok(folder.set_aside()?)).await {
                     Ok(()) => tracing::warn!("set the damaged files aside, to start with none"),
                     Err(error) => tracing::error!(%error, "cannot set the damaged files aside"),
@@ -118,7 +127,7 @@ impl Server {
         };
         let (server, opened) = (self.clone(), folder.clone());
         let (log, store) = blocking(move || {
-            let log = DiskLog::open(&opened.log()?)?;
+            let log = DiskLog::open(&opened)?;
             if log.owner().is_none() {
                 log.claim(&server.config.identity(), false)?;
             }
@@ -134,7 +143,9 @@ impl Server {
             Replica::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
         let (inbox, events) = mpsc::channel(INBOX_EVENTS);
         let (peers, outboxes) = Peers::new(&self.settings);
-        let (server, store, status) = (self.clone(), store.into(), replica.status().into());
+        // The driver announces a leader when that changes, and a member that is alone starts as one.
+        let status = Status { leader: None, ..replica.status() };
+        let (server, store, status) = (self.clone(), store.into(), status.into());
         let run = Arc::new(Run { server, folder, log, store, status, inbox, peers });
 
         let (tls, budget) = (self.node.server_tls(), self.node.budget().clone());
@@ -162,8 +173,9 @@ impl Server {
 }
 
 pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
-    match Folder::open(&config.data_dir) {
-        Ok(folder) => Ok(Arc::new(folder)),
+    match Folder::open(&config.data_dir).and_then(|it| Ok((it.foreign_file()?, it))) {
+        Ok((None, folder)) => Ok(Arc::new(folder)),
+        Ok((Some(name), _)) => Err(Error::Foreign(name)),
         Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Err(Error::InUse),
         Err(error) => Err(Error::Disk(error.into())),
     }

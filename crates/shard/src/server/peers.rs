@@ -130,10 +130,12 @@ impl Run {
                 *peer.connection.lock() = Some(connection.clone());
                 send_messages(&connection, &mut outbox).await
             };
-            let Err(error) = tokio::select! {
-                result = link => result,
-                () = self.replaced(&member) => continue,
+            let ended = tokio::select! {
+                Err(error) = link => Some(error),
+                () = self.replaced(&member) => None,
             };
+            *peer.connection.lock() = None;
+            let Some(error) = ended else { continue };
             let why = match &error {
                 keelhaul_mux::Error::Closed { payload, .. } if !payload.is_empty() => {
                     String::from_utf8_lossy(payload).into_owned()

@@ -17,6 +17,7 @@ use keelhaul_mux::{Code, Credit, Open, Stream};
 use prost::Message;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::{Event, Run, blocking};
 use crate::disk::RocksStore;
@@ -28,6 +29,10 @@ const PIECE_BYTES: u64 = 1 << 20;
 const PARALLEL_SYNCS: usize = 2;
 /// How long to wait after a copy has failed, before another is asked for.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// The same, if it failed for want of room. Each attempt fills the disk, and loads the source's.
+const RETRY_WHEN_FULL_AFTER: Duration = Duration::from_secs(5);
+/// A source whose disk hangs still answers pings, so a copy is given up after this long with no bytes.
+const STALLED_AFTER: Duration = Duration::from_secs(30);
 
 /// A folder that is removed unless it is [kept](Self::keep).
 struct Temporary(Option<PathBuf>);
@@ -54,9 +59,14 @@ impl Run {
             return;
         }
         let (store, path) = (self.store(), self.folder.scratch());
-        let (_checkpoint, target) = (Temporary(Some(path.clone())), path.clone());
+        let target = path.clone();
+        let make_checkpoint = move || {
+            // It is made here, so that it is removed even if the caller does not stay for it.
+            let checkpoint = Temporary(Some(target.clone()));
+            store.checkpoint(&target).map(|()| checkpoint)
+        };
         let sent = async {
-            blocking(move || store.checkpoint(&target)).await.map_err(io::Error::other)?;
+            let _checkpoint = blocking(make_checkpoint).await.map_err(io::Error::other)?;
             send_files(&path, stream, self.server.config.refill_rate.0).await
         };
         match sent.await {
@@ -77,7 +87,13 @@ impl Run {
             }
             Err(error) => {
                 tracing::warn!(from, %error, "could not copy another member's store");
-                tokio::time::sleep(RETRY_AFTER).await;
+                let is_full = error.kind() == io::ErrorKind::StorageFull;
+                if is_full {
+                    // The source has all that these files had, and they are what takes the room.
+                    let folder = self.folder.clone();
+                    let _ = spawn_blocking(move || folder.remove_damaged()).await;
+                }
+                tokio::time::sleep(if is_full { RETRY_WHEN_FULL_AFTER } else { RETRY_AFTER }).await;
             }
         }
         self.tell(Event::Copied(copy.ok())).await;
@@ -149,7 +165,7 @@ async fn send_files(folder: &Path, stream: &Stream, bytes_per_second: u64) -> io
 /// Returns once every file is synced. The stream's end says that they were all sent.
 async fn receive_files(folder: &Path, mut stream: Stream) -> io::Result<()> {
     let mut syncs = tokio::task::JoinSet::new();
-    while !stream.fill_buf().await?.is_empty() {
+    while !timeout(STALLED_AFTER, stream.fill_buf()).await??.is_empty() {
         let mut name = vec![0; stream.read_u8().await?.into()];
         stream.read_exact(&mut name).await?;
         let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b".-".contains(byte);
@@ -162,7 +178,7 @@ async fn receive_files(folder: &Path, mut stream: Stream) -> io::Result<()> {
         let mut writing = spawn_blocking(|| File::create_new(path));
         while left > 0 {
             let mut piece = vec![0; left.min(PIECE_BYTES) as usize];
-            left -= stream.read_exact(&mut piece).await? as u64;
+            left -= timeout(STALLED_AFTER, stream.read_exact(&mut piece)).await?? as u64;
             let mut file = writing.await??;
             writing = spawn_blocking(move || file.write_all(&piece).map(|()| file));
         }

@@ -55,8 +55,13 @@ impl Service for Run {
             (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
                 return self.send_store(*at_least, &stream).await;
             }
-            (Some(Operation::Read(_)), _)
-            | (Some(Operation::Execute(_)), Session::Writer | Session::Member(..)) => {
+            (Some(Operation::Read(read)), Session::Reader) if !has_span(read) => {
+                self.carry_out(request).await
+            }
+            (
+                Some(Operation::Read(_) | Operation::Execute(_)),
+                Session::Writer | Session::Member(..),
+            ) => {
                 self.carry_out(request).await
             }
             _ => Err(Fault::Unavailable("this node's role does not allow that request".into())),
@@ -120,6 +125,12 @@ impl Run {
             Prefetched::read(&server.settings, &to_read, index, |key| store.get_from(tier, key))
         };
         let prefetched = self.look_up(Tier::Memory, deadline, prefetch).await?;
+        for file in prefetched.files.iter().filter(|file| !file.is_empty()).cloned() {
+            let check = move |store: &RocksStore, _| store.can_ingest(&file).map_err(ReadError::Disk);
+            if !self.look_up(Tier::Disk, deadline, check).await? {
+                return Err(Fault::Unavailable("a file to be ingested is damaged".into()));
+            }
+        }
 
         let (caller, answer) = oneshot::channel();
         let commands = commands.to_vec();
@@ -143,8 +154,7 @@ impl Run {
         if !status.is_serving {
             return Err(CallError::NotLeader.into());
         }
-        let has_span = read.queries.iter().any(|query| query.span.is_some());
-        let tier = if has_span { Tier::Disk } else { Tier::Memory };
+        let tier = if has_span(&read) { Tier::Disk } else { Tier::Memory };
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
         let find = move |store: &RocksStore, tier| {
@@ -186,6 +196,10 @@ impl Run {
             }
         }
     }
+}
+
+fn has_span(read: &Read) -> bool {
+    read.queries.iter().any(|query| query.span.is_some())
 }
 
 impl From<CallError> for Fault {

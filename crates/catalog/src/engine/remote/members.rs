@@ -112,7 +112,10 @@ impl Members {
             loop {
                 self.probe_all();
                 sleep(PROBE_SPACING).await;
-                let has_moved = |now: Route| now.member != route.member && now.term > route.term;
+                // A follower that takes over still waits for the leader to which it passed the work.
+                let has_moved = |now: Route| {
+                    now.term > route.term && (now.member != route.member || route.is_relay)
+                };
                 if self.route.borrow().is_some_and(has_moved) {
                     return "the leader changed";
                 } else if !self.all[route.member].is_reachable() {

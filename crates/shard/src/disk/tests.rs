@@ -1,0 +1,255 @@
+//! The behaviours of raft-engine and RocksDB that a member relies on.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use keelhaul_catalog::engine::remote::protocol::{Query, Span};
+use keelhaul_catalog::evaluate::Effect;
+use raft::eraftpb::Entry;
+use tempfile::TempDir;
+
+use super::{DiskLog, Folder, ReadError, RocksStore, Tier};
+use crate::replica::{Applied, DiskError, LogReader, LogState, LogWrite, Position, Store};
+
+fn new_folder() -> (TempDir, Arc<Folder>) {
+    let path = TempDir::new().unwrap();
+    let folder = Arc::new(Folder::open(path.path()).unwrap());
+    (path, folder)
+}
+
+fn open_store(folder: &Arc<Folder>) -> Result<RocksStore, DiskError> {
+    RocksStore::open_current(folder, &rocksdb::Cache::new_lru_cache(1 << 20))
+}
+
+fn new_log(folder: &Arc<Folder>) -> DiskLog {
+    let log = DiskLog::open(folder).unwrap();
+    log.claim("owner", true).unwrap();
+    log
+}
+
+fn key(number: u32) -> Bytes {
+    format!("o{number:06}").into()
+}
+
+fn noise(length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    rand::fill(&mut bytes[..]);
+    bytes.into()
+}
+
+fn at(index: u64) -> Applied {
+    Applied { position: Position { term: 1, index }, ..Applied::default() }
+}
+
+fn read_all(store: &RocksStore, limit: Option<u32>) -> Result<(usize, Bytes), DiskError> {
+    let span = Some(Span { start: "o".into(), end: "p".into(), limit });
+    match store.query(Tier::Disk, &Query { keys: Vec::new(), span }) {
+        Ok(found) => Ok((found.rows.len(), found.file)),
+        Err(ReadError::Disk(error)) => Err(error),
+        Err(ReadError::NotInMemory) => unreachable!(),
+    }
+}
+
+/// Appends entries of term 1, each with a write of its own.
+fn append(log: &DiskLog, indexes: std::ops::RangeInclusive<u64>, data: &Bytes) {
+    for index in indexes {
+        let term_starts = vec![Position { term: 1, index: 1 }];
+        let state = (index == 1).then(|| LogState { term: 1, term_starts, ..LogState::default() });
+        let entries = vec![Entry { term: 1, index, data: data.clone(), ..Entry::default() }];
+        log.write(&[LogWrite { state, entries, ..LogWrite::default() }]).unwrap();
+    }
+}
+
+fn trim(log: &DiskLog, trimmed: Position, clear: bool) {
+    let state = Some(LogState { term: trimmed.term, trimmed, ..LogState::default() });
+    log.write(&[LogWrite { clear, state, ..LogWrite::default() }]).unwrap();
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+/// Calls `check` with copies of `original`, each of which has one file cut short or one bit flipped.
+fn with_each_damage(original: &Path, stride: usize, check: impl Fn(&Arc<Folder>, &str) + Sync) {
+    let relative = |path: PathBuf| path.strip_prefix(original).unwrap().to_owned();
+    let read = |path: PathBuf| (fs::read(&path).unwrap(), relative(path));
+    let all: Vec<_> = files(original).into_iter().map(read).collect();
+    let try_one = |victim: &Path, damaged: &[u8], what: String| {
+        let copy = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        for (bytes, name) in &all {
+            let path = copy.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, if name == victim { damaged } else { bytes }).unwrap();
+        }
+        check(&Arc::new(Folder::open(copy.path()).unwrap()), &format!("{victim:?}: {what}"));
+    };
+    std::thread::scope(|scope| {
+        for (bytes, name) in &all {
+            let try_one = &try_one;
+            scope.spawn(move || {
+                // The end of a table is where its index, its filter and its footer are.
+                let (step, tail) = (stride.max(bytes.len() / 40), bytes.len().saturating_sub(1500));
+                let is_table = name.extension().is_some_and(|it| it == "sst");
+                let dense = (tail..bytes.len()).step_by(stride).filter(|_| is_table);
+                for offset in (0..bytes.len()).step_by(step).chain(dense) {
+                    let mut flipped = bytes.clone();
+                    flipped[offset] ^= 1 << (offset % 8);
+                    try_one(name, &flipped, format!("a bit of byte {offset} is flipped"));
+                }
+                for length in (0..bytes.len()).step_by(step * 3) {
+                    try_one(name, &bytes[..length], format!("it is cut to {length} bytes"));
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn p4_a_a_key_that_is_only_on_the_disk_is_neither_absent_nor_empty() {
+    let (_path, folder) = new_folder();
+    let store = open_store(&folder).unwrap();
+    store.load((0..10_000).map(|number| (key(number), Bytes::from("value")))).unwrap();
+
+    let query = Query { keys: vec![key(5000), key(5001)], span: None };
+    assert!(matches!(store.query(Tier::Memory, &query), Err(ReadError::NotInMemory)));
+    for tier in [Tier::Disk, Tier::Memory] {
+        let Ok(found) = store.query(tier, &query) else { panic!("the read failed") };
+        assert!(found.values.iter().all(|it| it.bytes.as_deref() == Some(b"value")));
+    }
+}
+
+#[test]
+fn p1_a_only_what_is_in_the_stores_files_counts_as_flushed() {
+    let (_path, folder) = new_folder();
+    let mut store = open_store(&folder).unwrap();
+    store.apply(vec![Effect::Put(key(1), noise(10))], at(1)).unwrap();
+    assert_eq!(store.flushed().unwrap(), 0);
+    store.checkpoint(&folder.scratch()).unwrap();
+    store.apply(vec![Effect::Put(key(2), noise(10))], at(2)).unwrap();
+    assert_eq!(store.flushed().unwrap(), 1);
+}
+
+#[test]
+fn a_store_that_only_ingests_is_flushed_so_that_its_log_can_be_trimmed() {
+    let [(_from, source), (_to, target)] = [(); 2].map(|()| new_folder());
+    let (source, mut target) = (open_store(&source).unwrap(), open_store(&target).unwrap());
+    source.load((0..1000).map(|number| (key(number), noise(4000)))).unwrap();
+    let (_, file) = read_all(&source, None).unwrap();
+    for index in 1..=10 {
+        target.apply(vec![Effect::Ingest(file.clone())], at(index)).unwrap();
+    }
+    let began = Instant::now();
+    while target.flushed().unwrap() == 0 {
+        assert!(began.elapsed() < Duration::from_secs(30), "the store is never flushed");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn p4_f_a_damaged_file_is_not_fit_to_be_ingested() {
+    let (_path, folder) = new_folder();
+    let store = open_store(&folder).unwrap();
+    store.load((0..1000).map(|number| (key(number), noise(100)))).unwrap();
+    let (_, file) = read_all(&store, None).unwrap();
+    assert!(store.can_ingest(&file).unwrap());
+    let mut flipped = file.to_vec();
+    flipped[file.len() / 2] ^= 1;
+    for bad in [&flipped, &file[..file.len() / 2], b"not a table"] {
+        assert!(!store.can_ingest(bad).unwrap());
+    }
+}
+
+#[test]
+fn p4_f_a_damaged_store_is_noticed_or_is_as_it_was_after_an_earlier_entry() {
+    let (path, folder) = new_folder();
+    let mut store = open_store(&folder).unwrap();
+    let value = |number| Bytes::from(format!("the value of {number}"));
+    let put = |number| Effect::Put(key(number), value(number));
+    store.apply((0..100).map(put).collect(), at(1)).unwrap();
+    store.checkpoint(&folder.scratch()).unwrap();
+    let second = vec![Effect::DeleteSpan(key(0), key(40)), Effect::Delete(key(40)), put(100)];
+    store.apply(second, at(2)).unwrap();
+    drop(store);
+    folder.store().unwrap();
+
+    with_each_damage(path.path(), 11, |folder, what| {
+        let check = |store: RocksStore| {
+            let held = [0..0, 0..100, 41..101][store.applied().position.index as usize].clone();
+            for number in 0..=100 {
+                let expected = held.contains(&number).then(|| value(number));
+                assert_eq!(store.get(&key(number))?, expected, "{what}");
+            }
+            assert_eq!(read_all(&store, Some(1000))?.0, held.len(), "{what}");
+            Ok(())
+        };
+        let result = open_store(folder).and_then(check);
+        assert!(matches!(result, Ok(()) | Err(DiskError::Damaged(_))), "{what}: {result:?}");
+    });
+}
+
+#[test]
+fn p4_f_a_damaged_log_is_noticed_or_is_as_it_was_after_an_earlier_write() {
+    let ((path, folder), data) = (new_folder(), noise(50));
+    append(&new_log(&folder), 1..=5, &data);
+    with_each_damage(path.path(), 1, |folder, what| {
+        let check = |log: DiskLog| {
+            for index in 1..=log.stored()?.last_index {
+                let entry = log.read(index, index + 1, u64::MAX)?.remove(0);
+                assert_eq!((entry.term, entry.index, &entry.data), (1, index, &data), "{what}");
+            }
+            Ok(())
+        };
+        // raft-engine keeps the last block that each thread read, whichever log that was in.
+        let run = || DiskLog::open(folder).and_then(check);
+        let result = std::thread::scope(|scope| scope.spawn(run).join().unwrap());
+        assert!(matches!(result, Ok(()) | Err(DiskError::Damaged(_))), "{what}: {result:?}");
+    });
+}
+
+#[test]
+fn p1_c_entries_that_were_cleared_do_not_come_back_at_the_next_start() {
+    let (_path, folder) = new_folder();
+    let log = new_log(&folder);
+    // The entries fill the first file, so the write that clears them is in the second.
+    append(&log, 1..=8, &noise(1 << 20));
+    trim(&log, Position { term: 2, index: 4 }, true);
+    drop(log);
+    let stored = DiskLog::open(&folder).unwrap().stored().unwrap();
+    assert!(stored.last_index <= 4, "{stored:?}");
+}
+
+#[test]
+fn p1_c_a_log_that_was_kept_for_long_survives_recycling_and_restarts() {
+    let ((path, folder), data) = (new_folder(), noise(1 << 20));
+    let mut log = new_log(&folder);
+    append(&log, 1..=100, &data);
+    (0..12).for_each(|_| log.recycle().unwrap());
+    let is_rewritten = |file: &PathBuf| file.to_string_lossy().ends_with("2.rewrite");
+    assert!(files(path.path()).iter().any(is_rewritten));
+
+    // The clear falls among the entries that were rewritten.
+    for (term, index, clear, last) in [(1, 10, false, 100), (2, 30, true, 30), (3, 500, true, 500)]
+    {
+        trim(&log, Position { term, index }, clear);
+        log.recycle().unwrap();
+        drop(log);
+        log = DiskLog::open(&folder).unwrap();
+        assert_eq!(log.stored().unwrap().last_index, last);
+        assert_eq!(log.owner().unwrap(), "owner");
+        for index in index + 1..=last {
+            assert!(log.read(index, index + 1, u64::MAX).unwrap()[0].data == data);
+        }
+    }
+}
+
+#[test]
+fn a_log_or_a_store_that_is_still_open_is_not_taken_for_damaged() {
+    let (_path, folder) = new_folder();
+    let _open = (new_log(&folder), open_store(&folder).unwrap());
+    assert!(matches!(DiskLog::open(&folder), Err(DiskError::Failed(_))));
+    assert!(matches!(open_store(&folder), Err(DiskError::Failed(_))));
+}
