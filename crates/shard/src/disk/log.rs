@@ -71,6 +71,8 @@ impl DiskLog {
         let engine = guarded(DiskError::Damaged, open)?;
         let shared = Shared { engine, files, recycling: Mutex::new(()), _folder: folder.clone() };
         let log = Self(Arc::new(shared));
+        // raft-engine syncs the folder when it moves on to a new file, but not for its first one.
+        File::open(path)?.sync_all()?;
         if log.owner().is_none() && !log.0.engine.is_empty() {
             return Err(DiskError::Damaged("the log's owner is missing".into()));
         }
