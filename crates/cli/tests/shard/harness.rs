@@ -2,8 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
-use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,9 +21,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 pub(crate) const BUCKET: BucketName<'static> = BucketName { tenant: "farm", name: "videos" };
-const CLUSTER_ID: &str = "test";
+pub(crate) const CLUSTER_ID: &str = "test";
 /// Only a shard that is stuck makes a wait last this long.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Its members are killed when it is dropped.
 pub(crate) struct Shard {
@@ -38,6 +38,9 @@ pub(crate) struct Member {
     pub(crate) name: String,
     /// Its metrics are on the next port.
     pub(crate) address: SocketAddr,
+    /// The address that the configs list. It differs if a relay stands in front of the member.
+    pub(crate) listed: SocketAddr,
+    pub(crate) environment: Vec<(&'static str, String)>,
     pub(crate) config: PathBuf,
     pub(crate) data_dir: PathBuf,
     pub(crate) log: PathBuf,
@@ -52,9 +55,7 @@ impl Shard {
         let member = |index| {
             let name = format!("catalog-{index}");
             authority.issue(Role::Catalog, &name, &[]).unwrap().save(folder.path(), &name).unwrap();
-            let [config, data_dir, log] =
-                [".toml", "", ".log"].map(|suffix| folder.path().join(format!("{name}{suffix}")));
-            Member { name, address: free_address(), config, data_dir, log, process: None }
+            Member::new(&name, &folder.path().join(&name))
         };
         let members = (0..size).map(member).collect();
         let shard = Self { members, authority, settings: settings.to_owned(), folder };
@@ -76,8 +77,7 @@ impl Shard {
 
     /// Brings every config up to date with `members` and `settings`.
     pub(crate) fn write_configs(&self) {
-        let listed =
-            |it: &Member| format!("{{ name = '{}', address = '{}' }}", it.name, it.address);
+        let listed = |it: &Member| format!("{{ name = '{}', address = '{}' }}", it.name, it.listed);
         let members = self.members.iter().map(listed).collect::<Vec<_>>().join(", ");
         for member in &self.members {
             let Member { name, address, data_dir, .. } = member;
@@ -131,10 +131,19 @@ impl Shard {
 }
 
 impl Member {
+    /// Its config and its log are beside `data_dir`.
+    pub(crate) fn new(name: &str, data_dir: &Path) -> Self {
+        let [config, log] = ["toml", "log"].map(|kind| data_dir.with_extension(kind));
+        let (name, address, data_dir) = (name.to_owned(), free_address(), data_dir.to_owned());
+        let environment = Vec::new();
+        Self { name, address, listed: address, environment, config, data_dir, log, process: None }
+    }
+
     pub(crate) fn command(&self) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
         let log = std::fs::File::options().create(true).append(true).open(&self.log).unwrap();
         command.args(["catalog", "--config"]).arg(&self.config).stderr(log);
+        command.envs(self.environment.iter().cloned());
         command
     }
 
@@ -163,10 +172,19 @@ impl Member {
         kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
     }
 
+    /// Whether it has been started, and has not exited since.
+    pub(crate) fn is_alive(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|process| process.try_wait().unwrap().is_none())
+    }
+
     /// Ends it with `signal`, and waits until it has gone.
     pub(crate) fn stop(&mut self, signal: Signal) {
         self.signal(signal);
-        self.process.take().unwrap().wait().unwrap();
+        self.wait();
+    }
+
+    pub(crate) fn wait(&mut self) -> ExitStatus {
+        self.process.take().unwrap().wait().unwrap()
     }
 
     fn metrics(&self) -> SocketAddr {

@@ -81,7 +81,10 @@ impl DiskLog {
 
     /// The member whose log this is, unless it is new.
     pub(crate) fn owner(&self) -> Option<String> {
-        self.0.engine.get(GROUP, OWNER_KEY).map(|owner| String::from_utf8_lossy(&owner).into_owned())
+        self.0
+            .engine
+            .get(GROUP, OWNER_KEY)
+            .map(|owner| String::from_utf8_lossy(&owner).into_owned())
     }
 
     /// Gives a new log its owner. `is_intact` says that the owner has never promised anything.

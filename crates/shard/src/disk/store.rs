@@ -106,7 +106,13 @@ impl RocksStore {
     fn open(folder: &Arc<Folder>, path: &Path, options: Options) -> Result<Self, DiskError> {
         let db = Arc::new(DB::open(&options, path)?);
         let applied = read_applied(&db, ReadTier::All)?;
-        Ok(Self { db, options: Arc::new(options), folder: folder.clone(), applied, ingested_bytes: 0 })
+        Ok(Self {
+            db,
+            options: Arc::new(options),
+            folder: folder.clone(),
+            applied,
+            ingested_bytes: 0,
+        })
     }
 
     pub(crate) fn path(&self) -> PathBuf {

@@ -61,9 +61,7 @@ impl Service for Run {
             (
                 Some(Operation::Read(_) | Operation::Execute(_)),
                 Session::Writer | Session::Member(..),
-            ) => {
-                self.carry_out(request).await
-            }
+            ) => self.carry_out(request).await,
             _ => Err(Fault::Unavailable("this node's role does not allow that request".into())),
         };
         let failed = |fault: Fault| Response {
@@ -126,7 +124,8 @@ impl Run {
         };
         let prefetched = self.look_up(Tier::Memory, deadline, prefetch).await?;
         for file in prefetched.files.iter().filter(|file| !file.is_empty()).cloned() {
-            let check = move |store: &RocksStore, _| store.can_ingest(&file).map_err(ReadError::Disk);
+            let check =
+                move |store: &RocksStore, _| store.can_ingest(&file).map_err(ReadError::Disk);
             if !self.look_up(Tier::Disk, deadline, check).await? {
                 return Err(Fault::Unavailable("a file to be ingested is damaged".into()));
             }

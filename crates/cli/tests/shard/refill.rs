@@ -1,0 +1,118 @@
+//! Members that are filled with the files of another member's store.
+
+use crate::calls::{Swap, noise};
+use crate::harness::{Member, Shard};
+use crate::ledger::Ledger;
+use crate::scenes::{Disk, eventually, until};
+
+/// Whether a copy has begun to arrive, and is not yet complete.
+fn is_copying(member: &Member) -> bool {
+    let tables = member.files_named(".sst");
+    tables.iter().any(|table| !table.with_file_name("complete").exists())
+}
+
+async fn p1_c_a_refilled_member_rides_out_the_next_fault(size: usize) {
+    let mut shard = Shard::start(size, "").await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    ledger.save(20).await;
+    shard.trim_logs().await;
+    let refilled = order[size - 1];
+    shard.kill(&[refilled]);
+    shard.members[refilled].swap_disk(Disk::Empty);
+    shard.bring_back(&[refilled]).await;
+    assert_eq!(shard.members[refilled].count("refills"), 1);
+
+    // No write can be saved now without the member that was refilled.
+    shard.kill(&order[..size / 2]);
+    ledger.save(20).await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_c_a_refilled_member_rides_out_the_next_fault: three(3), five(5));
+
+async fn p1_c_a_refill_under_load_survives_a_crash_at_either_end(size: usize) {
+    let mut shard = Shard::start(size, "refill_rate = '4MB/s'").await;
+    let ledger = Ledger::new(&shard);
+    ledger.fill(6).await;
+    shard.trim_logs().await;
+    let (load, refilled) = (ledger.load(&shard), shard.leader_first().await[1]);
+    shard.kill(&[refilled]);
+    shard.members[refilled].swap_disk(Disk::Empty);
+    shard.launch(&[refilled]);
+
+    until("the copy is under way", || is_copying(&shard.members[refilled])).await;
+    shard.kill(&[refilled]);
+    assert!(is_copying(&shard.members[refilled]));
+    shard.launch(&[refilled]);
+
+    let is_source = |index: &usize| {
+        let member = &shard.members[refilled];
+        member.has_said(&["copying another", &shard.members[*index].name]) && is_copying(member)
+    };
+    let source = eventually("it copies again", async || (0..size).find(is_source)).await;
+    shard.kill(&[source]);
+    until("the copy fails", || shard.members[refilled].has_said(&["could not copy"])).await;
+    shard.bring_back(&[source]).await;
+    assert_eq!(shard.members[refilled].count("refills"), 1);
+
+    // The store that was installed is the one that the next start opens.
+    shard.kill(&[refilled]);
+    shard.bring_back(&[refilled]).await;
+    assert_eq!(shard.members[refilled].count("refills"), 0);
+    load.stop().await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_c_a_refill_under_load_survives_a_crash_at_either_end: three(3), five(5));
+
+/// The others' logs outgrow their limit, so raft-engine moves entries and recycles files.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_c_a_member_that_was_away_for_long_is_refilled_and_all_restart() {
+    let mut shard = Shard::start(3, "clock_period = '200ms'").await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    ledger.save(20).await;
+    shard.kill(&order[2..]);
+    for _ in 0..100 {
+        ledger.commit(Swap::set("k-large", Some(noise(1 << 20)))).await;
+    }
+    shard.trim_logs().await;
+    for &index in &order[..2] {
+        let rewritten = || shard.members[index].files_named("2.rewrite");
+        until("entries are moved", || !rewritten().is_empty()).await;
+    }
+    shard.kill(&order[..2]);
+    shard.bring_back(&order).await;
+    assert_eq!(shard.members[order[2]].count("refills"), 1);
+    ledger.verify(&shard).await;
+    assert!(shard.members.iter().all(|member| member.count("disk_failures") == 0));
+}
+
+/// Five members, since two have bad disks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_f_a_damaged_store_is_not_copied() {
+    let mut shard = Shard::start(5, "clock_period = '200ms'").await;
+    let (ledger, cold) = (Ledger::new(&shard), noise(32));
+    // Large neighbours keep it out of the blocks that the member reads for other reasons.
+    for (key, value) in [("k-a", noise(16 << 10)), ("k-b", cold.clone()), ("k-c", noise(16 << 10))]
+    {
+        ledger.commit(Swap::set(key, Some(value))).await;
+    }
+    // The leader's scrub may find the damage before the copy is made, and then this is repeated.
+    for attempt in 0.. {
+        assert!(attempt < 10, "no member was ever sent the damage");
+        shard.trim_logs().await;
+        let order = shard.leader_first().await;
+        let (source, refilled) = (order[0], order[1]);
+        shard.kill(&[refilled]);
+        shard.members[refilled].swap_disk(Disk::Empty);
+        let failures = shard.members[source].count("disk_failures");
+        shard.members[source].flip(".sst", &cold, 3);
+        shard.bring_back(&[refilled]).await;
+        until("it is found", || shard.members[source].count("disk_failures") > failures).await;
+        shard.wait_until_healthy().await;
+
+        ledger.verify(&shard).await;
+        assert_eq!(shard.members[refilled].count("disk_failures"), 0);
+        if shard.members[refilled].has_said(&["could not copy", "Corruption"]) {
+            break;
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Members that come back with a disk that is old, empty or damaged, or do not come back.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use crate::calls::{Swap, get};
+use crate::harness::{Member, Shard};
+use crate::ledger::Ledger;
+use crate::scenes::Disk::{self, Damaged, Empty, Intact, Old};
+use crate::scenes::until;
+
+const NEEDS_MEMBERS: &str = "more of the members answer";
+const NEEDS_OPERATOR: &str = "lost their disks";
+
+/// A shard in which 100 writes are held by dead members only. The *lagging* members were down when
+/// they were saved, and the *forgetful* one has lost them. All are stopped, and those two kinds
+/// together are a majority.
+struct Trap {
+    shard: Shard,
+    ledger: Ledger,
+    holders: Vec<usize>,
+    lagging: Vec<usize>,
+    forgetful: usize,
+}
+
+impl Trap {
+    async fn set(size: usize, disk: Disk, defect: &str) -> Self {
+        let mut shard = Shard::plan(size, "");
+        for member in &mut shard.members {
+            member.environment.push(("KEELHAUL_DEFECT", defect.into()));
+            member.create();
+            member.start();
+        }
+        let mut holders = shard.leader_first().await;
+        let forgetful = holders.pop().unwrap();
+        let (lagging, ledger) = (holders.split_off(size / 2), Ledger::new(&shard));
+        shard.copy_disk(forgetful).await;
+        shard.kill(&lagging);
+        ledger.save(100).await;
+        shard.kill(&shard.running());
+        shard.members[forgetful].swap_disk(disk);
+        Self { shard, ledger, holders, lagging, forgetful }
+    }
+
+    fn ignorant(&self) -> Vec<usize> {
+        [&self.lagging[..], &[self.forgetful]].concat()
+    }
+}
+
+/// Only a debug build has the defect.
+#[cfg(debug_assertions)]
+async fn p1_b_a_member_that_votes_with_a_bad_disk_loses_writes(size: usize, disk: Disk) {
+    let mut trap = Trap::set(size, disk, "old-disk-votes").await;
+    trap.shard.launch(&trap.ignorant());
+    assert_eq!(trap.ledger.missing().await, 100);
+}
+#[cfg(debug_assertions)]
+cases!(p1_b_a_member_that_votes_with_a_bad_disk_loses_writes:
+    three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
+
+async fn p1_b_the_same_sequence_loses_nothing_without_the_defect(size: usize, disk: Disk) {
+    let mut trap = Trap::set(size, disk, "").await;
+    let (ignorant, shard) = (trap.ignorant(), &mut trap.shard);
+    shard.launch(&ignorant);
+    shard.stay_silent(&ignorant, NEEDS_MEMBERS).await;
+    let complaint = ["without hearing from", &shard.members[trap.holders[0]].name];
+    for index in ignorant {
+        until("it names a holder", || shard.members[index].has_said(&complaint)).await;
+    }
+    shard.bring_back(&trap.holders).await;
+    trap.ledger.verify(shard).await;
+}
+cases!(p1_b_the_same_sequence_loses_nothing_without_the_defect:
+    three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
+
+/// The forgetful member hears from the holders, which then die. An override lets the lagging members
+/// stand for election, so that only the forgetful one's refusal is in their way.
+async fn p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had(size: usize, disk: Disk) {
+    let Trap { mut shard, ledger, holders, lagging, forgetful } = Trap::set(size, disk, "").await;
+    shard.launch(&holders);
+    shard.launch(&[forgetful]);
+    shard.wait_for_reason(forgetful, "until 1 more").await;
+    shard.kill(&holders);
+    shard.launch(&lagging);
+    for &index in &lagging {
+        shard.wait_for_reason(index, "until 1 more").await;
+    }
+    lagging.iter().for_each(|index| shard.members[*index].override_wait());
+    tokio::join!(
+        shard.stay_silent(&lagging, "waiting for the election"),
+        shard.stay_silent(std::slice::from_ref(&forgetful), NEEDS_MEMBERS)
+    );
+    shard.bring_back(&holders).await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had:
+    three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
+
+async fn p4_h_each_member_in_turn_comes_back_with_a_bad_disk_under_load(size: usize, disk: Disk) {
+    let mut shard = Shard::start(size, "").await;
+    let ledger = Ledger::new(&shard);
+    let load = ledger.load(&shard);
+    for index in 0..size {
+        shard.copy_disk(index).await;
+        ledger.save(20).await;
+        shard.kill(&[index]);
+        shard.members[index].swap_disk(disk);
+        shard.bring_back(&[index]).await;
+    }
+    load.stop().await;
+    ledger.verify(&shard).await;
+}
+cases!(p4_h_each_member_in_turn_comes_back_with_a_bad_disk_under_load:
+    three_old(3, Old), three_empty(3, Empty), three_damaged(3, Damaged),
+    five_old(5, Old), five_empty(5, Empty), five_damaged(5, Damaged));
+
+async fn p1_a_all_stop_at_once_and_one_has_a_bad_disk(size: usize, disk: Disk) {
+    let mut shard = Shard::start(size, "").await;
+    let ledger = Ledger::new(&shard);
+    let load = ledger.load(&shard);
+    for victim in 0..size {
+        shard.copy_disk(victim).await;
+        ledger.save(20).await;
+        shard.kill(&shard.running());
+        shard.members[victim].swap_disk(disk);
+        // The victim starts first, then second, and so on. The pauses keep that order.
+        let mut order = Vec::from_iter((0..size).filter(|index| *index != victim));
+        order.insert(victim, victim);
+        for index in order {
+            shard.launch(&[index]);
+            sleep(Duration::from_millis(100)).await;
+        }
+        shard.wait_until_healthy().await;
+        ledger.verify(&shard).await;
+    }
+    load.stop().await;
+}
+cases!(p1_a_all_stop_at_once_and_one_has_a_bad_disk:
+    three_intact(3, Intact), three_old(3, Old), three_empty(3, Empty), three_damaged(3, Damaged),
+    five_intact(5, Intact), five_old(5, Old), five_empty(5, Empty), five_damaged(5, Damaged));
+
+async fn p1_c_members_crash_at_any_moment_of_a_rejoin(size: usize, disk: Disk) {
+    let mut shard = Shard::start(size, "").await;
+    let ledger = Ledger::new(&shard);
+    let load = ledger.load(&shard);
+    for rejoiner in (0..size).cycle().take(6) {
+        shard.copy_disk(rejoiner).await;
+        ledger.save(10).await;
+        shard.kill(&[rejoiner]);
+        shard.members[rejoiner].swap_disk(disk);
+        shard.launch(&[rejoiner]);
+        for _ in 0..3 {
+            let (pause, victim) = (rand::random_range(0..250), rand::random_range(0..size));
+            println!("member {rejoiner} rejoins, and member {victim} is killed after {pause} ms");
+            sleep(Duration::from_millis(pause)).await;
+            shard.kill(&[victim]);
+            shard.launch(&[victim]);
+        }
+        shard.wait_until_healthy().await;
+    }
+    load.stop().await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_c_members_crash_at_any_moment_of_a_rejoin:
+    three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
+
+async fn a_new_shard_survives_crashes_and_any_order_of_starts(size: usize) {
+    let (mut shard, all) = (Shard::plan(size, ""), Vec::from_iter(0..size));
+    shard.members.iter().for_each(Member::create);
+    for pause in (0..100).step_by(10) {
+        shard.launch(&all);
+        sleep(Duration::from_millis(pause)).await;
+        shard.kill(&all);
+    }
+    shard.launch(&[size - 1]);
+    shard.wait_for_reason(size - 1, NEEDS_MEMBERS).await;
+    shard.bring_back(&Vec::from_iter((0..size - 1).rev())).await;
+    Ledger::new(&shard).save(1).await;
+}
+cases!(a_new_shard_survives_crashes_and_any_order_of_starts: three(3), five(5));
+
+async fn a_shard_is_not_created_again_over_lost_disks(size: usize) {
+    let (mut shard, all) = (Shard::start(size, "").await, Vec::from_iter(0..size));
+    shard.kill(&all);
+    shard.members.iter().for_each(|member| member.swap_disk(Empty));
+    shard.launch(&all);
+    shard.stay_silent(&all, NEEDS_OPERATOR).await;
+}
+cases!(a_shard_is_not_created_again_over_lost_disks: three(3), five(5));
+
+async fn a_majority_of_lost_disks_waits_for_an_operator(size: usize) {
+    let mut shard = Shard::start(size, "").await;
+    let (ledger, lost) = (Ledger::new(&shard), shard.leader_first().await.split_off(size / 2));
+    ledger.save(20).await;
+    // The members that keep their disks must hold the writes, which a bare majority need not.
+    ledger.verify(&shard).await;
+    shard.kill(&lost);
+    lost.iter().for_each(|index| shard.members[*index].swap_disk(Empty));
+    shard.launch(&lost);
+    shard.stay_silent(&lost, NEEDS_OPERATOR).await;
+    lost.iter().for_each(|index| shard.members[*index].override_wait());
+    shard.wait_until_healthy().await;
+    ledger.verify(&shard).await;
+}
+cases!(a_majority_of_lost_disks_waits_for_an_operator: three(3), five(5));
+
+async fn an_override_goes_on_without_dead_members_once(size: usize) {
+    let mut shard = Shard::start(size, "").await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    let (restarted, dead) = (order[1], &order[size / 2 + 1..]);
+    shard.kill(dead);
+    ledger.save(20).await;
+    shard.kill(&[restarted]);
+    // This one is made before the wait, so it is no answer to it.
+    shard.members[restarted].override_wait();
+    shard.launch(&[restarted]);
+    shard.stay_silent(&[restarted], NEEDS_MEMBERS).await;
+    let (member, dead) = (&shard.members[restarted], &shard.members[dead[0]].name);
+    until("it names a dead member", || member.has_said(&["without hearing from", dead])).await;
+    member.override_wait();
+    ledger.save(20).await;
+    ledger.verify(&shard).await;
+}
+cases!(an_override_goes_on_without_dead_members_once: three(3), five(5));
+
+async fn p4_h_a_machine_that_was_replaced_and_still_runs_is_shut_out(size: usize) {
+    let mut shard = Shard::start(size, "").await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    let (seat, to_replaced) = (order[0], shard.through(order[0]));
+    ledger.save(20).await;
+    shard.members[seat].signal(Signal::STOP);
+
+    let old = &shard.members[seat];
+    let heir = Member::new(&old.name, &old.data_dir.with_file_name("heir"));
+    let mut replaced = std::mem::replace(&mut shard.members[seat], heir);
+    shard.write_configs();
+    shard.bring_back(&[seat]).await;
+    let ledger = ledger.reconnect(&shard);
+    ledger.save(20).await;
+
+    // The old machine was only asleep. Neither waking nor restarting lets it back in.
+    replaced.signal(Signal::CONT);
+    let down = &order[size / 2 + 1..];
+    shard.kill(down);
+    ledger.save(20).await;
+    assert!(get(&to_replaced, "k").await.is_err());
+    assert!(Swap::set("x", None).send(&to_replaced).await.is_err());
+    replaced.stop(Signal::KILL);
+    replaced.start();
+    until("it is told why", || replaced.has_said(&["is not listed here"])).await;
+    shard.bring_back(down).await;
+    ledger.verify(&shard).await;
+    assert_eq!(replaced.metric("ready"), Some(0.0));
+}
+cases!(p4_h_a_machine_that_was_replaced_and_still_runs_is_shut_out: three(3), five(5));
+
+/// `rank` 0 is the leader.
+async fn p1_a_five_serve_after_all_have_stopped_and_one_stays_down(rank: usize) {
+    let mut shard = Shard::start(5, "").await;
+    let (ledger, mut order) = (Ledger::new(&shard), shard.leader_first().await);
+    let load = ledger.load(&shard);
+    ledger.save(20).await;
+    shard.kill(&order);
+    order.remove(rank);
+    shard.bring_back(&order).await;
+    ledger.save(20).await;
+    load.stop().await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_a_five_serve_after_all_have_stopped_and_one_stays_down: leader(0), follower(4));
+
+async fn p1_c_five_with_one_dead_take_back_each_of_the_others(disk: Disk) {
+    let mut shard = Shard::start(5, "").await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    let load = ledger.load(&shard);
+    shard.kill(&order[..1]);
+    for &index in &order[1..] {
+        shard.copy_disk(index).await;
+        ledger.save(20).await;
+        shard.kill(&[index]);
+        shard.members[index].swap_disk(disk);
+        shard.bring_back(&[index]).await;
+    }
+    load.stop().await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_c_five_with_one_dead_take_back_each_of_the_others:
+    intact(Intact), old(Old), empty(Empty));
+
+/// The two that lose their disks leave the writes on one member only.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_five_survive_two_empty_disks() {
+    let mut shard = Shard::start(5, "").await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    shard.kill(&order[3..]);
+    ledger.save(100).await;
+    shard.kill(&order[..3]);
+    order[..2].iter().for_each(|index| shard.members[*index].swap_disk(Empty));
+    shard.launch(&[&order[..2], &order[3..]].concat());
+    shard.stay_silent(&order[..2], NEEDS_MEMBERS).await;
+    shard.bring_back(&order[2..3]).await;
+    ledger.verify(&shard).await;
+}

@@ -1,0 +1,200 @@
+//! Brings a shard into the state that a test needs, and confirms that it is there.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use keelhaul_catalog::engine::Query;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use crate::calls::{Swap, get, soon};
+use crate::harness::{Member, Shard, TIMEOUT};
+
+/// Five election timeouts: a shard that could serve would have begun to.
+const SILENCE: Duration = Duration::from_millis(2500);
+
+/// How a member's disk comes back.
+#[derive(Clone, Copy)]
+pub(crate) enum Disk {
+    Intact,
+    /// As it was at [`Shard::copy_disk`].
+    Old,
+    Empty,
+    Damaged,
+}
+
+/// Repeats `attempt` until it gives something.
+pub(crate) async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(value) = attempt().await {
+            return value;
+        }
+        assert!(began.elapsed() < TIMEOUT, "timed out before {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub(crate) async fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    eventually(what, async || holds().then_some(())).await;
+}
+
+/// The files under `folder`, which may be changing.
+pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+impl Shard {
+    /// The indexes of the members that have been started.
+    pub(crate) fn running(&self) -> Vec<usize> {
+        (0..self.members.len()).filter(|index| self.members[*index].is_up()).collect()
+    }
+
+    /// The same once they are healthy, with the leader's first.
+    pub(crate) async fn leader_first(&self) -> Vec<usize> {
+        let (leader, mut all) = (self.wait_until_healthy().await, self.running());
+        all.sort_by_key(|index| *index != leader);
+        all
+    }
+
+    /// The index of an entry that is no earlier than any write that has been answered.
+    pub(crate) async fn applied(&self) -> u64 {
+        let mut latest = 0;
+        for index in self.running() {
+            let status = eventually("a member answers", async || self.status(index).await).await;
+            latest = latest.max(status.applied);
+        }
+        latest
+    }
+
+    /// Kills them at nearly the same instant.
+    pub(crate) fn kill(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|index| self.members[*index].signal(Signal::KILL));
+        indexes.iter().for_each(|index| self.members[*index].stop(Signal::KILL));
+    }
+
+    pub(crate) fn launch(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|index| self.members[*index].start());
+    }
+
+    /// Starts them, and waits until all that run have caught up.
+    pub(crate) async fn bring_back(&mut self, indexes: &[usize]) {
+        self.launch(indexes);
+        self.wait_until_healthy().await;
+    }
+
+    /// Restarts a member, to take the copy that [`Disk::Old`] puts back.
+    pub(crate) async fn copy_disk(&mut self, index: usize) {
+        self.kill(&[index]);
+        let (disk, copy) = (&self.members[index].data_dir, self.members[index].old_disk());
+        let _ = fs::remove_dir_all(&copy);
+        for file in files(disk) {
+            let target = copy.join(file.strip_prefix(disk).unwrap());
+            fs::create_dir_all(target.parent().unwrap()).unwrap();
+            fs::copy(file, target).unwrap();
+        }
+        self.bring_back(&[index]).await;
+    }
+
+    /// Waits until every running member has all writes so far in its store's files.
+    pub(crate) async fn flush(&self) {
+        let applied = self.applied().await;
+        for index in self.running() {
+            eventually("a member flushes", async || self.own_rows(index, applied).await).await;
+            let flushed = || self.members[index].metric("catalog_flushed_entries");
+            until("it has noticed that", || flushed() >= Some(applied as f64)).await;
+        }
+    }
+
+    /// Waits until the logs no longer reach back to the start, so that only files can fill a member.
+    pub(crate) async fn trim_logs(&self) {
+        self.flush().await;
+        // Logs are trimmed at each tick.
+        self.wait_for_ticks(2).await;
+    }
+
+    pub(crate) async fn wait_for_ticks(&self, count: u64) {
+        let engine = self.engine();
+        let clock = async || Some(engine.read(Query::default(), soon()).await.ok()?.clock);
+        let first = eventually("the shard answers", &clock).await;
+        let end = first.now_ms + count * first.period_ms;
+        eventually("the clock ticks", async || clock().await.filter(|it| it.now_ms >= end)).await;
+    }
+
+    /// Waits until a member gives `reason` for not having caught up.
+    pub(crate) async fn wait_for_reason(&self, index: usize, reason: &str) {
+        let gives = async || self.status(index).await?.waiting.filter(|it| it.contains(reason));
+        eventually(&format!("member {index} says {reason:?}"), gives).await;
+    }
+
+    /// Checks that the members give and log `reason`, and serve no client for a long time.
+    pub(crate) async fn stay_silent(&self, indexes: &[usize], reason: &str) {
+        for &index in indexes {
+            self.wait_for_reason(index, reason).await;
+        }
+        let end = Instant::now() + SILENCE;
+        let watch = async |&index: &usize| {
+            let (member, engine) = (&self.members[index], self.through(index));
+            let write = Swap::set("unsaved", None);
+            while Instant::now() < end {
+                let (read, write) = tokio::join!(get(&engine, "k"), write.send(&engine));
+                assert!(read.is_err() && write.is_err(), "{} answers", member.name);
+                assert_eq!(member.metric("ready"), Some(0.0));
+                sleep(Duration::from_millis(50)).await;
+            }
+            until("it logs why it waits", || member.has_said(&[reason])).await;
+        };
+        futures::future::join_all(indexes.iter().map(watch)).await;
+    }
+}
+
+impl Member {
+    fn old_disk(&self) -> PathBuf {
+        self.data_dir.with_extension("old")
+    }
+
+    /// It must be stopped.
+    pub(crate) fn swap_disk(&self, disk: Disk) {
+        match disk {
+            Disk::Intact => {}
+            Disk::Empty => fs::remove_dir_all(&self.data_dir).unwrap(),
+            Disk::Old => {
+                fs::remove_dir_all(&self.data_dir).unwrap();
+                fs::rename(self.old_disk(), &self.data_dir).unwrap();
+            }
+            Disk::Damaged => {
+                for manifest in self.files_named("MANIFEST") {
+                    fs::write(manifest, "not a database. ".repeat(4096)).unwrap();
+                }
+            }
+        }
+    }
+
+    /// Its files, apart from those that it has set aside, whose names contain `part`.
+    pub(crate) fn files_named(&self, part: &str) -> Vec<PathBuf> {
+        let is_aside = |path: &Path| {
+            ["damaged", "scratch"].iter().any(|it| path.starts_with(self.data_dir.join(it)))
+        };
+        let is_named = |path: &Path| path.file_name().unwrap().to_string_lossy().contains(part);
+        files(&self.data_dir).into_iter().filter(|it| is_named(it) && !is_aside(it)).collect()
+    }
+
+    /// Tells it, as an operator would, to go on without the members that it waits for.
+    pub(crate) fn override_wait(&self) {
+        fs::write(self.data_dir.join("proceed-without-proof"), "").unwrap();
+    }
+
+    /// Whether one line that it has logged since its last start has all these parts.
+    pub(crate) fn has_said(&self, parts: &[&str]) -> bool {
+        let log = fs::read_to_string(&self.log).unwrap();
+        let mut lines = log.lines().rev().take_while(|line| !line.contains("starting"));
+        lines.any(|line| parts.iter().all(|part| line.contains(part)))
+    }
+
+    /// One of its counters, or 0 if it does not answer.
+    pub(crate) fn count(&self, name: &str) -> u64 {
+        self.metric(&format!("catalog_{name}_total")).unwrap_or(0.0) as u64
+    }
+}

@@ -1,0 +1,216 @@
+//! What clients and operators see of a shard whose disks are sound.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelhaul_catalog::Error;
+use keelhaul_catalog::engine::{Fault, Query};
+use rustix::process::Signal;
+use tokio::time::{Instant, sleep};
+
+use crate::calls::{Entry, Swap, get, noise, soon};
+use crate::harness::{BUCKET, Member, Shard, TIMEOUT, free_address, new_key, put};
+use crate::ledger::Ledger;
+use crate::scenes::eventually;
+
+async fn p4_h_a_paused_member_gives_no_stale_answer(size: usize) {
+    let shard = Shard::start(size, "").await;
+    let ledger = Ledger::new(&shard);
+    let load = ledger.load(&shard);
+    for round in 0..4 {
+        let sleeper = shard.leader_first().await[round % 2];
+        let (key, value) = (format!("k-pause-{round}"), Some(noise(8)));
+        // Each client has connections now, on which its requests can queue.
+        let clients = [shard.through(sleeper), shard.engine()];
+        for client in &clients {
+            eventually("it answers", async || get(client, "k").await.ok()).await;
+        }
+        shard.members[sleeper].signal(Signal::STOP);
+        ledger.commit(Swap::set(key.clone(), value.clone())).await;
+
+        // These are the first things that it sees on waking.
+        let overwrite = Swap::set(key.clone(), Some(noise(8))).only_if(key.clone(), None);
+        let wake = async {
+            sleep(Duration::from_millis(50)).await;
+            shard.members[sleeper].signal(Signal::CONT);
+        };
+        let reads = join_all(clients.iter().map(|client| get(client, key.clone())));
+        let (reads, _, ()) = tokio::join!(reads, overwrite.send(&clients[0]), wake);
+        assert!(reads.into_iter().flatten().all(|found| found == value));
+    }
+    load.stop().await;
+    ledger.verify(&shard).await;
+}
+cases!(p4_h_a_paused_member_gives_no_stale_answer: three(3), five(5));
+
+/// One client sends to the leader, and one through each follower, of which one will take over.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p6_a_a_write_that_is_caught_in_a_leaders_death_does_not_hang() {
+    let shard = Shard::start(3, "").await;
+    let (order, swap) = (shard.leader_first().await, Swap::set("x", None));
+    let clients = [shard.engine(), shard.through(order[1]), shard.through(order[2])];
+    for client in &clients {
+        eventually("it saves a write", async || swap.send(client).await.ok()).await;
+    }
+    shard.members[order[0]].signal(Signal::STOP);
+    let deadline = Instant::now() + TIMEOUT;
+    let results = join_all(clients.iter().map(|it| it.execute(swap.command(), deadline))).await;
+    for result in results {
+        // Left to itself, the transport gives up later, and with another reason.
+        let is_expected = |why: &str| why.ends_with("changed") || why.ends_with("does not answer");
+        match result {
+            Err(Fault::Unknown(why)) => assert!(is_expected(&why), "{why}"),
+            result => assert!(result.is_ok(), "{result:?}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_is_asked_to_stop_hands_over() {
+    let mut shard = Shard::start(3, "election_timeout = '2s'").await;
+    // By then the members have measured each other, and the leader knows whom to choose.
+    shard.wait_for_ticks(3).await;
+    let order = shard.leader_first().await;
+    let before = shard.status(order[0]).await.unwrap();
+    shard.members[order[0]].stop(Signal::TERM);
+    // Without a hand-over, the others would still be waiting out the election timeout.
+    let others = join_all(order[1..].iter().map(|index| shard.status(*index))).await;
+    assert!(others.iter().flatten().any(|status| status.term > before.term), "{others:?}");
+    let leader = shard.wait_until_healthy().await;
+    assert_eq!(shard.status(leader).await.unwrap().term, before.term + 1);
+}
+
+/// Passes connections on to `target`. While `is_slow`, what is sent to it is late.
+fn start_relay(target: SocketAddr, is_slow: Arc<AtomicBool>) -> SocketAddr {
+    let pump = |mut from: TcpStream, mut to: TcpStream, is_slow: Arc<AtomicBool>| {
+        let (mut buffer, _) = ([0; 64 << 10], to.set_nodelay(true));
+        while let Ok(count @ 1..) = from.read(&mut buffer) {
+            // Far too little for an election.
+            thread::sleep(Duration::from_millis(if is_slow.load(Relaxed) { 80 } else { 0 }));
+            let Ok(()) = to.write_all(&buffer[..count]) else { break };
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    };
+    let listener = TcpListener::bind(free_address()).unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(target) else { continue };
+            let (from, to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+            let is_slow = is_slow.clone();
+            thread::spawn(move || pump(from, to, is_slow));
+            thread::spawn(move || pump(far, near, Arc::default()));
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_on_a_slow_link_hands_over() {
+    let (mut shard, switches) = (Shard::plan(3, ""), [(); 3].map(|()| Arc::default()));
+    for (member, is_slow) in shard.members.iter_mut().zip(&switches) {
+        member.listed = start_relay(member.address, Arc::clone(is_slow));
+    }
+    shard.write_configs();
+    shard.members.iter().for_each(Member::create);
+    shard.launch(&[0, 1, 2]);
+    let (ledger, slow) = (Ledger::new(&shard), shard.wait_until_healthy().await);
+    switches[slow].store(true, Relaxed);
+    let has_moved = async || {
+        ledger.save(1).await;
+        (shard.wait_until_healthy().await != slow).then_some(())
+    };
+    eventually("another member leads", has_moved).await;
+    assert!(shard.members[slow].has_said(&["handing over"]));
+    ledger.verify(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_whole_shard_stops_and_starts_at_new_addresses() {
+    let mut shard = Shard::start(3, "").await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.members.iter().for_each(|member| member.signal(Signal::TERM));
+    for member in &mut shard.members {
+        assert!(member.wait().success());
+        member.address = free_address();
+        member.listed = member.address;
+    }
+    shard.write_configs();
+    shard.bring_back(&[0, 1, 2]).await;
+    ledger.reconnect(&shard).verify(&shard).await;
+}
+
+/// These are far too long for the message that opens or closes a stream.
+async fn long_requests_and_responses_arrive_whole(is_relayed: bool) {
+    let shard = Shard::start(3, "").await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    let engine = if is_relayed { shard.through(order[1]) } else { shard.engine() };
+    let batch = |number| {
+        let entry = |it| Entry { key: format!("k{number}/{it}").into(), value: Some(noise(4096)) };
+        Swap { writes: (0..8).map(entry).collect(), ..Swap::default() }
+    };
+    let swaps = Vec::from_iter((0..128).map(batch));
+    let send = async |swap: &Swap| {
+        eventually("it commits", async || swap.send(&engine).await.ok()).await;
+    };
+    join_all(swaps.iter().map(send)).await;
+
+    let writes = Vec::from_iter(swaps.into_iter().flat_map(|swap| swap.writes));
+    let query = Query::keys(writes.iter().map(|write| write.key.clone()));
+    let read = async || engine.read(query.clone(), soon()).await.ok();
+    let values = eventually("the shard answers", read).await.values;
+    assert!(values.iter().eq(writes.iter().map(|write| &write.value)));
+
+    // The keys go out as a file, are removed, and come back from that file.
+    let export = async || engine.export("k".into(), "k5".into(), soon()).await.ok();
+    let files = vec![eventually("the keys are exported", export).await.file];
+    ledger.commit(Swap { writes: writes.clone(), ..Swap::default() }).await;
+    let removal = Swap::set(writes[0].key.clone(), None);
+    for swap in [removal, Swap { files, ..Swap::default() }] {
+        eventually("it commits", async || swap.send(&engine).await.ok()).await;
+    }
+    ledger.verify(&shard).await;
+}
+cases!(long_requests_and_responses_arrive_whole: direct(false), relayed(true));
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_e_a_full_shard_takes_deletes_and_takes_objects_again_with_a_larger_quota() {
+    let mut shard = Shard::start(3, "quota = '4MB'").await;
+    let catalog = shard.catalog();
+    put(&catalog, "saved").await.unwrap();
+    Ledger::new(&shard).fill(5).await;
+    let refusal = async || put(&catalog, "filler").await.err();
+    assert_eq!(eventually("the quota is reached", refusal).await, Error::Full);
+    assert!(shard.members.iter().any(|member| member.metric("catalog_room_bytes") == Some(0.0)));
+
+    catalog.objects().delete(BUCKET, "saved", new_key(), None).await.unwrap();
+    assert!(catalog.objects().get(BUCKET, "saved").await.unwrap().is_none());
+    catalog.update_map(catalog.map().await.as_ref().clone()).await.unwrap();
+
+    shard.kill(&[0, 1, 2]);
+    shard.settings.clear();
+    shard.write_configs();
+    shard.bring_back(&[0, 1, 2]).await;
+    put(&catalog, "new").await.unwrap();
+}
+
+async fn systemd_hears_of_readiness(size: usize) {
+    let mut shard = Shard::plan(size, "");
+    let path = shard.members[0].data_dir.with_extension("socket");
+    let (socket, mut message) = (UnixDatagram::bind(&path).unwrap(), [0; 4096]);
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    shard.members.iter().for_each(Member::create);
+    shard.members[0].environment.push(("NOTIFY_SOCKET", path.display().to_string()));
+    shard.bring_back(&Vec::from_iter(0..size)).await;
+    while !message.starts_with(b"READY=1") {
+        socket.recv(&mut message).unwrap();
+    }
+}
+cases!(systemd_hears_of_readiness: one(1), three(3));
