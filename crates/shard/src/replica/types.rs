@@ -67,6 +67,9 @@ pub struct Applied {
     /// Of the data of all entries so far, in order. Members at one position must have the same.
     #[prost(fixed32, tag = "3")]
     pub checksum: u32,
+    /// The term of the member that applied the entry. The entry was committed in that term or before.
+    #[prost(uint64, tag = "4")]
+    pub member_term: u64,
 }
 
 impl Applied {
