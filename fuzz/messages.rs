@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use keelhaul_catalog::engine::remote::protocol;
 use keelhaul_model::{Error, chunk, object};
 use keelhaul_mux::Code;
 use keelhaul_node::Peer;
@@ -49,10 +50,23 @@ pub fn message(input: &[u8]) {
         reread::<chunk::NodeStatus>,
         reread::<chunk::InventoryPage>,
         reread::<chunk::Fetched>,
+        reread::<protocol::Request>,
+        reread::<protocol::Response>,
+        reread_among_members,
         |bytes| drop(Error::decode(Code::BUSY, bytes).encode()),
     ];
     if let Some((&kind, bytes)) = input.split_first() {
         READERS[usize::from(kind) % READERS.len()](bytes);
+    }
+}
+
+/// A message from one member of a catalog shard to another.
+fn reread_among_members(bytes: &[u8]) {
+    use keelhaul_shard::replica::Message;
+    if let Some(message) = Message::decode(&bytes.to_vec().into()) {
+        let mut again = Vec::new();
+        message.encode(&mut again);
+        assert_eq!(Message::decode(&again.into()), Some(message));
     }
 }
 

@@ -27,6 +27,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [A catalog member with an old disk](catalog-rejoin.md) | It asks both others how far they are, and may not vote until it has caught up. |
+| [Trusting RocksDB and raft-engine](shard-libraries.md) | Damage is noticed or looks like an old disk. Their kinds of error, the recovery of an empty log, and ingested files are not trusted. |
 | [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
 | [Auditing the disks](audit-of-the-disks.md) | The catalog is held against the disks all the time, and a pass vouches only for the processes that it saw. |

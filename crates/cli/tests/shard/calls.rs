@@ -20,6 +20,11 @@ pub(crate) type Rows = BTreeMap<Bytes, Bytes>;
 /// How long one attempt may take.
 const ATTEMPT: Duration = Duration::from_secs(2);
 
+/// The first byte of a command, and two answers, as the catalog encodes them.
+const FORMAT: u8 = 1;
+const DONE: &[u8] = &[FORMAT, 0x0a, 0];
+const DECLINED: &[u8] = &[FORMAT, 0x12, 0];
+
 /// The catalog's compare-and-swap command, with which a test can write any key.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Swap {
@@ -66,12 +71,14 @@ impl Swap {
     }
 
     pub(crate) fn command(&self) -> Bytes {
-        Command { swap: Some(self.clone()) }.encode_to_vec().into()
+        [vec![FORMAT], Command { swap: Some(self.clone()) }.encode_to_vec()].concat().into()
     }
 
     /// One attempt.
     pub(crate) async fn send(&self, engine: &Arc<dyn Engine>) -> Result<(), Fault> {
-        engine.execute(self.command(), soon()).await.map(drop)
+        let answer = engine.execute(self.command(), soon()).await?;
+        assert!(answer == DONE || !self.checks.is_empty() && answer == DECLINED, "{answer:?}");
+        Ok(())
     }
 }
 

@@ -86,6 +86,8 @@ async fn p4_f_a_bit_is_flipped_while_a_member_is_stopped(place: Place, is_notice
     shard.flush().await;
     let with_the_row = shard.members[victim].files_named(".sst");
     ledger.commit(Swap::set(deleted.clone(), None)).await;
+    // A table that is mostly tombstones would be compacted at once.
+    ledger.save(20).await;
     shard.flush().await;
     let guarded = Swap::set("k-only-in-the-log", Some(unflushed.clone()));
     ledger.commit(guarded.only_if(key.clone(), Some(value.clone()))).await;

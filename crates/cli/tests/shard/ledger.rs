@@ -66,7 +66,8 @@ impl Ledger {
     pub(crate) async fn missing(&self) -> usize {
         let (saved, mut rows) = (self.saved.lock().clone(), Rows::new());
         loop {
-            let start = rows.last_key_value().map_or("k".into(), |(key, _)| Bytes::clone(key));
+            let last = rows.last_key_value().map_or(&b"k"[..], |(key, _)| key);
+            let start = Bytes::from([last, b"\0"].concat());
             let span = Some(Span { start, end: "l".into(), limit: 100_000 });
             let query = Query { keys: Vec::new(), span };
             let read = async || self.engine.read(query.clone(), soon()).await.ok();
