@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Answer, Cluster, Query, Span};
+use keelhaul_catalog::engine::{Answer, Cluster, Query, Span, Terms};
 use keelhaul_catalog::evaluate::Clock;
 use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
@@ -22,6 +22,7 @@ use keelhaul_model::cluster::ClusterMap;
 pub(crate) use keelhaul_model::now_ms;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, Deleted, IdempotencyKey, Written};
+use keelhaul_turns::{RequestContext, Tenant};
 pub(crate) use shards::Shards;
 pub(crate) use tap::{Counts, Tap};
 use tokio::time::Instant;
@@ -100,9 +101,14 @@ impl World {
     /// An engine makes one attempt, which a busy machine can spoil.
     async fn read(&self, shard: usize, query: Query) -> Answer {
         let engine = self.shards.connect().shard(&self.shards.map()[shard]);
-        let read = async || engine.read(query.clone(), Instant::now() + TIMEOUT).await.ok();
+        let read = async || engine.read(query.clone(), terms()).await.ok();
         eventually("the shard answers", read).await
     }
+}
+
+/// For one attempt on an engine.
+pub(crate) fn terms() -> Terms {
+    Terms { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
 }
 
 /// Asks until `attempt` gives something.
@@ -132,6 +138,13 @@ impl Deref for Gateway {
 }
 
 impl Gateway {
+    /// The same process, working for a request that has this much time left.
+    pub(crate) fn with_time_left(&self, time_left: Duration) -> Self {
+        let deadline = Some(Instant::now() + time_left);
+        let catalog = self.for_request(RequestContext { deadline, ..RequestContext::default() });
+        Self { catalog, tap: self.tap.clone() }
+    }
+
     pub(crate) async fn start(&self, request: WriteRequest<'_>) -> Upload {
         let write = self.objects().begin(request).await.unwrap();
         Upload { write, id: request.upload, sum: BodySum::default(), layout: Layout::default() }
