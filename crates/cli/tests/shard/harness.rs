@@ -44,6 +44,8 @@ pub(crate) struct Member {
     pub(crate) config: PathBuf,
     pub(crate) data_dir: PathBuf,
     pub(crate) log: PathBuf,
+    /// Where in its log the last start is.
+    pub(crate) log_offset: usize,
     process: Option<Child>,
 }
 
@@ -135,8 +137,18 @@ impl Member {
     pub(crate) fn new(name: &str, data_dir: &Path) -> Self {
         let [config, log] = ["toml", "log"].map(|kind| data_dir.with_extension(kind));
         let (name, address, data_dir) = (name.to_owned(), free_address(), data_dir.to_owned());
-        let environment = Vec::new();
-        Self { name, address, listed: address, environment, config, data_dir, log, process: None }
+        let (listed, environment, log_offset) = (address, Vec::new(), 0);
+        Self {
+            name,
+            address,
+            listed,
+            environment,
+            config,
+            data_dir,
+            log,
+            log_offset,
+            process: None,
+        }
     }
 
     pub(crate) fn command(&self) -> Command {
@@ -157,6 +169,7 @@ impl Member {
 
     pub(crate) fn start_as(&mut self, mut command: Command) {
         assert!(!self.is_up());
+        self.log_offset = self.log.metadata().map_or(0, |it| it.len() as usize);
         self.process = Some(command.spawn().unwrap());
     }
 

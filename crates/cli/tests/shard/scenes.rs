@@ -189,7 +189,7 @@ impl Member {
     /// Whether one line that it has logged since its last start has all these parts.
     pub(crate) fn has_said(&self, parts: &[&str]) -> bool {
         let log = fs::read_to_string(&self.log).unwrap();
-        let mut lines = log.lines().rev().take_while(|line| !line.contains("starting"));
+        let mut lines = log[self.log_offset..].lines();
         lines.any(|line| parts.iter().all(|part| line.contains(part)))
     }
 
