@@ -25,4 +25,18 @@ grows with the number that are waiting, up to the whole wait, at which each is r
 
 ## On the disks
 
-COLLECT_FIGURES
+We thought that the catalog was the whole problem. With the changes above, collection kept up when the disks were in memory, and still fell behind on a real one.
+A storage node deleted one request's chunks at a time, and synced every segment that had one of them. A request holds a few chunks of one group, scattered over all the
+segments, so there was a sync for every few chunks.
+
+Now a node takes all the requests that are waiting into one deletion, and the keeper has 256 in flight in place of 32, in rounds that are ten times as large.
+
+One shard, four gateways and six storage nodes shared one disk. 1,536 streams overwrote 50,000 objects of 100 bytes as fast as they could for a minute, with `grace` at 8 s and
+`retry_window` at 15 s. Each row is one run, on a machine of 32 cores that was also doing other work, so compare the columns and not the rows' rates.
+
+| | Load average | Overwrites a second | Versions waiting, from the 25th second to the end |
+|---|---|---|---|
+| One request at a time | 49 to 61 | 36,000 | Rose steadily from 540,000 to 1,430,000 |
+| **Requests together** | 30 to 37 | 31,000 | Stayed between 400,000 and 640,000 |
+
+The purge kept up in both, as far as its two or three passes show. We have not run this for longer, with the default times, or with large objects, whose deletion also reads each chunk's record.

@@ -10,7 +10,8 @@ This replaces the copy, the log and the sweep of [Moving a key range](range-move
 A move copied 512 rows in each commit, about 10,000 objects a second, and removed them from the source in the same way. Half of a shard of 250 million objects would
 have taken three and a half hours. Finding where to split a range read every name in it.
 
-MOVE_FIGURES
+In one trial of the new way, half of a million objects moved in about a second while 2,000 a second were overwritten, and writes waited for under 10 ms. The machine
+was busy (a load average of 60 on 32 cores), so that shows only the order of magnitude. No range of a hundred million objects has been moved.
 
 ## The log holds values, in order
 
