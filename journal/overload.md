@@ -38,7 +38,7 @@ queues stand whenever the disks are fully used.
 With a budget of only a tenth of successes, the operations that were refused during a burst would need minutes to get through after it.
 So an operation that succeeds after a retry earns two more retries. Failed retries then stay below about 1.1 for each success, and a
 backlog doubles its rate with every round trip once the overload is over. On a simulated clock, 5,000 operations that are refused for
-20 s send at most 701 retries, and all succeed within 2 s of the end. Backoff alone would send over 100,000.
+20 s send at most 701 retries, and all succeed within 2 s of the end. Backoff alone would send about 100,000.
 
 Only `Busy` waits for the budget. If `Unavailable` did, the requests for one dead shard would use it up, and hold back everyone else's.
 The catalog's client has no budget of its own: its retries end at the deadline, and share a fixed number of batches in flight.

@@ -12,7 +12,7 @@ import (
 	"keelhaul/sdk/go/internal/pb"
 )
 
-// 5,000 operations are refused for 20 s, on a simulated clock. Backoff alone would send over
+// 5,000 operations are refused for 20 s, on a simulated clock. Backoff alone would send about
 // 100,000 retries.
 func TestP6dAnOverloadGetsFewRetriesAndAllSucceedSoonAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

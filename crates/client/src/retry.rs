@@ -257,7 +257,7 @@ mod tests {
         assert!(first_delay(answer(ErrorKind::Busy)).await <= 2 * FIRST_BACKOFF);
     }
 
-    /// 5,000 operations are refused for 20 s. Backoff alone would send over 100,000 retries.
+    /// 5,000 operations are refused for 20 s. Backoff alone would send about 100,000 retries.
     #[tokio::test(start_paused = true)]
     async fn p6_d_an_overload_gets_few_retries_and_all_succeed_soon_after_it() {
         let (budget, overload_ends) = (SharedBudget::new(), Instant::now() + 20 * MAX_BACKOFF);
