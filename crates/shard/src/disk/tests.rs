@@ -134,6 +134,26 @@ fn p1_a_only_what_is_in_the_stores_files_counts_as_flushed() {
 }
 
 #[test]
+fn p1_a_a_row_that_is_removed_and_put_back_in_one_entry_survives() {
+    let (_path, folder) = new_folder();
+    let mut store = open_store(&folder).unwrap();
+    let put = |number| Effect::Put(key(number), "value".into());
+    // Each round makes a table, and a few tables start a compaction.
+    for index in 1.. {
+        let effects =
+            vec![Effect::Delete(key(1)), put(1), Effect::DeleteSpan(key(2), key(3)), put(2)];
+        store.apply(effects, at(index)).unwrap();
+        store.checkpoint(&folder.scratch()).unwrap();
+        let is_table = |path: &&PathBuf| path.extension().is_some_and(|it| it == "sst");
+        if files(&store.path()).iter().filter(is_table).count() < index as usize {
+            break;
+        }
+    }
+    drop(store);
+    assert_eq!(read_all(&open_store(&folder).unwrap(), Some(10)).unwrap().0, 2);
+}
+
+#[test]
 fn a_store_that_only_ingests_is_flushed_so_that_its_log_can_be_trimmed() {
     let [(_from, source), (_to, target)] = [(); 2].map(|()| new_folder());
     let (source, mut target) = (open_store(&source).unwrap(), open_store(&target).unwrap());
