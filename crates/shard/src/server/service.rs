@@ -123,7 +123,7 @@ impl Run {
             Prefetched::read(&server.settings, &to_read, index, |key| store.get_from(tier, key))
         };
         let prefetched = self.look_up(Tier::Memory, deadline, prefetch).await?;
-        for file in prefetched.files.iter().filter(|file| !file.is_empty()).cloned() {
+        for file in prefetched.files.clone().into_iter().filter(|file| !file.is_empty()) {
             let check =
                 move |store: &RocksStore, _| store.can_ingest(&file).map_err(ReadError::Disk);
             if !self.look_up(Tier::Disk, deadline, check).await? {
