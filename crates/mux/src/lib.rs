@@ -11,6 +11,7 @@
 //! `keelhaul-wire` keeps the ledger and the rules. This crate adds what needs a clock, a socket
 //! or a view of the whole process: how much credit to give, and when to take it back.
 
+mod accept;
 mod budget;
 mod config;
 mod dial;
@@ -25,6 +26,7 @@ mod state;
 mod stream;
 pub mod tls;
 
+pub use accept::{Incoming, Permit, accept};
 pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage};
 pub use config::Config;
 pub use dial::{Connection, Credit, Dialer, Open};

@@ -1,6 +1,5 @@
 //! The side that listens, and serves streams.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -15,15 +14,14 @@ use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
 use tokio::task::{self, JoinSet};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Charge, Purpose};
 use crate::driver::{Driver, LINGER};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
-use crate::{Config, Loss, Probe, Stream};
+use crate::{Config, Incoming, Loss, Probe, Stream, accept};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
@@ -31,10 +29,6 @@ const HANDSHAKE_BYTES: u64 = 80 * 1024;
 /// Handshakes together take at most this fraction of the budget, which fits between the ceilings
 /// for streams and for connections.
 const HANDSHAKE_DIVISOR: u64 = 16;
-
-/// When every place is taken, a handshake older than this gives way to a new one, so that peers
-/// who never finish cannot shut others out (T-4).
-const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
 
 /// What a server does with its connections and their requests.
 pub trait Service: Send + Sync + 'static {
@@ -121,22 +115,15 @@ impl Server {
     ) {
         let mut shutdown = pin!(shutdown);
         let mut handshakes = FuturesUnordered::new();
-        // When each handshake began, oldest first. Dropping the sender ends it.
-        let mut places: VecDeque<(Instant, oneshot::Sender<()>)> = VecDeque::new();
         let affordable = self.budget.usage().limit / HANDSHAKE_DIVISOR / self.handshake_bytes();
-        let most_places = self.config.max_handshakes.min(affordable as usize).max(1);
+        let permits = affordable.min(self.config.max_handshakes.into()) as u32;
+        let mut incoming = Box::pin(accept(listener, permits, self.config.handshake_timeout));
         let mut connections = Connections::default();
         loop {
-            places.retain(|(_, place)| !place.is_closed());
-            let is_full = places.len() >= most_places;
-            let opening = places.front().filter(|_| is_full).map(|(at, _)| *at + HANDSHAKE_GRACE);
             tokio::select! {
                 _ = &mut shutdown => break,
-                (tcp, address) = accept(&listener, opening) => {
-                    places.pop_front_if(|_| is_full);
-                    let (place, evicted) = oneshot::channel();
-                    places.push_back((Instant::now(), place));
-                    handshakes.push(self.handshake(tcp, address, &*service, evicted));
+                Some(incoming) = incoming.next() => {
+                    handshakes.push(self.handshake(incoming, &*service));
                 }
                 Some(accepted) = handshakes.next() => {
                     if let Some(accepted) = accepted {
@@ -146,7 +133,7 @@ impl Server {
                 Some(()) = connections.reap() => {}
             }
         }
-        drop((listener, handshakes));
+        drop((incoming, handshakes));
         connections.drain(self.config.drain_timeout).await;
     }
 
@@ -157,15 +144,14 @@ impl Server {
 
     async fn handshake<S: Service>(
         &self,
-        tcp: TcpStream,
-        address: SocketAddr,
+        Incoming { socket, address, permit }: Incoming,
         service: &S,
-        evicted: oneshot::Receiver<()>,
     ) -> Option<Accepted<S::Session>> {
         let result = tokio::select! {
-            result = self.greet(tcp, address, service) => result,
+            biased;
+            result = self.greet(socket, address, service) => result.inspect(|_| permit.confirm()),
             () = sleep(self.config.handshake_timeout) => Err(Loss::Silent),
-            _ = evicted => Err(Loss::Silent),
+            () = permit.evicted() => Err(Loss::Silent),
         };
         result.inspect_err(|error| tracing::debug!(%address, %error, "handshake failed")).ok()
     }
@@ -176,8 +162,6 @@ impl Server {
         address: SocketAddr,
         service: &S,
     ) -> Result<Accepted<S::Session>, Loss> {
-        // A peer that says nothing costs no TLS state.
-        tcp.readable().await?;
         let handshake_charge =
             self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
         let (mut socket, certificate) = Socket::accept(tcp, self.tls.clone(), &self.config).await?;
@@ -204,23 +188,6 @@ impl Server {
                 socket.write_one(Frame::connection(refusal)).await?;
                 let _ = timeout(LINGER, socket.close()).await;
                 Err(Loss::Closed)
-            }
-        }
-    }
-}
-
-/// The next socket, but not before `opening`.
-async fn accept(listener: &TcpListener, opening: Option<Instant>) -> (TcpStream, SocketAddr) {
-    if let Some(opening) = opening {
-        sleep_until(opening).await;
-    }
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => {
-                // Most likely out of file descriptors, which only time will cure.
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(100)).await;
             }
         }
     }

@@ -1,23 +1,27 @@
 //! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz` and `/readyz`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use http_body_util::Full;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use keelhaul_mux::{Incoming, accept};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 /// Anyone may connect, so connections are few, small and short.
-const MAX_CONNECTIONS: usize = 32;
+const MAX_CONNECTIONS: u32 = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -34,31 +38,32 @@ pub(crate) struct Exhibit {
 
 /// Serves until it is dropped.
 pub(crate) async fn serve(listener: TcpListener, exhibit: Arc<Exhibit>) {
+    let mut incoming = pin!(accept(listener, MAX_CONNECTIONS, CONNECTION_LIFETIME));
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => drop(connections.spawn(answer(socket, exhibit.clone()))),
-                // Most likely out of file descriptors, which only time can mend.
-                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
-            }
+            Some(incoming) = incoming.next() => drop(connections.spawn(answer(incoming, exhibit.clone()))),
         }
     }
 }
 
-async fn answer(socket: TcpStream, exhibit: Arc<Exhibit>) {
+async fn answer(Incoming { socket, permit, .. }: Incoming, exhibit: Arc<Exhibit>) {
     let service = service_fn(|request: Request<_>| {
         // Some metrics are worked out when they are asked for, which must not hold up any stream.
         let (exhibit, uri) = (exhibit.clone(), request.uri().clone());
-        tokio::task::spawn_blocking(move || exhibit.page(uri.path()))
+        permit.protect(tokio::task::spawn_blocking(move || exhibit.page(uri.path())))
     });
     let connection = http1::Builder::new()
         .keep_alive(false)
         .max_buf_size(MAX_REQUEST_BYTES)
         .serve_connection(TokioIo::new(socket), service);
-    if let Ok(Err(error)) = tokio::time::timeout(CONNECTION_LIFETIME, connection).await {
-        tracing::debug!(%error, "a monitoring request failed");
+    tokio::select! {
+        biased;
+        served = timeout(CONNECTION_LIFETIME, connection) => if let Ok(Err(error)) = served {
+            tracing::debug!(%error, "a monitoring request failed");
+        },
+        () = permit.evicted() => {}
     }
 }
 

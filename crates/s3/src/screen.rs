@@ -1,6 +1,9 @@
 //! Refuses a request that asks for something unsupported, so that nothing is silently ignored.
 
+use std::sync::Arc;
+
 use http::{HeaderMap, Uri};
+use keelhaul_mux::Permit;
 use percent_encoding::percent_decode_str;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
@@ -71,6 +74,9 @@ impl S3Access for Screen {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         if request.credentials().is_none() {
             return Err(s3_error!(AccessDenied, "The request is not signed."));
+        }
+        if let Some(permit) = request.extensions_mut().get::<Arc<Permit>>() {
+            permit.confirm();
         }
         let (headers, operation) = (request.headers(), request.s3_op().name());
         signed::check(headers, request.uri(), operation == "PostObject")?;

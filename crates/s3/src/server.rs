@@ -1,25 +1,29 @@
 //! Listens, and serves HTTP/1.1 connections.
 
 use std::collections::HashMap;
+use std::future::ready;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use http::Request;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelhaul_client::{Budget, Client};
+use keelhaul_mux::{Incoming, Permit, accept};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{self, AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::api::Api;
 use crate::edge::Edge;
@@ -69,23 +73,19 @@ impl Server {
     /// Serves until `shutdown`, and then lets the requests under way end.
     pub async fn serve(self, shutdown: CancellationToken) {
         let Self { listener, tls, edge, max_clients, .. } = self;
-        let seats = Arc::new(Semaphore::new(max_clients as usize));
-        let accept = async {
-            while let Ok(seat) = seats.clone().acquire_owned().await {
-                let socket = next_socket(&listener).await;
-                let (tls, edge, shutdown) = (tls.clone(), edge.clone(), shutdown.clone());
-                tokio::spawn(async move {
-                    let _seat = seat;
-                    let Some(tls) = tls else { return converse(socket, edge, shutdown).await };
-                    if let Ok(Ok(socket)) = timeout(IDLE_TIME, tls.accept(socket)).await {
-                        converse(socket, edge, shutdown).await;
-                    }
-                });
-            }
-        };
-        shutdown.run_until_cancelled(accept).await;
-        drop(listener);
-        _ = timeout(DRAIN_TIME, seats.acquire_many(max_clients)).await;
+        let connections = TaskTracker::new();
+        let accepting = accept(listener, max_clients, IDLE_TIME).for_each(|incoming| {
+            connections.spawn(serve_connection(
+                incoming,
+                tls.clone(),
+                edge.clone(),
+                shutdown.clone(),
+            ));
+            ready(())
+        });
+        shutdown.run_until_cancelled(accepting).await;
+        connections.close();
+        _ = timeout(DRAIN_TIME, connections.wait()).await;
     }
 }
 
@@ -135,33 +135,46 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-async fn next_socket(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                // A stalled client may stay for as long as it likes, but a dead one must be found.
-                _ = SockRef::from(&socket)
-                    .set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME));
-                _ = socket.set_nodelay(true);
-                return socket;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "could not accept a connection");
-                sleep(Duration::from_millis(100)).await;
-            }
+/// Until it has sent a signed request, a connection may have to make room for a newer one.
+async fn serve_connection(
+    Incoming { socket, permit, .. }: Incoming,
+    tls: Option<TlsAcceptor>,
+    edge: Arc<Edge>,
+    shutdown: CancellationToken,
+) {
+    // A stalled client may stay for as long as it likes, but a dead one must be found.
+    _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME));
+    _ = socket.set_nodelay(true);
+    let permit = Arc::new(permit);
+    let serve = async {
+        let Some(tls) = tls else { return converse(socket, &permit, edge, shutdown).await };
+        if let Ok(Ok(socket)) = timeout(IDLE_TIME, tls.accept(socket)).await {
+            converse(socket, &permit, edge, shutdown).await;
         }
+    };
+    tokio::select! {
+        biased;
+        () = permit.evicted() => {}
+        () = serve => {}
     }
 }
 
-async fn converse<S>(mut socket: S, edge: Arc<Edge>, shutdown: CancellationToken)
-where
+async fn converse<S>(
+    mut socket: S,
+    permit: &Arc<Permit>,
+    edge: Arc<Edge>,
+    shutdown: CancellationToken,
+) where
     S: AsyncRead + AsyncWrite + Unpin,
 {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
     // ffmpeg closes as soon as it has sent its last chunk. Its upload must go on to its commit.
     http.half_close(true);
-    let service = service_fn(|request| edge.answer(request));
+    let service = service_fn(|mut request: Request<_>| {
+        request.extensions_mut().insert(permit.clone());
+        edge.answer(request)
+    });
     {
         let mut connection = pin!(http.serve_connection(TokioIo::new(&mut socket), service));
         let Some(ended) = shutdown.run_until_cancelled(connection.as_mut()).await else {

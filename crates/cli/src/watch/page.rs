@@ -1,26 +1,28 @@
 //! The status page's web server. It can only show: the admin token never leaves this process.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt};
 use http_body_util::Full;
-use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use tokio::net::{TcpListener, TcpStream};
+use keelhaul_mux::{Incoming, Permit, accept};
+use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::Watcher;
 
-const MAX_CONNECTIONS: usize = 64;
+const MAX_CONNECTIONS: u32 = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(45);
 
@@ -45,33 +47,40 @@ struct Latest {
 pub(crate) async fn serve(listener: TcpListener, watcher: Watcher, key: &str) {
     let latest = Mutex::new(Latest { watcher, picture: None });
     let site = Arc::new(Site { authorization: format!("Bearer {key}"), latest });
+    let mut incoming = pin!(accept(listener, MAX_CONNECTIONS, CONNECTION_LIFETIME));
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => drop(connections.spawn(site.clone().converse(socket))),
-                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
-            }
+            Some(incoming) = incoming.next() => drop(connections.spawn(site.clone().converse(incoming))),
         }
     }
 }
 
 impl Site {
-    async fn converse(self: Arc<Self>, socket: TcpStream) {
-        let site = &self;
-        let service =
-            service_fn(|request| async move { Ok::<_, Infallible>(site.answer(request).await) });
+    async fn converse(self: Arc<Self>, Incoming { socket, permit, .. }: Incoming) {
+        let service = service_fn(|request| self.answer(request, &permit).map(Ok::<_, Infallible>));
         let connection = http1::Builder::new()
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_BYTES)
             .serve_connection(TokioIo::new(socket), service);
-        let _ = timeout(CONNECTION_LIFETIME, connection).await;
+        tokio::select! {
+            biased;
+            _ = timeout(CONNECTION_LIFETIME, connection) => {}
+            () = permit.evicted() => {}
+        }
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Response<Full<Bytes>> {
+    async fn answer(
+        &self,
+        request: Request<hyper::body::Incoming>,
+        permit: &Permit,
+    ) -> Response<Full<Bytes>> {
         let shown = request.headers().get(header::AUTHORIZATION).map_or(&[][..], |it| it.as_ref());
         let has_key = verify_slices_are_equal(shown, self.authorization.as_bytes()).is_ok();
+        if has_key {
+            permit.confirm();
+        }
         let file = |kind, text: &'static str| (StatusCode::OK, kind, Bytes::from(text));
         let refusal = |status, why: String| (status, "text/plain; charset=utf-8", Bytes::from(why));
         let (status, kind, body) = match request.uri().path() {

@@ -1,0 +1,214 @@
+//! Accepting connections from anyone, without letting strangers keep others out (T-4).
+//!
+//! A server can afford only so many connections whose peers have not yet shown credentials. If it
+//! stopped accepting at that number, anyone could lock it by connecting and saying nothing. So when
+//! the limit is reached and another connection is waiting, the oldest unconfirmed one is evicted.
+//!
+//! A connection passes two such limits. Until its first bytes arrive it costs only a socket, so
+//! thousands may wait in that state. After that it needs a [`Permit`], of which there are fewer.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// The most connections that may be open without having sent a byte. It is also the length of
+/// Linux's queue of connections that have not been accepted.
+const MAX_SILENT: u32 = 4096;
+
+/// Evictions come fast enough to work through a queue of that length in this time.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+/// A connection is safe from eviction for this many times as long as honest peers have lately taken
+/// to show their credentials. Without this, a reconnect storm could evict its own handshakes.
+const GRACE_FACTOR: u32 = 4;
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
+
+/// A connection that has sent its first bytes.
+#[derive(Debug)]
+pub struct Incoming {
+    /// Its socket, from which nothing has been read.
+    pub socket: TcpStream,
+    /// Where the peer is.
+    pub address: SocketAddr,
+    /// Keep this for as long as the connection counts against the limit.
+    pub permit: Permit,
+}
+
+/// The connections that come to `listener`, of which at most `permits` hold a [`Permit`] at once.
+/// One that sends nothing for `patience` is closed.
+pub fn accept(
+    listener: TcpListener,
+    permits: u32,
+    patience: Duration,
+) -> impl Stream<Item = Incoming> + Send {
+    // Silent connections must leave the process enough files for its work.
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let silent = Limit::new((files / 4).min(MAX_SILENT.into()) as u32);
+    let speaking = Limit::new(permits);
+    let accepted = stream::unfold((listener, silent), |(listener, silent)| async {
+        let (socket, address) = next_socket(&listener).await;
+        Some((
+            Incoming { socket, address, permit: silent.clone().admit().await },
+            (listener, silent),
+        ))
+    });
+    accepted
+        .map(move |incoming| first_bytes(incoming, patience))
+        .buffer_unordered(usize::MAX)
+        .filter_map(ready)
+        .then(move |(socket, address)| {
+            let permit = speaking.clone().admit();
+            async move { Incoming { socket, address, permit: permit.await } }
+        })
+}
+
+async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                // Most likely out of file descriptors, which only time will cure.
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn first_bytes(incoming: Incoming, patience: Duration) -> Option<(TcpStream, SocketAddr)> {
+    let Incoming { socket, address, permit } = incoming;
+    tokio::select! {
+        biased;
+        readable = socket.readable() => readable.ok().map(|()| (socket, address)),
+        () = permit.evicted() => None,
+        () = sleep(patience) => None,
+    }
+}
+
+/// A bound on a number of connections, which makes room by evicting.
+#[derive(Debug)]
+struct Limit {
+    permits: Arc<Semaphore>,
+    least_grace: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// The connections that may be evicted, by when they were admitted and then by number.
+    evictable: BTreeMap<(Instant, u64), Arc<Notify>>,
+    admitted: u64,
+    /// A moving average of the time from admission to confirmation.
+    usual_time: Duration,
+}
+
+impl Limit {
+    fn new(permits: u32) -> Arc<Self> {
+        Arc::new(Self {
+            permits: Arc::new(Semaphore::new(permits.max(1) as usize)),
+            least_grace: LONGEST_WAIT * permits / MAX_SILENT,
+            state: Mutex::default(),
+        })
+    }
+
+    async fn admit(self: Arc<Self>) -> Permit {
+        let mut vacancy = std::pin::pin!(self.permits.clone().acquire_owned());
+        let permit = tokio::select! {
+            biased;
+            permit = &mut vacancy => permit,
+            () = self.evict_one() => vacancy.await,
+        };
+        let (mut state, eviction) = (self.state.lock(), Arc::new(Notify::new()));
+        state.admitted += 1;
+        let key = (Instant::now(), state.admitted);
+        state.evictable.insert(key, eviction.clone());
+        let _permit = permit.expect("the semaphore is never closed");
+        Permit { limit: self.clone(), key, eviction, _permit }
+    }
+
+    /// Waits until the oldest connection that may be evicted has had its grace, and evicts it.
+    async fn evict_one(&self) {
+        loop {
+            let due = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                let grace = (GRACE_FACTOR * state.usual_time).max(self.least_grace);
+                let grace = grace.min(LONGEST_GRACE);
+                match state.evictable.first_entry() {
+                    Some(oldest) if oldest.key().0 + grace <= now => {
+                        return oldest.remove().notify_one();
+                    }
+                    Some(oldest) => oldest.key().0 + grace,
+                    None => now + grace.max(Duration::from_millis(10)),
+                }
+            };
+            sleep_until(due).await;
+        }
+    }
+}
+
+/// A connection's place within its server's limit. Its holder must close the connection, and drop
+/// this, when it is [`evicted`](Self::evicted).
+#[derive(Debug)]
+pub struct Permit {
+    limit: Arc<Limit>,
+    key: (Instant, u64),
+    eviction: Arc<Notify>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Permit {
+    /// Resolves when the connection has to make room for a newer one.
+    pub async fn evicted(&self) {
+        self.eviction.notified().await;
+    }
+
+    /// Says that the peer has shown good credentials. From now on it is not evicted.
+    pub fn confirm(&self) {
+        let mut state = self.limit.state.lock();
+        if state.evictable.remove(&self.key).is_some() {
+            state.usual_time = (7 * state.usual_time + self.key.0.elapsed()) / 8;
+        }
+    }
+
+    /// Keeps the connection from being evicted during `work`, which must not wait for the peer.
+    pub async fn protect<T>(&self, work: impl Future<Output = T>) -> T {
+        let eviction = self.limit.state.lock().evictable.remove(&self.key);
+        let result = work.await;
+        self.limit.state.lock().evictable.extend(eviction.map(|it| (self.key, it)));
+        result
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.limit.state.lock().evictable.remove(&self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn p6_b_the_oldest_connection_without_credentials_makes_room() {
+        let limit = Limit::new(3);
+        let confirmed = limit.clone().admit().await;
+        confirmed.confirm();
+        let (older, newer) = (limit.clone().admit().await, limit.clone().admit().await);
+        let leave = async move { older.evicted().await };
+        tokio::join!(limit.admit(), leave);
+        assert!(confirmed.evicted().now_or_never().is_none());
+        assert!(newer.evicted().now_or_never().is_none());
+    }
+}
