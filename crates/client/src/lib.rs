@@ -56,8 +56,8 @@ pub use download::{Chunk, Download};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
 pub use keelhaul_model::object::{
-    BucketInfo, ListPage, Metadata, MultipartInfo, MultipartPage, ObjectInfo, PartInfo, PartPage,
-    Tag, Written,
+    Attributes, BucketInfo, ListPage, Metadata, MultipartInfo, MultipartPage, ObjectInfo, PartInfo,
+    PartPage, Tag, Written,
 };
 pub use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 pub use keelhaul_mux::Budget;

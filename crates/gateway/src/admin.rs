@@ -13,7 +13,7 @@ use keelhaul_node::{Node, Role};
 use prost::Message;
 use tokio::time::timeout;
 
-use crate::service::{Answer, Call, gone};
+use crate::service::{Answer, Call};
 use crate::{body, observe, policy, validate};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,7 +26,7 @@ const NO_KEEPER: &str =
 
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
-    body::make_and_send(call, MAX_REPORT_BYTES as u64, async {
+    body::send_report(call, (&call.gateway.status_memory, MAX_REPORT_BYTES as u64), async {
         Ok(ask_any_keeper(call, &[]).await.unwrap_or_else(|_| NO_KEEPER.into()))
     })
     .await
@@ -36,7 +36,7 @@ pub(crate) async fn view(call: Call<'_>, request: AdminView) -> Answer {
     check_token(call)?;
     let gateway = call.gateway.clone();
     let look = move || serde_json::to_vec(&observe::view(&gateway, &request.text));
-    body::make_and_send(call, VIEW_WORKING_BYTES, async {
+    body::send_report(call, (&call.gateway.admin_memory, VIEW_WORKING_BYTES), async {
         let json = tokio::task::spawn_blocking(look).await.ok().and_then(Result::ok);
         json.ok_or_else(|| Error::new(ErrorKind::Internal, "the view could not be made"))
     })
@@ -49,10 +49,7 @@ pub(crate) async fn apply(call: Call<'_>, request: AdminApply) -> Answer {
     if request.cluster_id != node.cluster_id() {
         return Err(Error::new(ErrorKind::Invalid, "that roster is for another cluster"));
     }
-    let _charge = tokio::select! {
-        charge = node.budget().charge(MAX_ROSTER_BYTES as u64) => charge,
-        error = call.stream.closed() => return Err(gone(error)),
-    };
+    call.hold(MAX_ROSTER_BYTES as u64)?;
     let roster = document::receive(call.stream, MAX_ROSTER_BYTES).await?;
     if roster.is_empty() {
         return Err(Error::new(ErrorKind::Invalid, "there is no roster"));
@@ -70,7 +67,7 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         let by = &call.session.pass.claims;
         tracing::info!(by.tenant, by.subject, ?change, "asked to change the policy");
     }
-    body::make_and_send(call, policy::MAX_POLICY_BYTES as u64, async {
+    body::send_report(call, (&call.gateway.admin_memory, policy::MAX_POLICY_BYTES as u64), async {
         Ok(policy::change(&call.gateway.catalog, change).await?.encode_to_vec())
     })
     .await

@@ -1,41 +1,116 @@
-//! Bodies that are not objects: pages of lists, and reports. They are made whole in memory, so
-//! that memory is charged to the budget.
+//! Bodies that are not objects: pages of lists, and reports.
+//!
+//! Each is made whole in memory, and then waits for its client to read it. Only the making may use
+//! memory that all tenants share. What waits is charged to the client's tenant, at its real size.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::checksum::Position;
+use keelhaul_model::limits::SMALL_BYTES;
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_mux::Lease;
 use keelhaul_node::document;
+use prost::Message;
+use tokio::time::sleep;
 
+use crate::memory::WorkingMemory;
 use crate::service::{Answer, Call, gone};
 
 /// How long a client has to read a body before it may be dropped for the sake of its memory.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// Runs `make`, which may use up to `working_bytes`, and sends what it returns.
+/// What a page of a list may hold besides its entries: a cursor, or the upload that it is about.
+const PAGE_OVERHEAD_BYTES: usize = 2 << 10;
+
+/// Makes and sends one page of a list, which would take up to `most_bytes` if it were full.
 ///
-/// A client that stops reading must not pin that memory, and the body can be made again. So when
-/// memory is short, the request ends as `Busy` (O-49).
-pub(crate) async fn make_and_send(
+/// The body waits in pages of the stream's own account, as a download's does. `make` is told how
+/// many bytes the pages that could be had have for entries, and must cut the list short there
+/// (O-47). What `working_memory` gives is kept until `make` has ended.
+pub(crate) async fn send_list<W, F: Future<Output = Result<Vec<u8>, Error>>>(
     call: Call<'_>,
-    working_bytes: u64,
+    working_memory: impl Future<Output = Result<W, Error>>,
+    most_bytes: usize,
+    make: impl FnOnce(usize) -> F,
+) -> Answer {
+    call.stream.room(0).await.map_err(gone)?;
+    {
+        let _working_memory = working_memory.await?;
+        let mut lease = lease(call, most_bytes + PAGE_OVERHEAD_BYTES).await?;
+        let body = make(lease.pages() as usize * BLOCK_SIZE - PAGE_OVERHEAD_BYTES).await?;
+        let mut position = Position { salt: 0, offset: 0 };
+        for piece in body.chunks(BLOCK_SIZE) {
+            let too_long = || Error::new(ErrorKind::Internal, "a list is longer than its pages");
+            let mut page = lease.page().ok_or_else(too_long)?;
+            page.extend(piece);
+            call.stream.send(page.into_block(position.checksum(piece))).map_err(gone)?;
+            position = position.advance(piece.len() as u64);
+        }
+    }
+    until_overdue(call.stream.flushed(), short_of_memory(call)).await
+}
+
+/// Keeps as many of `entries` as take `bytes` in a page, and says whether any were dropped.
+pub(crate) fn cut_short(entries: &mut Vec<impl Message>, mut bytes: usize) -> bool {
+    let count = entries.len();
+    let fitting = entries.iter().take_while(|entry| {
+        let length = entry.encoded_len();
+        let left = bytes.checked_sub(1 + prost::length_delimiter_len(length) + length);
+        left.inspect(|left| bytes = *left).is_some()
+    });
+    entries.truncate(fitting.count());
+    entries.len() < count
+}
+
+/// At least one page, and up to `bytes`. When bulk has taken the surplus, a list is cut to the size
+/// of a small operation, and served as one.
+async fn lease(call: Call<'_>, bytes: usize) -> Result<Lease, Error> {
+    let wanted = bytes.div_ceil(BLOCK_SIZE) as u32;
+    let small = wanted.min(SMALL_BYTES as u32 / BLOCK_SIZE as u32);
+    if let Some(lease) = call.stream.account().try_lease(wanted).filter(|it| it.pages() >= small) {
+        return Ok(lease);
+    }
+    let account = call.stream.small_account();
+    tokio::select! {
+        lease = account.lease(small) => Ok(lease),
+        error = call.stream.closed() => Err(gone(error)),
+    }
+}
+
+/// Makes an operator's report in up to `working_bytes` of `memory`, and sends it.
+///
+/// A report cannot be cut short, and an operator needs it most when memory has run out. So if its
+/// tenant cannot be charged for it, it stays in the working memory, but only for a moment.
+pub(crate) async fn send_report(
+    call: Call<'_>,
+    (memory, working_bytes): (&WorkingMemory, u64),
     make: impl Future<Output = Result<Vec<u8>, Error>>,
 ) -> Answer {
-    let budget = call.gateway.node.budget();
     call.stream.room(0).await.map_err(gone)?;
-    let working = tokio::select! {
-        charge = budget.charge(working_bytes) => charge,
-        error = call.stream.closed() => return Err(gone(error)),
-    };
-    let body = make.await?;
-    let _charge = budget.try_charge(body.len() as u64).unwrap_or(working);
-    let overdue = async {
-        tokio::time::sleep(GRACE).await;
-        budget.pressure().await;
-    };
+    let working_memory = memory.take(call, working_bytes).await?;
+    let report = make.await?;
+    let sent = document::send(call.stream, &report);
+    if call.hold(report.capacity() as u64).is_err() {
+        return until_overdue(sent, sleep(GRACE)).await;
+    }
+    drop(working_memory);
+    until_overdue(sent, short_of_memory(call)).await
+}
+
+async fn short_of_memory(call: Call<'_>) {
+    sleep(GRACE).await;
+    call.gateway.node.budget().pressure().await;
+}
+
+/// A body can be made again, so one that its client does not read may be dropped (O-49).
+async fn until_overdue(
+    sent: impl Future<Output = Result<(), keelhaul_mux::Error>>,
+    overdue: impl Future<Output = ()>,
+) -> Answer {
     tokio::select! {
         biased;
-        sent = document::send(call.stream, &body) => sent.map(|()| Bytes::new()).map_err(gone),
+        sent = sent => sent.map(|()| Bytes::new()).map_err(gone),
         () = overdue => Err(Error::new(ErrorKind::Busy, "the answer was not read in time")),
     }
 }

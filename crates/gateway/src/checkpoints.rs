@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use keelhaul_catalog::{Checkpoint, Error as CatalogError, Write};
 use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::Extent;
 use keelhaul_model::object::Progress;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
 use keelhaul_replicas::Writer;
@@ -22,6 +23,10 @@ const REFRESH_EVERY: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// An upload that ends within this time is spared a reservation, however old its key.
 const QUICK_UPLOAD: Duration = Duration::from_secs(1);
+
+/// An upload's layout is held by its writer, with room to grow, by the chunk that is being sealed,
+/// by the latest checkpoint, and by the one that is being recorded.
+const BYTES_PER_EXTENT: u64 = 6 * size_of::<Extent>() as u64;
 
 pub(crate) struct Checkpoints<'a> {
     call: Call<'a>,
@@ -37,6 +42,8 @@ pub(crate) struct Checkpoints<'a> {
     reserve_at: Option<Instant>,
     /// Only a prefix whose size is a multiple of this is recorded.
     alignment: u64,
+    /// The length of the longest layout that has been charged for (P5.l).
+    charged_extents: usize,
 }
 
 impl<'a> Checkpoints<'a> {
@@ -46,7 +53,17 @@ impl<'a> Checkpoints<'a> {
         // By the key's age, or attempts that each ended within the time would never reserve it.
         let wait = REFRESH_EVERY.saturating_sub(write.key_age()).max(QUICK_UPLOAD);
         let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + wait));
-        Self { call, write, latest, recording, wanted: 0, looked_up: false, reserve_at, alignment }
+        Self {
+            call,
+            write,
+            latest,
+            recording,
+            wanted: 0,
+            looked_up: false,
+            reserve_at,
+            alignment,
+            charged_extents: 0,
+        }
     }
 
     /// The source of a copy has a short block wherever one of its parts ended.
@@ -76,6 +93,11 @@ impl<'a> Checkpoints<'a> {
     /// means that the upload cannot succeed.
     pub(crate) async fn keep(&mut self) -> Result<(), Error> {
         let Some((latest, due)) = &mut self.latest else { return self.reserve().await };
+        let uncharged = latest.layout.extents.len().saturating_sub(self.charged_extents);
+        if uncharged > 0 {
+            self.call.hold(uncharged as u64 * BYTES_PER_EXTENT)?;
+            self.charged_extents += uncharged;
+        }
         let recording = match &mut self.recording {
             Some(recording) => recording,
             idle => {

@@ -12,6 +12,7 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::Reader;
+use prost::Message;
 
 use crate::service::{Answer, Call, encode, gone};
 
@@ -72,6 +73,8 @@ impl<'a> Download<'a> {
         let Object { info, layout } =
             find(call, (&get.bucket, &get.name), get.version, get.condition).await?;
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
+        // The description is held decoded until the head is made, and then as the head.
+        call.hold(3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;
         let (replicas, is_small) = (&call.gateway.replicas, end - start <= SMALL_BYTES);
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         call.activity.located(account);

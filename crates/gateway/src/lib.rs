@@ -15,6 +15,7 @@ mod config;
 mod copy;
 mod door;
 mod get;
+mod memory;
 mod metrics;
 mod multipart;
 mod names;
@@ -38,6 +39,7 @@ pub use config::Config;
 
 use access::Access;
 use door::Door;
+use memory::WorkingMemory;
 use metrics::Metrics;
 use observe::{Gauges, Observer};
 use service::Gateway;
@@ -86,6 +88,7 @@ pub async fn run(
         replicas.register(registry);
         catalog.register(registry);
     });
+    let memory = budget.usage().limit;
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let dealt = u64::from(rand::random::<u32>()).into();
@@ -93,6 +96,9 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         node,
         door: Door::new(),
+        list_memory: WorkingMemory::new(memory / 16),
+        status_memory: WorkingMemory::new(memory / 64),
+        admin_memory: WorkingMemory::new(memory / 64),
         observer,
         access,
         catalog,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_catalog::{MultipartName, Write, WriteRequest};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::UploadId;
-use keelhaul_model::limits::{MAX_LIST_PARTS, MAX_NAME_BYTES, MAX_PARTS};
+use keelhaul_model::limits::{MAX_LIST_PARTS, MAX_NAME_BYTES, MAX_PARTS, MAX_TAG_BYTES};
 use keelhaul_model::object::{
     AbortMultipart, CompleteMultipart, CreateMultipart, ListMultiparts, ListParts,
     MultipartCreated, Written,
@@ -15,13 +15,18 @@ use keelhaul_replicas::{Joiner, Upload};
 use prost::Message;
 
 use crate::put::new_upload_id;
-use crate::service::{Answer, Call, encode, gone};
+use crate::service::{Answer, Call, encode};
 use crate::{body, validate};
 
 /// The memory that a part may take while it is read: the longest layout, raw and decoded.
 const PART_BYTES: u64 = 12 << 10;
 /// The same for a page of uploads.
 const UPLOAD_PAGE_BYTES: u64 = 2 << 20;
+
+/// The most that a part takes in an encoded page.
+const PART_INFO_BYTES: usize = MAX_TAG_BYTES + 64;
+/// Enough for a full page of uploads, unless their names are very long.
+const UPLOAD_LIST_BYTES: usize = 240 << 10;
 
 pub(crate) async fn create(call: Call<'_>, create: CreateMultipart) -> Answer {
     validate::metadata(create.metadata.as_ref())?;
@@ -40,8 +45,11 @@ pub(crate) async fn abort(call: Call<'_>, abort: AbortMultipart) -> Answer {
 
 pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
     let upload = authorise(call, &list.bucket, &list.name, &list.id)?;
-    body::make_and_send(call, u64::from(list.limit.min(MAX_LIST_PARTS) + 1) * PART_BYTES, async {
-        Ok(call.gateway.catalog.list_parts(upload, list.after, list.limit).await?.encode_to_vec())
+    let limit = list.limit.min(MAX_LIST_PARTS);
+    let working_memory = async { call.charge(u64::from(limit + 1) * PART_BYTES) };
+    body::send_list(call, working_memory, limit as usize * PART_INFO_BYTES, |bytes| async move {
+        let limit = limit.min((bytes / PART_INFO_BYTES) as u32);
+        Ok(call.gateway.catalog.list_parts(upload, list.after, limit).await?.encode_to_vec())
     })
     .await
 }
@@ -53,9 +61,15 @@ pub(crate) async fn list(call: Call<'_>, list: ListMultiparts) -> Answer {
         list.after_name.len() + list.after_id.len(),
         2 * MAX_NAME_BYTES,
     )?;
+    let list = &list;
     let tenant = call.session.bucket(Verb::List, &list.bucket, &list.prefix)?.tenant;
-    body::make_and_send(call, UPLOAD_PAGE_BYTES, async {
-        Ok(call.gateway.catalog.list_multiparts(tenant, &list).await?.encode_to_vec())
+    let working_memory = async { call.charge(UPLOAD_PAGE_BYTES) };
+    body::send_list(call, working_memory, UPLOAD_LIST_BYTES, |bytes| async move {
+        let mut page = call.gateway.catalog.list_multiparts(tenant, list).await?;
+        if body::cut_short(&mut page.uploads, bytes) {
+            page.next = page.uploads.last().cloned();
+        }
+        Ok(page.encode_to_vec())
     })
     .await
 }
@@ -105,10 +119,7 @@ async fn join(
 ) -> Result<Written, Error> {
     validate::object_size(whole.size)?;
     let wanted = PartSet(complete.parts.clone());
-    let _memory = tokio::select! {
-        charge = call.gateway.node.budget().charge(u64::from(MAX_LIST_PARTS) * PART_BYTES) => charge,
-        error = call.stream.closed() => return Err(gone(error)),
-    };
+    let _memory = call.charge(u64::from(MAX_LIST_PARTS) * PART_BYTES)?;
     let mut assembly = call.gateway.catalog.assemble(upload).await?;
     let manifests = Upload { id, owner: write.owner(), salt: 0, size: None, request_id: call.id };
     let mut joiner = Joiner::new(&call.gateway.replicas, manifests);

@@ -9,10 +9,14 @@ use prost::Message;
 use crate::service::{Answer, Call, encode};
 use crate::{body, get, validate};
 
-/// The memory that one entry of a page may take while it is made: the longest name, once as it
-/// comes from the catalog and once encoded.
-const ENTRY_BYTES: u64 = 2 * MAX_NAME_BYTES as u64 + 256;
-const BUCKET_PAGE_BYTES: u64 = 256 << 10;
+/// The memory that an entry takes while its page is made: its record, metadata and all, and the entry
+/// decoded and encoded. Pages are set aside for all of that, so that it counts against the tenant.
+const ENTRY_BYTES: usize = 8 << 10;
+/// The catalog reads a few entries ahead in each of its stripes, however short the page.
+const ENTRIES_READ_AHEAD: usize = 64;
+
+const BUCKET_PAGE_BYTES: usize = 80 << 10;
+const BUCKET_PAGE_WORKING_BYTES: u64 = 256 << 10;
 
 pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
     Ok(encode(&get::find(call, (&head.bucket, &head.name), None, head.condition).await?.info))
@@ -31,8 +35,12 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
     if list.limit == 0 || list.limit > MAX_LIST_ENTRIES {
         list.limit = MAX_LIST_ENTRIES;
     }
-    let tenant = call.session.bucket(Verb::List, &list.bucket, &list.prefix)?.tenant;
-    body::make_and_send(call, u64::from(list.limit) * ENTRY_BYTES, async {
+    call.session.bucket(Verb::List, &list.bucket, &list.prefix)?;
+    let tenant = &call.session.pass.claims.tenant;
+    let working_bytes = (list.limit as usize + ENTRIES_READ_AHEAD) * ENTRY_BYTES;
+    let working_memory = call.gateway.list_memory.take(call, working_bytes as u64);
+    body::send_list(call, working_memory, list.limit as usize * ENTRY_BYTES, |bytes| async move {
+        list.limit = list.limit.min((bytes / ENTRY_BYTES) as u32);
         Ok(call.gateway.catalog.list(tenant, &list).await?.encode_to_vec())
     })
     .await
@@ -54,12 +62,14 @@ pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answe
 pub(crate) async fn list_buckets(call: Call<'_>, list: ListBuckets) -> Answer {
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
     let claims = &call.session.pass.claims;
-    body::make_and_send(call, BUCKET_PAGE_BYTES, async {
+    let working_memory = async { call.charge(BUCKET_PAGE_WORKING_BYTES) };
+    body::send_list(call, working_memory, BUCKET_PAGE_BYTES, |bytes| async move {
         let mut start_after = list.start_after;
         loop {
             let mut page = call.gateway.catalog.list_buckets(&claims.tenant, &start_after).await?;
             let last = page.buckets.last().map(|bucket| bucket.name.clone());
             page.buckets.retain(|bucket| claims.sees_bucket(&bucket.name));
+            page.more |= body::cut_short(&mut page.buckets, bytes);
             match last {
                 // The client could not go on from a page with no names.
                 Some(last) if page.more && page.buckets.is_empty() => start_after = last,

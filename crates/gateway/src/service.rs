@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use crate::access::Access;
 use crate::door::Door;
+use crate::memory::{Footprint, REQUEST_EXPANSION, WorkingMemory};
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::session::Session;
@@ -32,6 +33,9 @@ const MAX_WELCOME_BYTES: usize = 4096;
 /// The least time between two refreshes of the map, however many requests doubt it.
 const MAP_REFRESH_SPACING: Duration = Duration::from_millis(100);
 
+/// The most that a copy holds of its source: its metadata, its layout and one manifest.
+const COPY_SOURCE_BYTES: u64 = 48 << 10;
+
 const WARNING_SPACING_MS: u64 = 100;
 
 /// What all of a gateway's streams share.
@@ -39,6 +43,12 @@ pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
     pub(crate) door: Door,
+    /// For lists of objects.
+    pub(crate) list_memory: WorkingMemory,
+    /// For status reports, which may wait long for a keeper.
+    pub(crate) status_memory: WorkingMemory,
+    /// For operators' other requests.
+    pub(crate) admin_memory: WorkingMemory,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) replicas: Replicas,
@@ -55,6 +65,7 @@ pub(crate) struct Call<'a> {
     pub(crate) session: &'a Session,
     pub(crate) stream: &'a Stream,
     pub(crate) activity: &'a Activity,
+    pub(crate) footprint: &'a Footprint,
     /// The client's name for it, for logs.
     pub(crate) id: u64,
 }
@@ -82,13 +93,21 @@ impl Service for Gateway {
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
+        let request_bytes = REQUEST_EXPANSION * request.len() as u64;
         let (id, operation) = decode(request);
         let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
         stream.set_label(activity.clone());
         let kind = activity.kind();
-        let call =
-            Call { gateway: &self, session: &session, stream: &stream, activity: &activity, id };
-        let work = match operation {
+        let footprint = &Footprint::default();
+        let call = Call {
+            gateway: &self,
+            session: &session,
+            stream: &stream,
+            activity: &activity,
+            footprint,
+            id,
+        };
+        let work = match operation.and_then(|it| call.hold(request_bytes).map(|()| it)) {
             Ok(operation) => dispatch(call, operation),
             Err(error) => ready(Err(error)).boxed(),
         };
@@ -161,7 +180,10 @@ fn dispatch(call: Call<'_>, operation: Operation) -> BoxFuture<'_, Answer> {
     match operation {
         Operation::Put(put) => put::put(call, put).boxed(),
         Operation::Get(get) => get::get(call, get).boxed(),
-        Operation::Copy(copy) => copy::copy(call, copy).boxed(),
+        Operation::Copy(copy) => match call.hold(COPY_SOURCE_BYTES) {
+            Ok(()) => copy::copy(call, copy).boxed(),
+            Err(error) => ready(Err(error)).boxed(),
+        },
         Operation::Head(head) => names::head(call, head).boxed(),
         Operation::Delete(delete) => names::delete(call, delete).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),

@@ -5,6 +5,7 @@ pub mod defect;
 mod error;
 mod etag;
 pub mod limits;
+mod metadata;
 mod part_set;
 pub mod units;
 
@@ -22,6 +23,8 @@ pub fn now_ms() -> u64 {
 /// What a client and a gateway say to each other.
 #[allow(missing_docs, clippy::large_enum_variant)]
 pub mod object {
+    pub use crate::metadata::{Attributes, Metadata};
+
     include!(concat!(env!("OUT_DIR"), "/keelhaul.object.rs"));
 }
 

@@ -173,7 +173,7 @@ impl Server {
             Err(loss) => return Err(loss),
         };
         let verdict = verdict.and_then(|admitted| {
-            let charge = self.budget.admit(&admitted.tenant, CONNECTION_BYTES);
+            let charge = self.budget.admit(&admitted.tenant, CONNECTION_BYTES, 1);
             Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
         });
         match verdict {

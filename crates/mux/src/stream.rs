@@ -8,7 +8,7 @@ use bytes::Bytes;
 use keelhaul_wire::{Code, StreamId};
 
 use crate::Error;
-use crate::budget::{Account, Block};
+use crate::budget::{Account, Block, Charge};
 use crate::io::Adapter;
 use crate::state::Shared;
 
@@ -197,6 +197,13 @@ impl Stream {
 
 /// For the server.
 impl Stream {
+    /// Charges the client's tenant for memory that this request holds beyond what its slot pays
+    /// for. `None` if the tenant is at its limit, or the server is full.
+    pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
+        let account = &self.shared.account;
+        account.tenant().charge_request(account.budget(), bytes)
+    }
+
     /// The client's end mark, once it has come and every block before it has been taken.
     pub fn trailer(&self) -> Option<Bytes> {
         self.shared.with(|state| state.trailer(self.id))

@@ -16,7 +16,7 @@ pub mod token;
 
 pub use config::{CatalogConfig, Config, ConfigPath};
 pub use error::Error;
-pub use node::Node;
+pub use node::{Node, listen};
 pub use pki::Pem;
 pub use process::Shutdown;
 pub use role::{Peer, Role};

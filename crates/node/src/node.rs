@@ -163,7 +163,8 @@ async fn follow_certificates(pem: Pem, config: Config, role: Role, tls: Arc<tls:
     reload::follow("certificates", pem, move || Pem::load(&paths), apply).await;
 }
 
-fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
+/// Binds `address`, with a queue that is long enough for a storm of connections.
+pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // The last process's connections linger, and must not delay a restart.

@@ -6,14 +6,14 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use keelhaul_model::checksum::Position;
-use keelhaul_model::chunk::{Chunk, Layout};
+use keelhaul_model::chunk::{Chunk, Extent, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error};
 use keelhaul_mux::{Account, Block, Lease};
 use keelhaul_turns::{Line, Turn};
 
 use crate::Replicas;
-use crate::layout::Seeker;
+use crate::layout::{MAX_EXTENTS, Seeker};
 use crate::link::Lane;
 use crate::read::Wanted;
 
@@ -82,6 +82,13 @@ impl Reader {
             reads: FuturesOrdered::new(),
             promised: 0,
         })
+    }
+
+    /// The memory that a reader of `layout` keeps for it: its extents, and those of one manifest.
+    pub fn layout_bytes(layout: &Layout) -> u64 {
+        let has_manifest = layout.extents.iter().any(|extent| extent.depth > 0);
+        let extents = layout.extents.capacity() + if has_manifest { MAX_EXTENTS } else { 0 };
+        (extents * size_of::<Extent>()) as u64
     }
 
     /// Binds the blocks that are handed over to another salt.

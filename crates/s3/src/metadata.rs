@@ -54,6 +54,7 @@ pub(crate) fn gather(
         let value = value.filter(|value| !value.is_empty());
         attributes.extend(value.map(|value| (format!("{HEADER_PREFIX}{name}"), value)));
     }
+    let attributes = attributes.into_iter().collect();
     Ok(Metadata { content_type: content_type.clone().unwrap_or_default(), attributes })
 }
 
@@ -71,7 +72,8 @@ pub(crate) fn http_date(time: &Timestamp) -> String {
 
 /// The headers that describe `object`. Its writer may have stored what no header can carry.
 pub(crate) fn describe(object: &ObjectInfo) -> GetObjectOutput {
-    let Metadata { content_type, mut attributes } = object.metadata.clone().unwrap_or_default();
+    let Metadata { content_type, attributes } = object.metadata.clone().unwrap_or_default();
+    let mut attributes: BTreeMap<_, _> = attributes.to_map();
     let fits = |value: &String| !value.is_empty() && HeaderValue::from_str(value).is_ok();
     let mut header = |name| attributes.remove(&format!("{HEADER_PREFIX}{name}")).filter(fits);
     let mut output = GetObjectOutput {

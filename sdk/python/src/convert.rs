@@ -33,7 +33,7 @@ impl Options {
     pub(crate) fn metadata(self) -> Option<Metadata> {
         (self.content_type.is_some() || self.attributes.is_some()).then(|| Metadata {
             content_type: self.content_type.unwrap_or_default(),
-            attributes: self.attributes.unwrap_or_default(),
+            attributes: self.attributes.into_iter().flatten().collect(),
         })
     }
 
@@ -48,6 +48,7 @@ pub(crate) type Info = (u64, u64, u64, u64, String, BTreeMap<String, String>);
 
 pub(crate) fn info(object: ObjectInfo) -> Info {
     let Metadata { content_type, attributes } = object.metadata.unwrap_or_default();
+    let attributes = attributes.to_map();
     (object.version, object.size, object.checksum, object.modified_ms, content_type, attributes)
 }
 

@@ -96,7 +96,7 @@ impl Connection {
             condition: request.condition.map(Into::into),
             ..Default::default()
         };
-        options.metadata.attributes.insert(WRITE_ATTRIBUTE.to_owned(), write.to_owned());
+        options.metadata.attributes.insert(WRITE_ATTRIBUTE, write);
         let result = self.view(request).put(&self.bucket, request.name, Body(body), options).await;
         let written = result.map_err(|error| body.halted.take().unwrap_or_else(|| error.into()))?;
         Ok(Object {
@@ -261,7 +261,7 @@ impl From<&ObjectInfo> for Object {
             size: info.size,
             checksum: Some(info.checksum),
             modified_ms: Some(info.modified_ms),
-            write: write.cloned(),
+            write: write.map(str::to_owned),
         }
     }
 }

@@ -35,7 +35,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     if !metadata.content_type.is_empty() {
         field("content type", &metadata.content_type)?;
     }
-    for (key, value) in metadata.attributes {
+    for (key, value) in metadata.attributes.iter() {
         field("attribute", &format!("{key}={value}"))?;
     }
     Ok(())

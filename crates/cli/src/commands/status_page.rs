@@ -2,9 +2,7 @@
 
 use std::net::SocketAddr;
 
-use anyhow::Context;
 use keelhaul_node::process::shutdown_on_signal;
-use tokio::net::TcpListener;
 
 use crate::remote::{Cluster, output};
 use crate::watch::{Watcher, page};
@@ -20,8 +18,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(Args { listen, cluster }: Args) -> anyhow::Result<()> {
     let watcher = Watcher::start(cluster.config()?).await?;
-    let listener =
-        TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+    let listener = keelhaul_node::listen(listen)?;
     let key = format!("{:032x}", rand::random::<u128>());
     output::line(format!("http://{}/#{key}", listener.local_addr()?))?;
     shutdown_on_signal()?.run_until_cancelled(page::serve(listener, watcher, &key)).await;

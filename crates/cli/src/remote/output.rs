@@ -1,6 +1,7 @@
 //! How objects are shown, to people and to scripts.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
@@ -24,7 +25,7 @@ pub(crate) fn json(name: &str, object: &ObjectInfo) -> Value {
     });
     if let Some(metadata) = &object.metadata {
         value["content_type"] = json!(metadata.content_type);
-        value["attributes"] = json!(metadata.attributes);
+        value["attributes"] = json!(metadata.attributes.to_map::<BTreeMap<_, _>>());
     }
     value
 }

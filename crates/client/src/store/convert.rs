@@ -90,14 +90,14 @@ pub(super) fn metadata(attributes: &Attributes) -> Result<Metadata> {
                 return Err(Error::NotImplemented { operation, implementer: "Keelhaul".into() });
             }
         };
-        metadata.attributes.insert(name, value.to_string());
+        metadata.attributes.insert(&name, value);
     }
     Ok(metadata)
 }
 
 pub(super) fn attributes(Metadata { content_type, attributes }: Metadata) -> Attributes {
     let content_type = (!content_type.is_empty()).then_some((Attribute::ContentType, content_type));
-    let others = attributes.into_iter().map(|(name, value)| {
+    let others = attributes.to_map::<Vec<_>>().into_iter().map(|(name, value)| {
         let header = HEADERS.into_iter().find(|(_, header)| *header == name);
         (header.map_or(Attribute::Metadata(name.into()), |(attribute, _)| attribute), value)
     });

@@ -27,11 +27,17 @@ pub(super) struct Node {
     class: Class,
     /// In eighths: how many pages it may hold for each that its parent could still take.
     weight: u64,
-    /// Its own pages and its children's.
+    /// Its own pages and its children's. A root keeps this count in its tenant instead.
     held: AtomicU32,
     /// `watchers` are woken when `held` falls below this.
     alarm: AtomicU32,
     watchers: Mutex<Vec<Waker>>,
+}
+
+impl Node {
+    fn held(&self) -> &AtomicU32 {
+        self.tenant.as_ref().map_or(&self.held, |tenant| tenant.pages(self.class))
+    }
 }
 
 /// Alone, a tenant can have 8/9 of the surplus, a connection 2/3 of that, and a stream 1/9 of that.
@@ -73,7 +79,7 @@ impl Account {
 
     /// How many pages it and its children hold, filled or not.
     pub fn held(&self) -> u32 {
-        self.0.held.load(SeqCst)
+        self.0.held().load(SeqCst)
     }
 
     /// Takes between one page and `most`.
@@ -88,7 +94,10 @@ impl Account {
                 return lease;
             }
             if held == 0 {
-                return self.adopt(self.budget().wait_for(Purpose::Progress, PAGE_BYTES).await);
+                return self.adopt(match self.try_first_page() {
+                    Some(charge) => charge,
+                    None => self.budget().enqueue(Purpose::Progress, PAGE_BYTES).await,
+                });
             }
             poll_fn(|cx| match self.watch(held, cx.waker()) {
                 true => Poll::Pending,
@@ -114,6 +123,12 @@ impl Account {
         Lease { account: self.clone(), pages: 0 }
     }
 
+    /// The memory for a page that a stream cannot move without, if it need not wait in line for it.
+    pub(crate) fn try_first_page(&self) -> Option<Charge> {
+        let charge = self.budget().try_take(Purpose::Progress, PAGE_BYTES);
+        charge.or_else(|| self.tenant().take_reserve(self.budget(), PAGE_BYTES))
+    }
+
     /// Turns a charge for one page into a lease of it.
     pub(crate) fn adopt(&self, charge: Charge) -> Lease {
         debug_assert_eq!(charge.bytes, PAGE_BYTES);
@@ -135,7 +150,7 @@ impl Account {
     /// `held + x <= weight * (room - x)`, where `room` is what its parent may take.
     fn share(&self, free: u64) -> u64 {
         let room = self.0.parent.as_ref().map_or(free, |parent| parent.share(free));
-        let held = u64::from(self.0.held.load(Relaxed));
+        let held = u64::from(self.0.held().load(Relaxed));
         let share = (self.0.weight * room).saturating_sub(8 * held) / (self.0.weight + 8);
         let quota = self.0.tenant.as_ref().map_or(u64::MAX, |it| it.most_pages(self.0.class));
         share.min(quota.saturating_sub(held))
@@ -146,7 +161,7 @@ impl Account {
             self.budget().0.small_pages.fetch_add(pages.into(), Relaxed);
         }
         for node in self.lineage() {
-            node.held.fetch_add(pages, SeqCst);
+            node.held().fetch_add(pages, SeqCst);
         }
         Lease { account: self.clone(), pages }
     }
@@ -156,7 +171,7 @@ impl Account {
             self.budget().0.small_pages.fetch_sub(pages.into(), Relaxed);
         }
         for node in self.lineage() {
-            if node.held.fetch_sub(pages, SeqCst) - pages < node.alarm.load(SeqCst) {
+            if node.held().fetch_sub(pages, SeqCst) - pages < node.alarm.load(SeqCst) {
                 let watchers = {
                     let mut watchers = node.watchers.lock();
                     node.alarm.store(0, SeqCst);

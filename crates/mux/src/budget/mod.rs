@@ -4,13 +4,14 @@
 //! the more it is needed to free other memory, the higher that is:
 //!
 //! ```text
-//!   0%                                  75%         85%        93%     98%         100%
+//!   0%                                  75%         85%        91%     98%         100%
 //!   | surplus: larger windows, read-ahead | admission | progress | small | essential |
 //! ```
 //!
 //! So pressure first stops windows from growing, then admits fewer streams, and still leaves each
 //! admitted stream a page to move with, and a link to move it over. Bulk that is backed up fills
-//! whatever it may, so small requests have a twentieth that it cannot touch.
+//! whatever it may, so small requests have a twentieth that it cannot touch. A tenant that has
+//! only just come, and the handshake that brings it, may reach that far too.
 
 mod account;
 mod page;
@@ -52,7 +53,9 @@ pub(crate) enum Purpose {
     Handshake,
     /// A connection from a client.
     Connection,
-    /// A connection or a slot, for a tenant that finds the server filled by others.
+    /// What a request holds beyond its slot's charge.
+    Request,
+    /// Any of those, or a stream's first page, for a tenant that finds the server filled by others.
     Newcomer,
     /// Whatever only makes things faster.
     Surplus,
@@ -65,18 +68,26 @@ impl Purpose {
 
     /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
     /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
-    /// go further than streams, or a busy server could never be joined.
+    /// go further than streams, or a busy server could never be joined. So may requests, or those
+    /// that have just been given a slot would be refused.
     fn ceilings(self) -> (u64, u64) {
         match self {
             Self::Essential => (100, 100),
-            Self::Progress => (93, 100),
-            // A little past admission, so that a full server can still say that it is full.
-            Self::Handshake => (89, 100),
-            Self::Newcomer => (88, 84),
-            Self::Connection => (85, 80),
+            Self::Progress => (91, 100),
+            // Past all that a tenant can fill, so that a full server can still say that it is full.
+            Self::Handshake => (98, 100),
+            Self::Newcomer => (97, 84),
+            Self::Request => (92, 78),
+            Self::Connection => (92, 80),
             Self::ModestStream | Self::Stream => (85, 74),
             Self::Surplus => (75, 100),
         }
+    }
+
+    /// Whether the memory comes back soon, whatever the peer does. It then does not count towards
+    /// the ceilings on overhead.
+    fn is_brief(self) -> bool {
+        matches!(self, Self::Progress | Self::Handshake)
     }
 }
 
@@ -90,6 +101,8 @@ pub(crate) enum Class {
 }
 
 const SMALL_PERCENT: u64 = 5;
+/// How full they may make the budget.
+const SMALL_CEILING_PERCENT: u64 = 98;
 
 /// One process's memory for streams. Clones share it.
 #[derive(Clone)]
@@ -101,6 +114,8 @@ struct Inner {
     used: AtomicU64,
     /// The charges among them.
     overhead: AtomicU64,
+    /// The charges that are not brief.
+    lasting: AtomicU64,
     /// The leased pages that exist.
     filled_pages: AtomicU64,
     /// The leased pages that are in accounts for small requests.
@@ -171,6 +186,7 @@ impl Budget {
             limit,
             used: AtomicU64::new(0),
             overhead: AtomicU64::new(0),
+            lasting: AtomicU64::new(0),
             filled_pages: AtomicU64::new(0),
             small_pages: AtomicU64::new(0),
             refusals: AtomicU64::new(0),
@@ -237,7 +253,7 @@ impl Budget {
     }
 
     pub(crate) fn overhead_percent(&self) -> u64 {
-        self.0.overhead.load(Relaxed) * 100 / self.0.limit.max(1)
+        self.0.lasting.load(Relaxed) * 100 / self.0.limit.max(1)
     }
 
     /// Takes memory at once or not at all, and never ahead of those in line for the same.
@@ -278,14 +294,16 @@ impl Budget {
 
     fn take(&self, purpose: Purpose, bytes: u64) -> Option<Charge> {
         let (ceiling, overhead_ceiling) = purpose.ceilings();
-        if self.0.overhead.load(SeqCst).saturating_add(bytes) > self.percent(overhead_ceiling) {
+        if self.0.lasting.load(SeqCst).saturating_add(bytes) > self.percent(overhead_ceiling) {
             return None;
         }
         let ceiling = self.percent(ceiling);
         let fits = |used: u64| Some(used + bytes).filter(|&total| total <= ceiling);
         self.0.used.fetch_update(SeqCst, SeqCst, fits).ok()?;
         self.0.overhead.fetch_add(bytes, SeqCst);
-        Some(Charge { budget: self.clone(), bytes, _claim: None })
+        let lasting = if purpose.is_brief() { 0 } else { bytes };
+        self.0.lasting.fetch_add(lasting, SeqCst);
+        Some(Charge { budget: self.clone(), bytes, lasting, _claim: None })
     }
 
     /// How many more bytes could be taken for `purpose`.
@@ -293,13 +311,12 @@ impl Budget {
         let (ceiling, overhead_ceiling) = purpose.ceilings();
         let below =
             |percent, it: &AtomicU64| self.percent(percent).saturating_sub(it.load(Relaxed));
-        below(ceiling, &self.0.used).min(below(overhead_ceiling, &self.0.overhead))
+        below(ceiling, &self.0.used).min(below(overhead_ceiling, &self.0.lasting))
     }
 
     /// Takes as many pages of surplus as `share` allows, given how many are free.
     fn take_surplus(&self, class: Class, share: impl Fn(u64) -> u32) -> u32 {
-        let [ceiling, progress] =
-            [Purpose::Surplus, Purpose::Progress].map(|purpose| self.percent(purpose.ceilings().0));
+        let ceiling = self.percent(Purpose::Surplus.ceilings().0);
         let band = self.percent(SMALL_PERCENT);
         let extra = match class {
             Class::Ordinary => 0,
@@ -307,7 +324,7 @@ impl Budget {
         };
         let mut pages = 0;
         let _ = self.0.used.fetch_update(SeqCst, SeqCst, |used| {
-            let extra = extra.min((progress + band).saturating_sub(used));
+            let extra = extra.min(self.percent(SMALL_CEILING_PERCENT).saturating_sub(used));
             pages = share(ceiling.saturating_sub(used).max(extra) / PAGE_BYTES);
             (pages > 0).then_some(used + u64::from(pages) * PAGE_BYTES)
         });
@@ -367,6 +384,8 @@ impl Drop for Inner {
 pub struct Charge {
     budget: Budget,
     bytes: u64,
+    /// All of `bytes`, or none.
+    lasting: u64,
     _claim: Option<Claim>,
 }
 
@@ -385,6 +404,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        self.budget.0.lasting.fetch_sub(self.lasting, SeqCst);
         if self.bytes > 0 {
             self.budget.0.overhead.fetch_sub(self.bytes, SeqCst);
             self.budget.release(self.bytes);

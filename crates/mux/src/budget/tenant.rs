@@ -9,8 +9,8 @@
 //!   it holds twice what is left there, so each newcomer leaves some for the next.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -22,9 +22,9 @@ use super::{Budget, Charge, Class, PAGE_BYTES, Purpose};
 pub struct Quota {
     /// Connections. Any more are refused as busy.
     pub connections: Option<u64>,
-    /// Open streams, beyond the one that each connection can always have. Any more wait.
+    /// Open streams, beyond each connection's own slots. Any more wait.
     pub streams: Option<u64>,
-    /// Bytes of the budget, beyond the one page that each open stream can always have.
+    /// Bytes of the budget. Each slot counts with the one page that its stream can always have.
     pub memory: Option<u64>,
 }
 
@@ -53,8 +53,12 @@ pub(crate) struct Tenant {
     totals: Arc<Totals>,
     connections: Limited,
     slots: Limited,
-    /// The charges for both.
+    /// Its charges, and its limit on memory.
     bytes: Limited,
+    /// Its slots, with those that came with its connections. Each may always take one page.
+    first_pages: AtomicU64,
+    /// What it holds in each [`Class`].
+    pages: [AtomicU32; 2],
 }
 
 #[derive(Debug, Default)]
@@ -63,11 +67,43 @@ struct Limited {
     limit: AtomicU64,
 }
 
-/// A connection or a slot, counted against its tenant until it is dropped.
+/// What a tenant is charged for.
+#[derive(Clone, Copy, Debug)]
+enum Item {
+    /// A connection, which brings so many slots of its own.
+    Connection {
+        slots: u32,
+    },
+    Slot,
+    /// What a request holds beyond its slot's charge.
+    Request,
+}
+
+impl Item {
+    fn first_pages(self) -> u64 {
+        match self {
+            Self::Connection { slots } => slots.into(),
+            Self::Slot => 1,
+            Self::Request => 0,
+        }
+    }
+
+    /// In eighths: how much of its tenant's limit may be taken afterwards, not counting surplus.
+    /// Slots stop first, so that the requests which come on them can still be served.
+    fn ceiling(self) -> u64 {
+        match self {
+            Self::Slot => 6,
+            Self::Connection { .. } => 7,
+            Self::Request => 8,
+        }
+    }
+}
+
+/// An item, counted against its tenant until this is dropped.
 #[derive(Debug)]
 pub(crate) struct Claim {
     tenant: Arc<Tenant>,
-    is_connection: bool,
+    item: Item,
     bytes: u64,
 }
 
@@ -95,33 +131,70 @@ impl Budget {
         tenant
     }
 
-    /// The charge for one more connection of `tenant`'s, if it may have one.
-    pub(crate) fn admit(&self, tenant: &str, bytes: u64) -> Option<Charge> {
-        let claim = self.tenant(tenant).claim(true, bytes)?;
-        let charge = self.try_take(Purpose::Connection, bytes);
-        Some(charge.or_else(|| claim.take_reserve(self))?.backing(claim))
+    /// The charge for one more connection of `tenant`'s, with its own `slots`, if it may have one.
+    pub(crate) fn admit(&self, tenant: &str, bytes: u64, slots: u32) -> Option<Charge> {
+        self.tenant(tenant)
+            .claim(Item::Connection { slots }, bytes)?
+            .take(self, Purpose::Connection)
     }
 }
 
 impl Tenant {
     pub(crate) fn claim_slot(self: &Arc<Self>, bytes: u64) -> Option<Claim> {
-        self.claim(false, bytes)
+        self.claim(Item::Slot, bytes)
     }
 
-    /// Whether it has used half of some limit. Slots given on a guess could then be missed on its
-    /// other connections.
+    /// The charge for what one of its requests holds beyond its slot's charge, if it may hold that.
+    pub(crate) fn charge_request(self: &Arc<Self>, budget: &Budget, bytes: u64) -> Option<Charge> {
+        let charge =
+            self.claim(Item::Request, bytes).and_then(|it| it.take(budget, Purpose::Request));
+        if charge.is_none() {
+            budget.note_refusal();
+        }
+        charge
+    }
+
+    /// Takes memory from the reserve for newcomers, if the tenant holds little enough.
+    pub(crate) fn take_reserve(&self, budget: &Budget, bytes: u64) -> Option<Charge> {
+        let is_newcomer = self.totals.tenants.load(Relaxed) > 1
+            && self.bytes.count.load(Relaxed) + self.page_bytes()
+                <= 2 * budget.room(Purpose::Newcomer);
+        is_newcomer.then(|| budget.take(Purpose::Newcomer, bytes))?
+    }
+
+    /// Whether it has used half of what some limit allows. Slots given on a guess could then be
+    /// missed on its other connections.
     pub(crate) fn is_near_limit(&self) -> bool {
-        [&self.slots, &self.bytes].iter().any(|it| it.count.load(Relaxed) >= it.room())
+        self.slots.count.load(Relaxed) >= self.slots.room()
+            || 2 * self.committed() >= self.most_committed(Item::Slot)
+    }
+
+    pub(super) fn pages(&self, class: Class) -> &AtomicU32 {
+        &self.pages[class as usize]
     }
 
     /// How many pages of surplus its quota allows in `class`. Small requests have a part of their
     /// own, as they have of the whole budget.
     pub(super) fn most_pages(&self, class: Class) -> u64 {
-        if self.bytes.limit.load(Relaxed) == u64::MAX {
+        let limit = self.bytes.limit.load(Relaxed);
+        if limit == u64::MAX {
             return u64::MAX;
         }
-        let eighth = self.bytes.room() / PAGE_BYTES / 8;
+        let eighth = limit.saturating_sub(self.committed()) / PAGE_BYTES / 8;
         if class == Class::Small { eighth } else { 7 * eighth }
+    }
+
+    /// The bytes that it holds or may take whatever else happens.
+    fn committed(&self) -> u64 {
+        self.bytes.count.load(Relaxed) + self.first_pages.load(Relaxed) * PAGE_BYTES
+    }
+
+    fn most_committed(&self, item: Item) -> u64 {
+        self.bytes.limit.load(Relaxed) / 8 * item.ceiling()
+    }
+
+    fn page_bytes(&self) -> u64 {
+        self.pages.iter().map(|pages| u64::from(pages.load(Relaxed)) * PAGE_BYTES).sum()
     }
 
     fn set_quota(&self, Quota { connections, streams, memory }: Quota) {
@@ -132,18 +205,24 @@ impl Tenant {
         }
     }
 
-    fn claim(self: &Arc<Self>, is_connection: bool, bytes: u64) -> Option<Claim> {
-        let before = self.counter(is_connection).add(1)?;
-        self.totals.tenants.fetch_add((is_connection && before == 0).into(), Relaxed);
-        let mut claim = Claim { tenant: self.clone(), is_connection, bytes: 0 };
-        self.bytes.add(bytes)?;
+    fn claim(self: &Arc<Self>, item: Item, bytes: u64) -> Option<Claim> {
+        match item {
+            Item::Connection { .. } => {
+                let is_first = self.connections.add(1)? == 0;
+                self.totals.tenants.fetch_add(is_first.into(), Relaxed);
+            }
+            Item::Slot => _ = self.slots.add(1)?,
+            Item::Request => {}
+        }
+        self.first_pages.fetch_add(item.first_pages(), Relaxed);
+        self.bytes.count.fetch_add(bytes, Relaxed);
         self.totals.bytes.fetch_add(bytes, Relaxed);
-        claim.bytes = bytes;
-        Some(claim)
-    }
-
-    fn counter(&self, is_connection: bool) -> &Limited {
-        if is_connection { &self.connections } else { &self.slots }
+        // It is counted before it is checked, so two claims cannot both take the last of the limit.
+        let claim = Claim { tenant: self.clone(), item, bytes };
+        let committed = self.committed();
+        let fits = committed <= self.most_committed(item)
+            && committed + self.page_bytes() <= self.bytes.limit.load(Relaxed);
+        fits.then_some(claim)
     }
 }
 
@@ -169,21 +248,25 @@ impl Claim {
         if tenants > 1 && is_modest { Purpose::ModestStream } else { Purpose::Stream }
     }
 
-    /// Takes the memory from the reserve, if the tenant holds little enough.
-    pub(crate) fn take_reserve(&self, budget: &Budget) -> Option<Charge> {
-        let Tenant { totals, bytes, .. } = &*self.tenant;
-        let is_newcomer = totals.tenants.load(Relaxed) > 1
-            && bytes.count.load(Relaxed) <= 2 * budget.room(Purpose::Newcomer);
-        is_newcomer.then(|| budget.take(Purpose::Newcomer, self.bytes))?
+    fn take(self, budget: &Budget, purpose: Purpose) -> Option<Charge> {
+        let charge = budget.try_take(purpose, self.bytes);
+        Some(charge.or_else(|| self.tenant.take_reserve(budget, self.bytes))?.backing(self))
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        let Tenant { totals, bytes, .. } = &*self.tenant;
+        let Tenant { totals, connections, slots, bytes, first_pages, .. } = &*self.tenant;
         bytes.count.fetch_sub(self.bytes, Relaxed);
         totals.bytes.fetch_sub(self.bytes, Relaxed);
-        let before = self.tenant.counter(self.is_connection).count.fetch_sub(1, Relaxed);
-        totals.tenants.fetch_sub((self.is_connection && before == 1).into(), Relaxed);
+        first_pages.fetch_sub(self.item.first_pages(), Relaxed);
+        match self.item {
+            Item::Connection { .. } => {
+                let was_last = connections.count.fetch_sub(1, Relaxed) == 1;
+                totals.tenants.fetch_sub(was_last.into(), Relaxed);
+            }
+            Item::Slot => _ = slots.count.fetch_sub(1, Relaxed),
+            Item::Request => {}
+        }
     }
 }

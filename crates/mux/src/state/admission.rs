@@ -107,7 +107,8 @@ impl Slots {
             return None;
         };
         let charge = poll_line(&mut self.ticket, &self.budget, claim.line(), self.bytes_each, cx);
-        Some(charge.or_else(|| claim.take_reserve(&self.budget))?.backing(claim))
+        let reserve = || self.tenant.take_reserve(&self.budget, self.bytes_each);
+        Some(charge.or_else(reserve)?.backing(claim))
     }
 }
 

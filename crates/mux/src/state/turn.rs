@@ -240,7 +240,10 @@ impl State {
             if let Some(entry) = self.streams.get_mut(&id) {
                 if let Some(window) = entry.window.as_mut().filter(|window| window.is_starving()) {
                     let budget = self.account.budget();
-                    match poll_line(&mut self.ticket, budget, Purpose::Progress, PAGE_BYTES, cx) {
+                    let charge = window.account().try_first_page().or_else(|| {
+                        poll_line(&mut self.ticket, budget, Purpose::Progress, PAGE_BYTES, cx)
+                    });
+                    match charge {
                         Some(charge) => {
                             self.wire.grant(id, window.add(window.account().adopt(charge)))
                         }

@@ -15,7 +15,7 @@ use crate::support::{MIB, PAGE, used, within};
 const LIMIT: u64 = 100 * MIB;
 
 /// How full the budget may be before a charge has to wait.
-const RESERVE_PERCENT: usize = 93;
+const RESERVE_PERCENT: usize = 91;
 
 /// Streams that take all that they can, and keep it.
 fn hoard(connection: &Account, streams: usize) -> Vec<Lease> {

@@ -1,0 +1,73 @@
+//! The memory that a request holds besides its pages (P5.l).
+//!
+//! A stream's slot pays for its task and for a request of ordinary size. Anything more, such as long
+//! names, much metadata or the layout of a very large object, is charged to the request's tenant
+//! before it is held. If that is refused, the request ends as `Busy`. It does not wait, because
+//! requests that each hold a slot and wait for more could wait for one another for ever.
+
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::Charge;
+use keelhaul_turns::{Line, Turn};
+use parking_lot::Mutex;
+
+use crate::service::{Call, gone};
+
+/// The part of a slot's charge that is left when the task and the stream's state have had theirs.
+const INCLUDED_BYTES: u64 = 4 << 10;
+
+/// What a request is taken to hold for each byte that it arrived as. A name is copied into the
+/// catalog's keys and into each chunk's seal, and metadata into the commit's records.
+pub(crate) const REQUEST_EXPANSION: u64 = 8;
+
+/// What one request holds until it ends.
+#[derive(Default)]
+pub(crate) struct Footprint(Mutex<(u64, Vec<Charge>)>);
+
+impl Call<'_> {
+    /// Charges for `bytes` more until the request ends, as far as its slot does not cover them.
+    pub(crate) fn hold(self, bytes: u64) -> Result<(), Error> {
+        let (held, charges) = &mut *self.footprint.0.lock();
+        let uncovered = (*held + bytes).saturating_sub(INCLUDED_BYTES.max(*held));
+        if uncovered > 0 {
+            charges.push(self.charge(uncovered)?);
+        }
+        *held += bytes;
+        Ok(())
+    }
+
+    /// Charges for `bytes` until the result is dropped.
+    pub(crate) fn charge(self, bytes: u64) -> Result<Charge, Error> {
+        let refusal = || Error::new(ErrorKind::Busy, "there is no memory for this request");
+        self.stream.try_charge(bytes).ok_or_else(refusal)
+    }
+}
+
+/// A fixed part of the budget, in which answers of one kind are made.
+///
+/// Making a page of a list takes megabytes for a few milliseconds, so only a few are made at once,
+/// and tenants take turns. No request may wait for its client while it has a turn.
+pub(crate) struct WorkingMemory(Line);
+
+impl WorkingMemory {
+    /// Room for so many bytes at once, or for one request if that needs more.
+    pub(crate) fn new(bytes: u64) -> Self {
+        Self(Line::new(kibibytes(bytes)))
+    }
+
+    /// Waits for `bytes` of it, which are given back when the result is dropped.
+    pub(crate) async fn take(&self, call: Call<'_>, bytes: u64) -> Result<(Charge, Turn), Error> {
+        let take = async {
+            let turn = self.0.heavy_turn(kibibytes(bytes)).await;
+            (call.gateway.node.budget().charge(bytes).await, turn)
+        };
+        tokio::select! {
+            biased;
+            error = call.stream.closed() => Err(gone(error)),
+            taken = take => Ok(taken),
+        }
+    }
+}
+
+fn kibibytes(bytes: u64) -> u32 {
+    u32::try_from(bytes.div_ceil(1024)).unwrap_or(u32::MAX)
+}
