@@ -41,11 +41,14 @@ pub(crate) struct Opening {
     pub(crate) end: Option<Bytes>,
     /// The answer has a body, for which the request carries credit.
     pub(crate) expects_body: bool,
+    /// The stream is expected to end soon whatever the application does, so it may take a slot
+    /// that is reserved for small operations (P5.m).
+    pub(crate) is_small: bool,
 }
 
 impl Opening {
-    pub(crate) fn without_body(expects_body: bool) -> Self {
-        Self { body: Vec::new(), end: Some(Bytes::new()), expects_body }
+    pub(crate) fn without_body(expects_body: bool, is_small: bool) -> Self {
+        Self { body: Vec::new(), end: Some(Bytes::new()), expects_body, is_small }
     }
 }
 
@@ -87,7 +90,11 @@ impl Operation {
                 },
             })
         };
-        let route = Route { place: self.client.place, avoid: self.avoid.as_deref() };
+        let route = Route {
+            place: self.client.place,
+            avoid: self.avoid.as_deref(),
+            is_small: opening.is_small,
+        };
         let (stream, link) = match self.client.pool().open(route, open, self.retry.limit()).await {
             Ok(opened) => opened,
             Err(error) => return Err(self.give_up(error)),

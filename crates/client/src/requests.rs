@@ -238,8 +238,8 @@ impl Operation {
         parse: impl Fn(Bytes, &mut Exchange) -> Result<T, Fault>,
     ) -> Result<T> {
         loop {
-            let mut exchange =
-                self.open(&request, Opening::without_body(reply == Reply::Body)).await?;
+            let opening = Opening::without_body(reply == Reply::Body, reply != Reply::SlowAnswer);
+            let mut exchange = self.open(&request, opening).await?;
             let bytes = match reply {
                 Reply::Answer => self.wait("an answer", exchange.stream.answer()).await,
                 Reply::SlowAnswer => self.slow_answer(&exchange).await,

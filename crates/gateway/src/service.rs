@@ -30,6 +30,9 @@ use crate::{admin, copy, get, multipart, names, put, validate};
 const MAX_WELCOME_GATEWAYS: usize = 64;
 const MAX_WELCOME_BYTES: usize = 4096;
 
+/// For each connection that asks. With this many, a put that waits for a disk holds up no get.
+const RESERVED_SLOTS: u32 = 4;
+
 /// The least time between two refreshes of the map, however many requests doubt it.
 const MAP_REFRESH_SPACING: Duration = Duration::from_millis(100);
 
@@ -85,6 +88,10 @@ impl Service for Gateway {
         )?;
         let welcome = self.welcome(session.homes);
         Ok(Admitted { tenant: session.pass.claims.tenant.clone(), session, welcome })
+    }
+
+    fn reserved_slots(session: &Session) -> u32 {
+        if session.wants_reserved_slots { RESERVED_SLOTS } else { 0 }
     }
 
     fn connected(&self, session: &Session, probe: Probe) {

@@ -23,6 +23,7 @@ pub(crate) struct Session {
     address: SocketAddr,
     /// How many gateways the client asked to be dealt.
     pub(crate) homes: u32,
+    pub(crate) wants_reserved_slots: bool,
 }
 
 impl Session {
@@ -32,10 +33,12 @@ impl Session {
         address: SocketAddr,
         access: &Access,
     ) -> Result<Self, Error> {
-        let Hello { token, label, homes } = Hello::decode(hello).map_err(validate::undecodable)?;
+        let Hello { token, label, homes, reserved_slots } =
+            Hello::decode(hello).map_err(validate::undecodable)?;
         let pass = access.check(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
-        Ok(Self { party: Party::named(&pass.claims.tenant), pass, address, label, homes })
+        let party = Party::named(&pass.claims.tenant);
+        Ok(Self { party, pass, address, label, homes, wants_reserved_slots: reserved_slots })
     }
 
     /// How operators are shown it.

@@ -126,12 +126,30 @@ impl Connection {
     /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
     /// nothing has been sent.
     pub async fn open(&self, open: Open) -> Result<Stream, Error> {
+        self.open_in(open, false).await
+    }
+
+    /// Like [`open`](Self::open), for a request that is expected to end soon. If the server has no
+    /// ordinary slot for it, it takes one of those that are reserved for such requests (T-19).
+    pub async fn open_small(&self, open: Open) -> Result<Stream, Error> {
+        self.open_in(open, true).await
+    }
+
+    async fn open_in(&self, open: Open, is_small: bool) -> Result<Stream, Error> {
         let shared = self.shared();
-        let (slot, _caller) = match shared.slots.try_acquire() {
-            Ok(slot) => (Ok(slot), None),
+        let ((slot, is_reserved), _caller) = match shared.slots.try_acquire() {
+            Ok(slot) => ((Ok(slot), false), None),
             Err(_) => {
                 let caller = Caller::new(shared);
-                (shared.slots.acquire().await, Some(caller))
+                // Boxed, so that the many streams that never wait do not carry room for waiting.
+                let slot = Box::pin(async {
+                    tokio::select! {
+                        biased;
+                        slot = shared.slots.acquire() => (slot, false),
+                        slot = shared.reserved_slots.acquire(), if is_small => (slot, true),
+                    }
+                });
+                (slot.await, Some(caller))
             }
         };
         let Ok(slot) = slot else {
@@ -141,7 +159,7 @@ impl Connection {
         };
         let charge = shared.account.budget().wait_for(Purpose::Essential, STREAM_BYTES).await;
         slot.forget();
-        let id = shared.with(|state| state.open(open, charge))?;
+        let id = shared.with(|state| state.open(open, is_reserved, charge))?;
         Ok(Stream::new(shared.clone(), id))
     }
 

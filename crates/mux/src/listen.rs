@@ -52,6 +52,12 @@ pub trait Service: Send + Sync + 'static {
         None
     }
 
+    /// How many slots to reserve for the peer's small operations (T-19). It must be zero unless the
+    /// peer has said that it knows of them. They are charged with the connection.
+    fn reserved_slots(_session: &Self::Session) -> u32 {
+        0
+    }
+
     /// A connection that was admitted is about to be served.
     fn connected(&self, _session: &Self::Session, _probe: Probe) {}
 
@@ -173,7 +179,9 @@ impl Server {
             Err(loss) => return Err(loss),
         };
         let verdict = verdict.and_then(|admitted| {
-            let charge = self.budget.admit(&admitted.tenant, CONNECTION_BYTES, 1);
+            let reserved = S::reserved_slots(&admitted.session);
+            let bytes = CONNECTION_BYTES + u64::from(reserved) * self.config.stream_charge;
+            let charge = self.budget.admit(&admitted.tenant, bytes, 1 + reserved);
             Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
         });
         match verdict {
@@ -215,6 +223,7 @@ impl Connections {
         }
         let shared =
             Shared::new(Side::Server, &server.budget, &new.admitted.tenant, server.config.clone());
+        shared.with(|state| state.reserve_slots(S::reserved_slots(&new.admitted.session)));
         let driver = Driver::new(shared.clone(), new.socket, new.charge);
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));

@@ -176,6 +176,11 @@ impl Stream {
         self.shared.with(|state| state.end_sent(self.id))
     }
 
+    /// Whether it was opened in a reserved slot. If it turns out not to be small, cancel it.
+    pub fn is_in_reserved_slot(&self) -> bool {
+        self.shared.with(|state| state.is_reserved(self.id))
+    }
+
     /// Cancels the stream, as dropping it does. Nothing that is still queued will be sent.
     pub fn cancel(&self) {
         self.finish(Code::CANCELLED, Bytes::new());

@@ -42,8 +42,8 @@ pub enum Content<B> {
     /// The server's first frame, if it accepts the client.
     Welcome(Bytes),
     /// Starts a stream. `drawn` blocks of the opening allowance become its upload credit, and
-    /// `credit` is its first download credit.
-    Open { drawn: u16, credit: u16, request: Bytes },
+    /// `credit` is its first download credit. With `is_reserved` it is an OPEN_RESERVED.
+    Open { drawn: u16, credit: u16, request: Bytes, is_reserved: bool },
     /// What the server has to say before its body.
     Head(Bytes),
     /// One block, which costs one credit.
@@ -62,8 +62,10 @@ pub enum Content<B> {
     Reclaim,
     /// Gives credit back.
     Forfeit { forfeited: u64, connection_forfeited: u64 },
-    /// The client may open streams up to this one.
+    /// The client may open streams up to this one, not counting those in reserved slots.
     Slots(StreamId),
+    /// The client may open this many streams in reserved slots, counted from the connection's start.
+    ReservedSlots(u32),
     /// The client has callers waiting to open streams up to this one.
     WantSlots(StreamId),
     /// Asks for a sign of life.
@@ -85,12 +87,14 @@ pub(crate) mod kind {
     pub(crate) const PONG: u8 = 0x05;
     pub(crate) const SLOTS: u8 = 0x06;
     pub(crate) const WANT_SLOTS: u8 = 0x07;
+    pub(crate) const RESERVED_SLOTS: u8 = 0x08;
     pub(crate) const OPEN: u8 = 0x10;
     pub(crate) const HEAD: u8 = 0x11;
     pub(crate) const DATA: u8 = 0x12;
     pub(crate) const END: u8 = 0x13;
     pub(crate) const NOTE: u8 = 0x14;
     pub(crate) const CLOSE: u8 = 0x15;
+    pub(crate) const OPEN_RESERVED: u8 = 0x16;
     pub(crate) const WINDOW_UPDATE: u8 = 0x20;
     pub(crate) const WANT: u8 = 0x21;
     pub(crate) const RECLAIM: u8 = 0x22;
@@ -145,8 +149,9 @@ impl<B> Content<B> {
         match self {
             Self::Hello(payload) => put(kind::HELLO, &[payload]),
             Self::Welcome(payload) => put(kind::WELCOME, &[payload]),
-            Self::Open { drawn, credit, request } => {
-                put(kind::OPEN, &[&drawn.to_be_bytes(), &credit.to_be_bytes(), request])
+            Self::Open { drawn, credit, request, is_reserved } => {
+                let kind = if *is_reserved { kind::OPEN_RESERVED } else { kind::OPEN };
+                put(kind, &[&drawn.to_be_bytes(), &credit.to_be_bytes(), request])
             }
             Self::Head(payload) => put(kind::HEAD, &[payload]),
             Self::Data { checksum, .. } => put(kind::DATA, &[&checksum.to_be_bytes()]),
@@ -164,6 +169,7 @@ impl<B> Content<B> {
                 put(kind::FORFEIT, &[&forfeited.to_be_bytes(), &total.to_be_bytes()])
             }
             Self::Slots(limit) => put(kind::SLOTS, &[&limit.0.to_be_bytes()]),
+            Self::ReservedSlots(limit) => put(kind::RESERVED_SLOTS, &[&limit.to_be_bytes()]),
             Self::WantSlots(limit) => put(kind::WANT_SLOTS, &[&limit.0.to_be_bytes()]),
             Self::Ping(number) => put(kind::PING, &[&number.to_be_bytes()]),
             Self::Pong(number) => put(kind::PONG, &[&number.to_be_bytes()]),

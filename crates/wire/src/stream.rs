@@ -18,6 +18,8 @@ pub(crate) struct Stream<B> {
     pub(crate) heard: Heard,
 
     pub(crate) request: Option<Bytes>,
+    /// Its request goes in a reserved slot.
+    pub(crate) is_reserved: bool,
     pub(crate) head: Option<Bytes>,
     pub(crate) note: Option<Bytes>,
     /// Blocks waiting for credit or for their turn, with their checksums.
@@ -53,6 +55,7 @@ impl<B> Stream<B> {
             outflow: Some(Outflow::default()),
             heard: Heard::Nothing,
             request: None,
+            is_reserved: false,
             head: None,
             note: None,
             blocks: VecDeque::new(),

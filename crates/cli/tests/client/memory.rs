@@ -75,12 +75,14 @@ async fn p5_j_with_every_slot_taken_callers_wait_in_order_or_are_told() {
     farm.put("master", &random_bytes(3, 4 * MIB)).await;
     let mut stalled = join_all((0..SLOTS).map(|_| stall_after(&farm.client, "master", 1))).await;
 
+    // These are too large for the slots that are reserved for small operations (P5.m).
+    let size = 257 * KIB;
     let impatient = farm.client.with_timeout(Duration::from_millis(200));
-    let error = impatient.put(BUCKET, "x", random_bytes(4, KIB), keyed("k")).await.unwrap_err();
+    let error = impatient.put(BUCKET, "x", random_bytes(4, size), keyed("k")).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Busy);
     assert!(error.to_string().contains("slot"), "{error}");
 
-    let bodies: Vec<_> = (0..10).map(|seed| random_bytes(seed, KIB)).collect();
+    let bodies: Vec<_> = (0..10).map(|seed| random_bytes(seed, size)).collect();
     let waiting = join_all(bodies.iter().map(|body| farm.put("queue", body)));
     let (written, _) = tokio::join!(biased; waiting, async { drop(stalled.pop()) });
     assert!(written.is_sorted_by_key(|written| written.version));

@@ -12,6 +12,7 @@ use std::{fmt, io};
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, Stream, TryStreamExt, stream};
 use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{Get, GetStart, request};
 use keelhaul_mux::Block;
 use prost::Message;
@@ -225,16 +226,27 @@ impl Fetcher {
                 version: options.version,
             })
         };
+        // Only the head tells whether a download is small, which here means that its first credit
+        // covers all of it. One that turns out larger leaves its reserved slot, and waits again.
+        let read_ahead =
+            operation.client.read_ahead.map(|blocks| u64::from(blocks) * BLOCK_SIZE as u64);
+        let small_bytes = SMALL_BYTES.min(read_ahead.unwrap_or(u64::MAX));
+        let mut may_be_small = small_bytes > 0;
         loop {
-            let mut exchange = operation.open(request, Opening::without_body(true)).await?;
+            let opening = Opening::without_body(true, may_be_small);
+            let mut exchange = operation.open(request, opening).await?;
             let head = operation.wait("an answer", exchange.stream.head()).await;
-            let accepted = head.and_then(|head| {
-                let start =
-                    GetStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?;
-                exchange.set_version(start.object.as_ref().map(|object| object.version));
-                accept(start)
+            let start = head.and_then(|head| {
+                Ok(GetStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?)
             });
-            match accepted {
+            if let Ok(start) = &start {
+                may_be_small = start.end.saturating_sub(start.first_block_offset) <= small_bytes;
+                if !may_be_small && exchange.stream.is_in_reserved_slot() {
+                    continue;
+                }
+                exchange.set_version(start.object.as_ref().map(|object| object.version));
+            }
+            match start.and_then(&mut accept) {
                 Ok(accepted) => return Ok((exchange, accepted)),
                 Err(fault) => operation.recover(exchange, fault).await?,
             }

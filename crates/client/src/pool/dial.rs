@@ -79,7 +79,12 @@ impl Directory {
     pub(super) async fn dial(&self, place: usize, address: Address) -> Result<Arc<Link>, Refusal> {
         let homes = if self.discover { self.gateways.lock().homes_wanted(place) } else { 0 };
         let token = self.credentials.token();
-        let hello = Hello { token: token.to_string(), label: self.label.clone(), homes };
+        let hello = Hello {
+            token: token.to_string(),
+            label: self.label.clone(),
+            homes,
+            reserved_slots: true,
+        };
         let hello = Bytes::from(hello.encode_to_vec());
         let config = mux::Config {
             ping_after: PING_AFTER,

@@ -35,8 +35,15 @@ pub(crate) struct Pool {
     dealt: SetOnce<()>,
     /// Why the last round of dials failed, unless a dial has succeeded since.
     dial_error: Mutex<Option<Error>>,
-    /// Held by the first of the attempts that wait for any free slot. It is fair, so the rest
-    /// keep their order.
+    /// Small operations wait apart from the rest, since they may take slots that those may not.
+    queue: Queue,
+    small_queue: Queue,
+}
+
+/// The attempts that wait for any free slot.
+#[derive(Default)]
+struct Queue {
+    /// Held by the first of them. It is fair, so the rest keep their order.
     turn: tokio::sync::Mutex<()>,
     waiting: AtomicUsize,
 }
@@ -65,6 +72,13 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    async fn open(&self, open: Open, is_small: bool) -> Result<Stream, keelhaul_mux::Error> {
+        match is_small {
+            true => self.connection.open_small(open).await,
+            false => self.connection.open(open).await,
+        }
+    }
+
     /// What the gateway's clock shows at `now`, or a little less.
     pub(crate) fn time_ms(&self, now: std::time::Instant) -> u64 {
         let since = now.saturating_duration_since(self.welcomed_at.into_std());
@@ -79,6 +93,8 @@ pub(crate) struct Route<'a> {
     pub(crate) place: Option<usize>,
     /// To this gateway only if no other has a free slot.
     pub(crate) avoid: Option<&'a str>,
+    /// Into a reserved slot, if there is no other.
+    pub(crate) is_small: bool,
 }
 
 impl Pool {
@@ -95,8 +111,8 @@ impl Pool {
             changed: Notify::new(),
             dealt: SetOnce::new(),
             dial_error: Mutex::new(None),
-            turn: tokio::sync::Mutex::new(()),
-            waiting: AtomicUsize::new(0),
+            queue: Queue::default(),
+            small_queue: Queue::default(),
         });
         for place in 0..pool.size() {
             tasks.spawn(place::keep_connected(pool.clone(), place));
@@ -150,12 +166,12 @@ impl Pool {
             return Err(Error::new(ErrorKind::TimedOut, "before the request was sent"));
         }
         if let Some(link) = self.best_link(route)
-            && let Some(Ok(stream)) = link.connection.open(open(&link)?).now_or_never()
+            && let Some(Ok(stream)) = link.open(open(&link)?, route.is_small).now_or_never()
         {
             return Ok((stream, link));
         }
         // Boxed, so that the many streams that never wait do not carry room for waiting.
-        let opened = Box::pin(timeout_at(limit, self.wait_and_open(route.place, open))).await;
+        let opened = Box::pin(timeout_at(limit, self.wait_and_open(route, open))).await;
         opened.unwrap_or_else(|_| Err(self.why_no_slot(route.place)))
     }
 
@@ -165,7 +181,7 @@ impl Pool {
         let pinned = match route.place.map(|place| self.link(place)) {
             Some(Some(link)) if is_avoided(&link) => Some(link),
             Some(pinned) => return pinned,
-            None if self.waiting.load(Relaxed) > 0 => return None,
+            None if self.queue(route).waiting.load(Relaxed) > 0 => return None,
             None => None,
         };
         let best = self.links().min_by_key(|link| {
@@ -176,14 +192,19 @@ impl Pool {
         best.filter(|link| pinned.is_none() || !is_avoided(link)).or(pinned)
     }
 
+    fn queue(&self, route: Route<'_>) -> &Queue {
+        if route.is_small { &self.small_queue } else { &self.queue }
+    }
+
     async fn wait_and_open(
         &self,
-        place: Option<usize>,
+        route: Route<'_>,
         open: impl Fn(&Link) -> Result<Open>,
     ) -> Result<(Stream, Arc<Link>)> {
+        let (place, queue) = (route.place, self.queue(route));
         // An attempt that is pinned waits in its connection's own queue.
-        let _waiting = place.is_none().then(|| Waiting::join(&self.waiting));
-        let _turn = if place.is_none() { Some(self.turn.lock().await) } else { None };
+        let _waiting = place.is_none().then(|| Waiting::join(&queue.waiting));
+        let _turn = if place.is_none() { Some(queue.turn.lock().await) } else { None };
         loop {
             let changed = self.changed.notified();
             let links: Vec<_> = match place {
@@ -198,7 +219,7 @@ impl Pool {
             let mut opens = FuturesUnordered::new();
             for link in links {
                 let open = open(&link)?;
-                opens.push(async move { (link.connection.open(open).await, link) });
+                opens.push(async move { (link.open(open, route.is_small).await, link) });
             }
             tokio::select! {
                 biased;

@@ -215,6 +215,7 @@ impl<S: Source> Body<S> {
             opening.body.extend(self.read(ready, lease).await?);
             if ready == 0 {
                 opening.end = Some(self.trailer()?);
+                opening.is_small = true;
                 break;
             }
         }

@@ -29,33 +29,70 @@ pub(super) struct Slots {
     peak: u32,
     /// The newest stream that the client has callers waiting for.
     pub(super) wanted: StreamId,
+    pub(super) reserved: ReservedSlots,
+}
+
+/// Slots that a client keeps for small operations, and that its connection's charge pays for. They
+/// are renewed without waiting in any line, so slow streams cannot take them away (T-19, P5.m).
+#[derive(Debug, Default)]
+pub(super) struct ReservedSlots {
+    /// Zero unless the client has asked for them.
+    pub(super) most: u32,
+    busy: u32,
+    /// Whether the client is waiting for ordinary slots that it cannot be given.
+    is_short: bool,
+    /// For how many more sweeps they are renewed. A client cannot know that a download is small
+    /// before it has asked, so one that it tries here may be wasted. They are therefore granted
+    /// only once a shortage has lasted until a sweep.
+    sweeps_left: u8,
+}
+
+impl ReservedSlots {
+    const SWEEPS: u8 = 40;
+
+    fn sweep(&mut self) {
+        self.sweeps_left =
+            if self.is_short { Self::SWEEPS } else { self.sweeps_left.saturating_sub(1) };
+    }
+
+    fn settle(&mut self, wire: &mut Wire, is_short: bool) {
+        self.is_short = is_short;
+        if self.sweeps_left > 0 {
+            wire.grant_reserved_slots(self.most - self.busy - wire.spare_reserved_slots());
+        }
+    }
 }
 
 impl Slots {
     pub(super) fn new(connection: &Account, config: &Config) -> Self {
         let (budget, tenant) = (connection.budget().clone(), connection.tenant());
-        let (charges, ticket, busy, peak, wanted) = Default::default();
+        let (charges, ticket, busy, peak, wanted, reserved) = Default::default();
         let (most, bytes_each) = (config.max_streams.max(1), config.stream_charge);
-        Self { budget, tenant, most, bytes_each, charges, ticket, busy, peak, wanted }
+        Self { budget, tenant, most, bytes_each, charges, ticket, busy, peak, wanted, reserved }
     }
 
-    pub(super) fn occupy(&mut self) {
-        self.busy += 1;
+    pub(super) fn occupy(&mut self, is_reserved: bool) {
+        *self.busy_in(is_reserved) += 1;
         self.peak = self.peak.max(self.busy);
     }
 
-    pub(super) fn vacate(&mut self) {
-        self.busy -= 1;
+    pub(super) fn vacate(&mut self, is_reserved: bool) {
+        *self.busy_in(is_reserved) -= 1;
+    }
+
+    fn busy_in(&mut self, is_reserved: bool) -> &mut u32 {
+        if is_reserved { &mut self.reserved.busy } else { &mut self.busy }
     }
 
     pub(super) fn sweep(&mut self) {
         self.peak = self.busy.max(self.peak - self.peak.div_ceil(8));
+        self.reserved.sweep();
     }
 
     /// Grants the slots that are due and can be backed, and frees the charges of those that are not.
     pub(super) fn settle(&mut self, wire: &mut Wire, cx: &mut Context<'_>) {
         let promised = self.busy + wire.spare_slots();
-        let callers = self.wanted.0.saturating_sub(wire.newest().0);
+        let callers = self.wanted.0.saturating_sub(wire.used_slots());
         let needed = self.busy.saturating_add(callers).clamp(1, self.most);
         let target = self.forecast().clamp(needed, self.most);
 
@@ -71,6 +108,7 @@ impl Slots {
             self.ticket = None;
         }
         wire.grant_slots(self.backed().saturating_sub(promised));
+        self.reserved.settle(wire, callers > wire.spare_slots());
     }
 
     /// Gives back all but the charges of streams that are still being served.

@@ -21,11 +21,20 @@ const STREAM_BACKLOG: (u32, u32) = (8, 128);
 
 impl State {
     /// Opens a stream, for which the caller has a slot.
-    pub(crate) fn open(&mut self, open: Open, charge: Charge) -> Result<StreamId, Error> {
+    pub(crate) fn open(
+        &mut self,
+        open: Open,
+        is_reserved: bool,
+        charge: Charge,
+    ) -> Result<StreamId, Error> {
         if let Some(loss) = self.refusal() {
             return Err(Error::Unsent(loss));
         }
-        let id = self.wire.open(open.request).ok_or(Error::Unsent(Loss::Closed))?;
+        let id = match is_reserved {
+            true => self.wire.open_reserved(open.request),
+            false => self.wire.open(open.request),
+        };
+        let id = id.ok_or(Error::Unsent(Loss::Closed))?;
         let following =
             || Window::following(self.account.child().empty_lease(), self.bounds().first);
         let window = match open.credit {
@@ -38,6 +47,7 @@ impl State {
             }
         };
         self.streams.insert(id, Entry::new(window, 1, Some(charge)));
+        self.entry(id).is_reserved = is_reserved;
         self.renew(id);
         for block in open.body.into_iter().filter(|block| !block.is_empty()) {
             self.wire.send(id, block.checksum(), block);
@@ -328,6 +338,10 @@ impl State {
 
     pub(crate) fn queued(&self, id: StreamId) -> u32 {
         self.wire.queued(id)
+    }
+
+    pub(crate) fn is_reserved(&mut self, id: StreamId) -> bool {
+        self.entry(id).is_reserved
     }
 
     pub(crate) fn end_sent(&mut self, id: StreamId) -> bool {

@@ -37,6 +37,7 @@ pub(super) struct Entry {
     pub(super) end_sent: bool,
     /// Its end mark came with its request.
     pub(super) was_opened_whole: bool,
+    pub(super) is_reserved: bool,
     pub(super) label: Option<Label>,
 
     pub(super) gathered: Gathered,
@@ -61,6 +62,7 @@ impl Entry {
             ending: None,
             end_sent: false,
             was_opened_whole: false,
+            is_reserved: false,
             label: None,
             gathered: Gathered::default(),
             low_water: 0,

@@ -43,6 +43,8 @@ pub(crate) struct Shared {
     pub(crate) small_account: Account,
     /// A client's unused slots. Callers wait here in order.
     pub(crate) slots: Arc<Semaphore>,
+    /// Those that are only for small operations.
+    pub(crate) reserved_slots: Arc<Semaphore>,
     /// Signalled when the connection is lost, and when a client gets GOAWAY.
     pub(crate) on_loss: Arc<Notify>,
 }
@@ -74,8 +76,17 @@ pub(crate) struct State {
 
 #[derive(Debug)]
 enum Role {
-    Client { slots: Arc<Semaphore>, on_loss: Arc<Notify>, callers: u32, is_leaving: bool },
-    Server { slots: Slots, allowance: Allowance },
+    Client {
+        slots: Arc<Semaphore>,
+        reserved_slots: Arc<Semaphore>,
+        on_loss: Arc<Notify>,
+        callers: u32,
+        is_leaving: bool,
+    },
+    Server {
+        slots: Slots,
+        allowance: Allowance,
+    },
 }
 
 /// How short of memory the process has been since the last sweep.
@@ -101,9 +112,11 @@ impl Shared {
         let [account, small_account] =
             [Class::Ordinary, Class::Small].map(|class| budget.account_of(tenant, class));
         let (slots, on_loss) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
+        let reserved_slots = Arc::new(Semaphore::new(0));
         let role = match side {
             Side::Client => Role::Client {
                 slots: slots.clone(),
+                reserved_slots: reserved_slots.clone(),
                 on_loss: on_loss.clone(),
                 callers: 0,
                 is_leaving: false,
@@ -133,7 +146,14 @@ impl Shared {
         };
         // Measures the round trip while the connection is still quiet.
         state.ping(now);
-        Arc::new(Self { state: Mutex::new(state), account, small_account, slots, on_loss })
+        Arc::new(Self {
+            state: Mutex::new(state),
+            account,
+            small_account,
+            slots,
+            reserved_slots,
+            on_loss,
+        })
     }
 
     /// Runs `action` under the lock, and then wakes whoever it has news for.
@@ -173,6 +193,13 @@ impl State {
             Role::Server { .. } => self.wire.go_away(Code::OK, Bytes::new()),
         }
         self.wake_driver();
+    }
+
+    /// Lets a server grant so many reserved slots at once.
+    pub(crate) fn reserve_slots(&mut self, most: u32) {
+        if let Role::Server { slots, .. } = &mut self.role {
+            slots.reserved.most = most;
+        }
     }
 
     pub(crate) fn loss(&self) -> Option<Loss> {
@@ -249,9 +276,9 @@ impl State {
     /// Forgets a stream, and frees its slot, once both its work and its frames are done (T-14).
     fn retire(&mut self, id: StreamId) {
         if self.streams.get(&id).is_some_and(|entry| entry.holders == 0) && !self.wire.is_open(id) {
-            self.streams.remove(&id);
+            let is_reserved = self.streams.remove(&id).is_some_and(|entry| entry.is_reserved);
             if let Role::Server { slots, .. } = &mut self.role {
-                slots.vacate();
+                slots.vacate(is_reserved);
                 self.wake_driver();
             }
         }

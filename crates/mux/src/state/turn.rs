@@ -34,8 +34,8 @@ impl State {
         self.liveness.heard(now);
         for frame in frames {
             match self.wire.handle(frame)? {
-                Some(Event::Opened { id, request, drawn }) => {
-                    self.on_open(id, drawn);
+                Some(Event::Opened { id, request, drawn, is_reserved }) => {
+                    self.on_open(id, drawn, is_reserved);
                     opened.push((id, request));
                 }
                 Some(event) => self.on_event(event, now),
@@ -45,15 +45,15 @@ impl State {
         Ok(())
     }
 
-    fn on_open(&mut self, id: StreamId, drawn: u32) {
+    fn on_open(&mut self, id: StreamId, drawn: u32, is_reserved: bool) {
         let Role::Server { slots, allowance } = &mut self.role else { return };
-        slots.occupy();
+        slots.occupy(is_reserved);
         let window = (drawn > 0).then(|| {
             let mut window = Window::following(self.account.child().empty_lease(), 0);
             window.add(allowance.draw(drawn));
             window
         });
-        self.streams.insert(id, Entry::new(window, 2, None));
+        self.streams.entry(id).or_insert(Entry::new(window, 2, None)).is_reserved = is_reserved;
     }
 
     fn on_event(&mut self, event: Event<Buffer>, now: Instant) {
@@ -70,6 +70,9 @@ impl State {
             }
             (Event::SlotsWanted(limit), Role::Server { slots, .. }) => slots.wanted = limit,
             (Event::Slots(added), Role::Client { slots, .. }) => slots.add_permits(added as usize),
+            (Event::ReservedSlots(added), Role::Client { reserved_slots, .. }) => {
+                reserved_slots.add_permits(added as usize);
+            }
             (Event::Pong { kept }, _) => {
                 self.liveness.answered(now, self.wire.is_pinging());
                 for id in kept {

@@ -25,7 +25,7 @@ pub(crate) fn encode(frames: impl IntoIterator<Item = (u32, Body)>) -> Vec<u8> {
 }
 
 pub(crate) fn open(request: &'static str) -> Body {
-    Content::Open { drawn: 0, credit: 0, request: request.into() }
+    Content::Open { drawn: 0, credit: 0, request: request.into(), is_reserved: false }
 }
 
 pub(crate) fn close(code: Code) -> Body {

@@ -42,6 +42,7 @@ pub struct Connection<B> {
     streams: BTreeMap<StreamId, Box<Stream<B>>>,
     balance: Balance,
     slots: Slots,
+    reserved: ReservedSlots,
     pings: Pings,
     /// Streams that may have a control frame due, each at most once.
     control: VecDeque<StreamId>,
@@ -55,7 +56,7 @@ pub struct Connection<B> {
     patience: u32,
 }
 
-/// Stream slots are credit too, counted by stream number.
+/// Stream slots are credit too, counted by stream number, less the streams in reserved slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Slots {
     /// The newest stream.
@@ -68,6 +69,16 @@ struct Slots {
     target: u32,
     /// The last limit that the client asked for.
     asked: u32,
+}
+
+/// Slots that are counted apart, so that a client can keep them for small operations (T-19).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct ReservedSlots {
+    used: u32,
+    /// The limit that has been written or read.
+    limit: u32,
+    /// The limit that the server has decided on.
+    target: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -87,6 +98,7 @@ impl<B> Connection<B> {
             streams: BTreeMap::from([(StreamId::CONNECTION, Box::new(Stream::new()))]),
             balance: Balance::default(),
             slots: Slots::default(),
+            reserved: ReservedSlots::default(),
             pings: Pings::default(),
             control: VecDeque::new(),
             reclaiming: BTreeSet::new(),
@@ -101,14 +113,27 @@ impl<B> Connection<B> {
     ///
     /// What is granted or queued before the next [`poll_frame`](Self::poll_frame) leaves with it.
     pub fn open(&mut self, request: Bytes) -> Option<StreamId> {
+        self.open_in(request, false)
+    }
+
+    /// Like [`open`](Self::open), in a reserved slot.
+    pub fn open_reserved(&mut self, request: Bytes) -> Option<StreamId> {
+        self.open_in(request, true)
+    }
+
+    fn open_in(&mut self, request: Bytes, is_reserved: bool) -> Option<StreamId> {
         assert!(request.len() <= MAX_MESSAGE);
-        if self.side == Side::Server || self.spare_slots() == 0 || self.is_going_away() {
+        let spare = if is_reserved { self.spare_reserved_slots() } else { self.spare_slots() };
+        if self.side == Side::Server || spare == 0 || self.is_going_away() {
             return None;
         }
-        self.slots.opened += 1;
+        self.slots.opened = self.slots.opened.checked_add(1)?;
+        self.reserved.used += u32::from(is_reserved);
         let id = StreamId(self.slots.opened);
         self.streams.insert(id, Box::new(Stream::new()));
-        self.change(id, |stream| stream.request = Some(request));
+        self.change(id, |stream| {
+            (stream.request, stream.is_reserved) = (Some(request), is_reserved)
+        });
         Some(id)
     }
 
@@ -212,7 +237,19 @@ impl<B> Connection<B> {
     pub fn grant_slots(&mut self, slots: u32) {
         assert!(self.side == Side::Server);
         self.slots.target = self.slots.target.saturating_add(slots);
-        if self.slots.target == u32::MAX && !self.is_going_away() {
+        self.go_away_if_out_of_numbers();
+    }
+
+    /// Lets the client open `slots` more streams in reserved slots. It must have asked for those.
+    pub fn grant_reserved_slots(&mut self, slots: u32) {
+        assert!(self.side == Side::Server);
+        self.reserved.target = self.reserved.target.saturating_add(slots);
+        self.go_away_if_out_of_numbers();
+    }
+
+    fn go_away_if_out_of_numbers(&mut self) {
+        let granted = self.slots.target.saturating_add(self.reserved.target);
+        if granted == u32::MAX && !self.is_going_away() {
             self.go_away(Code::OK, Bytes::new());
         }
     }
@@ -220,7 +257,7 @@ impl<B> Connection<B> {
     /// Tells the server that this many callers are waiting to open streams.
     pub fn want_slots(&mut self, callers: u32) {
         assert!(self.side == Side::Client);
-        self.slots.target = self.slots.opened.saturating_add(callers);
+        self.slots.target = self.used_slots().saturating_add(callers);
     }
 
     /// Asks the peer for a sign of life.
@@ -278,7 +315,17 @@ impl<B> Connection<B> {
     /// Slots that are granted and not yet used.
     pub fn spare_slots(&self) -> u32 {
         let limit = if self.side == Side::Server { self.slots.target } else { self.slots.limit };
-        limit - self.slots.opened
+        limit - self.used_slots()
+    }
+
+    /// How many streams have been opened, not counting those in reserved slots.
+    pub fn used_slots(&self) -> u32 {
+        self.slots.opened - self.reserved.used
+    }
+
+    /// Reserved slots that are granted and not yet used.
+    pub fn spare_reserved_slots(&self) -> u32 {
+        self.reserved.target.max(self.reserved.limit) - self.reserved.used
     }
 
     /// How many blocks the stream may send, queued ones included.

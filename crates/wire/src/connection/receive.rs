@@ -12,7 +12,7 @@ use crate::{Code, Content, Frame, StreamId, Violation};
 #[allow(missing_docs)]
 pub enum Event<R> {
     /// A new stream, to which `drawn` blocks of the opening allowance now belong.
-    Opened { id: StreamId, request: Bytes, drawn: u32 },
+    Opened { id: StreamId, request: Bytes, drawn: u32, is_reserved: bool },
     /// A new stream that came after GOAWAY, and has been refused. It has used a slot, and `drawn`
     /// blocks of the opening allowance.
     Refused { id: StreamId, drawn: u32 },
@@ -35,6 +35,8 @@ pub enum Event<R> {
     Forfeited { id: StreamId, blocks: u32 },
     /// This many more streams may be opened.
     Slots(u32),
+    /// This many more may be opened in reserved slots.
+    ReservedSlots(u32),
     /// The client would like to be able to open streams up to this one.
     SlotsWanted(StreamId),
     /// The peer has answered a ping. It had ignored take-backs on the streams in `kept`, which
@@ -52,7 +54,10 @@ impl<B> Connection<B> {
         let Frame { stream: id, content } = frame;
         self.admit(id, &content)?;
         match content {
-            Content::Open { drawn, credit, request } => self.on_open(id, drawn, credit, request),
+            Content::Open { drawn, credit, request, is_reserved } => {
+                self.take_slot(id, is_reserved)?;
+                self.on_open(id, drawn, credit, request, is_reserved)
+            }
             Content::Head(head) => self.on_head(id, head),
             Content::Data { checksum, block } => self.on_block(id, checksum, block),
             Content::End(trailer) => self.on_end(id, trailer),
@@ -78,6 +83,11 @@ impl<B> Connection<B> {
                 self.slots.limit = limit.0;
                 Ok(Some(Event::Slots(added)))
             }
+            Content::ReservedSlots(limit) => {
+                let added = limit.checked_sub(self.reserved.limit).ok_or(Violation::BadCounter)?;
+                self.reserved.limit = limit;
+                Ok(Some(Event::ReservedSlots(added)))
+            }
             Content::WantSlots(limit) => Ok(Some(Event::SlotsWanted(limit))),
             Content::Ping(number) => {
                 self.pings.to_answer = Some(number);
@@ -102,7 +112,7 @@ impl<B> Connection<B> {
         let allowance = id == StreamId::CONNECTION;
         let sender = match content {
             Content::Open { .. } | Content::End(_) | Content::WantSlots(_) => Some(Side::Client),
-            Content::Head(_) | Content::Slots(_) => Some(Side::Server),
+            Content::Head(_) | Content::Slots(_) | Content::ReservedSlots(_) => Some(Side::Server),
             Content::Want { .. } if allowance => Some(Side::Client),
             Content::WindowUpdate { .. } | Content::Reclaim if allowance => Some(Side::Server),
             _ => None,
@@ -123,13 +133,28 @@ impl<B> Connection<B> {
         Ok(())
     }
 
-    fn on_open<R>(&mut self, id: StreamId, drawn: u16, credit: u16, request: Bytes) -> Handled<R> {
-        // T-12.
-        if id.0.checked_sub(1) != Some(self.slots.opened) || id.0 > self.slots.limit {
+    /// T-12, T-19.
+    fn take_slot(&mut self, id: StreamId, is_reserved: bool) -> Result<(), Violation> {
+        let has_slot = match is_reserved {
+            true => self.reserved.used < self.reserved.limit,
+            false => self.used_slots() < self.slots.limit,
+        };
+        if id.0.checked_sub(1) != Some(self.slots.opened) || !has_slot {
             return Err(Violation::NoSlot);
         }
         (self.slots.opened, self.slots.on_wire) = (id.0, id.0);
+        self.reserved.used += u32::from(is_reserved);
+        Ok(())
+    }
 
+    fn on_open<R>(
+        &mut self,
+        id: StreamId,
+        drawn: u16,
+        credit: u16,
+        request: Bytes,
+        is_reserved: bool,
+    ) -> Handled<R> {
         // T-30: the credit moves from the allowance to the stream, and stays in the connection.
         let allowance = self.streams.get_mut(&StreamId::CONNECTION);
         match allowance.and_then(|stream| stream.inflow.as_mut()) {
@@ -148,7 +173,7 @@ impl<B> Connection<B> {
             self.close(id, Code::DRAINING, Bytes::new());
             return Ok(Some(Event::Refused { id, drawn: drawn.into() }));
         }
-        Ok(Some(Event::Opened { id, request, drawn: drawn.into() }))
+        Ok(Some(Event::Opened { id, request, drawn: drawn.into(), is_reserved }))
     }
 
     fn on_head<R>(&mut self, id: StreamId, head: Bytes) -> Handled<R> {

@@ -57,6 +57,7 @@ impl<B> Connection<B> {
 
         // T-31: only a whole body draws, so that no application can sit on the allowance.
         let stream = self.streams.get_mut(&id)?;
+        let is_reserved = stream.is_reserved;
         let whole = matches!(stream.last, Some(Last::End(_)));
         let blocks = u16::try_from(stream.blocks.len()).ok().filter(|_| whole).unwrap_or(0);
         let inflow = stream.inflow.as_mut();
@@ -65,7 +66,7 @@ impl<B> Connection<B> {
         self.change(id, |stream| {
             stream.outflow.as_mut().map(|flow| flow.window.granted += u64::from(drawn))
         });
-        Some(Frame { stream: id, content: Content::Open { drawn, credit, request } })
+        Some(Frame { stream: id, content: Content::Open { drawn, credit, request, is_reserved } })
     }
 
     /// Takes `blocks` from the opening allowance, or none and asks for a larger one.
@@ -87,6 +88,10 @@ impl<B> Connection<B> {
     }
 
     fn poll_slots(&mut self) -> Option<Content<B>> {
+        if self.reserved.target > self.reserved.limit {
+            self.reserved.limit = self.reserved.target;
+            return Some(Content::ReservedSlots(self.reserved.limit));
+        }
         let slots = &mut self.slots;
         if slots.target <= slots.limit.max(slots.asked) {
             return None;

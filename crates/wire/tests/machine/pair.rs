@@ -46,7 +46,9 @@ pub(crate) fn name(content: &Content<Vec<u8>>) -> &'static str {
     match content {
         Content::Hello(_) => "HELLO",
         Content::Welcome(_) => "WELCOME",
-        Content::Open { .. } => "OPEN",
+        Content::Open { is_reserved: false, .. } => "OPEN",
+        Content::Open { is_reserved: true, .. } => "OPEN_RESERVED",
+        Content::ReservedSlots(_) => "RESERVED_SLOTS",
         Content::Head(_) => "HEAD",
         Content::Data { .. } => "DATA",
         Content::End(_) => "END",

@@ -34,7 +34,7 @@ fn describe(frame: &Frame) -> Value {
         | Content::Head(bytes)
         | Content::End(bytes)
         | Content::Note(bytes) => json!({ "bytes": hex(bytes) }),
-        Content::Open { drawn, credit, request } => {
+        Content::Open { drawn, credit, request, .. } => {
             json!({ "drawn": drawn, "credit": credit, "bytes": hex(request) })
         }
         Content::Data { checksum, block } => json!({ "checksum": checksum, "bytes": hex(block) }),
@@ -47,6 +47,7 @@ fn describe(frame: &Frame) -> Value {
             json!({ "forfeited": forfeited, "connection_forfeited": connection_forfeited })
         }
         Content::Slots(limit) | Content::WantSlots(limit) => json!({ "limit": limit.0 }),
+        Content::ReservedSlots(limit) => json!({ "limit": limit }),
         Content::Ping(number) | Content::Pong(number) => json!({ "number": number }),
         Content::GoAway { last, code, payload } => {
             json!({ "last": last.0, "code": code.0, "bytes": hex(payload) })

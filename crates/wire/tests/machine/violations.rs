@@ -18,7 +18,7 @@ fn data() -> Body {
 }
 
 fn open(drawn: u16) -> Body {
-    Open { drawn, credit: 0, request: EMPTY }
+    Open { drawn, credit: 0, request: EMPTY, is_reserved: false }
 }
 
 /// What a copy of `wire` makes of these frames. All but the last must pass.
@@ -66,6 +66,25 @@ fn t_9_each_side_sends_only_its_own_frames() {
 fn t_11_the_limit_on_streams_never_falls() {
     let (client, _) = pair(1);
     assert_eq!(verdict(&client, 0, &[Slots(StreamId(2)), Slots(ONE)]), Some(BadCounter));
+}
+
+#[test]
+fn t_19_reserved_slots_are_counted_apart_from_the_others() {
+    let reserved = Open { drawn: 0, credit: 0, request: EMPTY, is_reserved: true };
+    let (mut client, mut server) = pair(1);
+    assert_eq!(verdict(&server, 2, std::slice::from_ref(&reserved)), Some(NoSlot));
+    assert_eq!(verdict(&server, 0, &[ReservedSlots(1)]), Some(UnexpectedFrame));
+    assert_eq!(verdict(&client, 0, &[ReservedSlots(2), ReservedSlots(1)]), Some(BadCounter));
+
+    let spare = client.spare_slots();
+    server.grant_reserved_slots(1);
+    pass(&mut server, &mut client);
+    assert!(client.open_reserved(EMPTY).is_some() && client.open_reserved(EMPTY).is_none());
+    (0..spare).for_each(|_| assert!(client.open(EMPTY).is_some()));
+    pass(&mut client, &mut server);
+    let next = client.newest().0 + 1;
+    assert_eq!(verdict(&server, next, &[reserved]), Some(NoSlot));
+    assert_eq!(verdict(&server, next, &[open(0)]), Some(NoSlot));
 }
 
 #[test]

@@ -199,7 +199,12 @@ impl Script<'_> {
         let (small, empty) = (u16::from(self.below(3)), Bytes::new());
         let content = match self.below(14) {
             0 => {
-                let open = Content::Open { drawn: small, credit: own as u16, request: empty };
+                let open = Content::Open {
+                    drawn: small,
+                    credit: own as u16,
+                    request: empty,
+                    is_reserved: false,
+                };
                 return Frame { stream: StreamId(newest.0 + 1), content: open };
             }
             1 => Content::Head(empty),

@@ -1,0 +1,11 @@
+//! What a rude tenant or a stranger can do to everyone else, on real processes.
+
+#![allow(clippy::unwrap_used)]
+
+mod memory;
+mod rude;
+mod slots;
+mod strangers;
+#[path = "../client/support.rs"]
+#[allow(dead_code, reason = "it is shared with the client's tests")]
+mod support;

@@ -1,0 +1,212 @@
+//! A tenant that sends the largest requests that are legal, and then leaves them unfinished.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use keelhaul_client::{Client, Config, PutOptions};
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::checksum::Position;
+use keelhaul_model::limits::{MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES};
+use keelhaul_model::object::request::Operation;
+use keelhaul_model::object::{self, Hello, Metadata, Request};
+use keelhaul_mux::tls::{self, Trust};
+use keelhaul_mux::{Block, Budget, Connection, Credit, Dialer, Open};
+use keelhaul_node::{Role, files};
+use prost::Message;
+use tokio::task::JoinSet;
+
+use crate::support::{BUCKET, Farm, KIB, connect, random_bytes};
+
+pub(crate) const TENANT: &str = "rude";
+const STREAMS_PER_CONNECTION: usize = 128;
+const OBJECTS: usize = 1000;
+
+pub(crate) struct Rude {
+    dialer: Dialer,
+    address: String,
+    hello: Bytes,
+    /// The id of a multipart upload for [`longest_name`] 0.
+    upload: Vec<u8>,
+    block: Block,
+}
+
+/// Streams that stay open until this is dropped.
+pub(crate) struct Stalled {
+    opened: Arc<AtomicUsize>,
+    _streams: JoinSet<()>,
+}
+
+impl Rude {
+    /// Gives the tenant a bucket in which every page of every list is as large as it can be.
+    pub(crate) async fn prepare(farm: &Farm) -> Self {
+        let token = farm.token(&["--grant=all:*", "--admin", "--tenant", TENANT]);
+        let (client, _) =
+            connect(&farm.cluster, |config: &mut Config| config.token = token.clone());
+        fill_bucket(&client).await;
+
+        let authority = files::read(&farm.cluster.dir().join("ca.pem")).unwrap();
+        let tls = tls::client_config(&Trust::from_pem(authority.as_bytes()).unwrap(), None);
+        let budget = Budget::new(16 << 30);
+        let mut page = budget.account("").lease(1).await.page().unwrap();
+        page.extend(&[7; BLOCK_SIZE]);
+        let checksum = Position { salt: 0, offset: 0 }.checksum(&page);
+        let mut rude = Self {
+            dialer: Dialer { tls: tls.unwrap(), budget, config: Default::default() },
+            address: farm.cluster.node("gateway-0").address,
+            hello: Hello { token, ..Hello::default() }.encode_to_vec().into(),
+            upload: Vec::new(),
+            block: page.into_block(checksum),
+        };
+        let connection = rude.dial().await.unwrap();
+        for _ in 0..256 {
+            let stream = connection.open(rude.request("create-multipart")).await.unwrap();
+            let answer = stream.answer().await.unwrap();
+            rude.upload = object::MultipartCreated::decode(answer).unwrap().id;
+        }
+        rude
+    }
+
+    async fn dial(&self) -> Option<Connection> {
+        let name = Role::Gateway.dns_name();
+        Some(self.dialer.dial(&self.address, &name, self.hello.clone()).await.ok()?.0)
+    }
+
+    /// Asks for `verb` on every stream of so many connections, and returns when the gateway has
+    /// stopped taking more. No upload is ended, and no answer's body is read past its first block.
+    pub(crate) async fn stall(&self, verb: &str, connections: usize) -> Stalled {
+        let (opened, mut streams) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+        let dials = futures::future::join_all((0..connections).map(|_| self.dial())).await;
+        for connection in dials.into_iter().flatten() {
+            for _ in 0..STREAMS_PER_CONNECTION {
+                let (connection, open) = (connection.clone(), self.request(verb));
+                let opened = opened.clone();
+                streams.spawn(async move {
+                    let stream = connection.open(open).await;
+                    opened.fetch_add(stream.is_ok().into(), Relaxed);
+                    std::future::pending::<()>().await;
+                });
+            }
+        }
+        let stalled = Stalled { opened, _streams: streams };
+        loop {
+            let before = stalled.opened();
+            tokio::time::sleep(Duration::from_millis(800)).await;
+            if before > 0 && stalled.opened() == before {
+                return stalled;
+            }
+        }
+    }
+
+    fn request(&self, verb: &str) -> Open {
+        let request = Request { id: 1, operation: Some(self.operation(verb)) };
+        let one_block = self.dialer.budget.account("").try_lease(1).unwrap();
+        Open {
+            body: Vec::from_iter(verb.starts_with("put").then(|| self.block.clone())),
+            credit: Credit::Exactly(one_block),
+            ..Open::new(request.encode_to_vec())
+        }
+    }
+
+    fn operation(&self, verb: &str) -> Operation {
+        use object::*;
+        let (bucket, name, id) = (BUCKET.to_owned(), longest_name(0), self.upload.clone());
+        let key_id = random_bytes(rand::random(), MAX_KEY_BYTES).into();
+        let key = Some(IdempotencyKey { id: key_id, issued_ms: 0 });
+        let metadata = Some(largest_metadata());
+        let prefix = name[..MAX_NAME_BYTES - 4].to_owned();
+        match verb {
+            "put" => Operation::Put(Put { bucket, name, key, metadata, ..Put::default() }),
+            "put-part" => {
+                let part = Some(PartId { multipart: id, number: 1 });
+                Operation::Put(Put { bucket, name, key, part, ..Put::default() })
+            }
+            "get" => Operation::Get(Get { bucket, name, ..Get::default() }),
+            "head" => Operation::Head(Head { bucket, name, condition: None }),
+            "delete" => {
+                let name = longest_name(OBJECTS);
+                Operation::Delete(Delete { bucket, name, key, condition: None })
+            }
+            "copy" => Operation::Copy(Copy {
+                source_bucket: bucket.clone(),
+                source_name: name,
+                name: longest_name(OBJECTS),
+                bucket,
+                key,
+                metadata,
+                ..Copy::default()
+            }),
+            "list" => {
+                let (delimiter, start_after) = ("/".repeat(MAX_NAME_BYTES), prefix.clone());
+                Operation::List(List { bucket, prefix, delimiter, start_after, ..List::default() })
+            }
+            "create-multipart" => Operation::CreateMultipart(CreateMultipart {
+                bucket,
+                name,
+                key,
+                metadata,
+                ..CreateMultipart::default()
+            }),
+            "complete-multipart" => Operation::CompleteMultipart(CompleteMultipart {
+                bucket,
+                name,
+                id,
+                key,
+                metadata,
+                parts: vec![0xfe; 1250],
+                whole: Some(Progress::default()),
+                ..CompleteMultipart::default()
+            }),
+            "abort-multipart" => {
+                Operation::AbortMultipart(AbortMultipart { bucket, name, id: vec![1; 16], key })
+            }
+            "list-parts" => {
+                Operation::ListParts(ListParts { bucket, name, id, after: 0, limit: 128 })
+            }
+            "list-multiparts" => {
+                Operation::ListMultiparts(ListMultiparts { bucket, prefix, ..Default::default() })
+            }
+            "create-bucket" => Operation::CreateBucket(CreateBucket { bucket, key }),
+            "delete-bucket" => {
+                Operation::DeleteBucket(DeleteBucket { bucket: "x".repeat(63), key })
+            }
+            "list-buckets" => Operation::ListBuckets(ListBuckets { start_after: "0".repeat(1024) }),
+            "admin-status" => Operation::AdminStatus(AdminStatus {}),
+            "admin-view" => Operation::AdminView(AdminView { text: String::new() }),
+            "admin-policy" => Operation::AdminPolicy(AdminPolicy::default()),
+            other => panic!("there is no verb {other}"),
+        }
+    }
+}
+
+impl Stalled {
+    pub(crate) fn opened(&self) -> usize {
+        self.opened.load(Relaxed)
+    }
+}
+
+async fn fill_bucket(client: &Client) {
+    client.create_bucket(BUCKET).await.unwrap();
+    let put = async |number| {
+        let body = random_bytes(1, if number == 0 { 300 * KIB } else { 1 });
+        let options = PutOptions { metadata: largest_metadata(), ..PutOptions::default() };
+        client.put(BUCKET, &longest_name(number), body, options).await.unwrap();
+    };
+    stream::iter(0..OBJECTS).for_each_concurrent(16, put).await;
+}
+
+fn longest_name(number: usize) -> String {
+    format!("{number:0MAX_NAME_BYTES$}")
+}
+
+/// As many attributes as fit, which is what takes the most memory once it is decoded.
+fn largest_metadata() -> Metadata {
+    const ATTRIBUTE_BYTES: usize = 6;
+    let letters = || 'A'..='z';
+    let names = letters().flat_map(|first| letters().map(move |last| format!("{first}{last}")));
+    let attributes = names.take(MAX_METADATA_BYTES / ATTRIBUTE_BYTES).map(|it| (it, String::new()));
+    Metadata { content_type: String::new(), attributes: attributes.collect() }
+}
