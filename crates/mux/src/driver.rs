@@ -28,6 +28,8 @@ pub(crate) struct Driver {
     socket: Socket,
     timer: Pin<Box<Sleep>>,
     frames: Vec<Frame<Buffer>>,
+    /// How many blocks the peer could send, as of the last turn.
+    peer_credit: u64,
     batch: Batch,
     pace: Pace,
     /// Added to every wait for the timer. Connections that were dialled together would otherwise
@@ -41,7 +43,17 @@ impl Driver {
         let pace = Pace::new(shared.account.budget().clone());
         let (timer, frames) = (Box::pin(sleep(Duration::ZERO)), Vec::new());
         let skew = Duration::from_millis(RandomState::new().hash_one(()) % MOST_SKEW_MS);
-        Self { shared, socket, timer, frames, batch: Batch::default(), pace, skew, _charge: charge }
+        Self {
+            shared,
+            socket,
+            timer,
+            frames,
+            peer_credit: 0,
+            batch: Batch::default(),
+            pace,
+            skew,
+            _charge: charge,
+        }
     }
 
     /// Runs the connection to its end, giving each new request to `on_open`.
@@ -79,7 +91,7 @@ impl Driver {
         cx: &mut Context<'_>,
         on_open: &mut impl FnMut(StreamId, Bytes),
     ) -> Result<(), Loss> {
-        let read = self.socket.poll_read(cx, &mut self.frames);
+        let read = self.socket.poll_read(cx, &mut self.frames, self.peer_credit);
         let flushed = self.poll_flush(cx);
         let is_tick = self.timer.as_mut().poll(cx).is_ready();
 
@@ -96,6 +108,8 @@ impl Driver {
                 state.tick(Instant::now())?;
             }
             state.transmit(can_write.then_some(&mut self.batch), cx);
+            let balance = state.balance();
+            self.peer_credit = balance.incoming.available().saturating_sub(balance.unsettled);
             Ok::<_, Loss>((more_to_read, state.is_done(), state.tick_period()))
         });
         for (id, request) in opened {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use keelhaul_wire::{Decoder, Frame};
+use keelhaul_wire::{BLOCK_SIZE, Decoder, Frame};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -29,16 +29,23 @@ pub(super) struct Turn {
 }
 
 impl Turn {
-    pub(super) const FULL: Self = Self { bytes: 272 * 1024, frames: 64, records: 128 };
+    const FULL: Self = Self { bytes: 272 * 1024, frames: 64, records: 128 };
     /// So short that a stranger cannot make us keep much more than a record.
     pub(super) const ONE_FRAME: Self = Self { bytes: 4096, frames: 1, records: 16 };
+
+    /// A turn for a peer that has credit for so many blocks. What a turn reads and does not decode
+    /// is kept, so it reads no more than that credit and the connection's charge have paid for.
+    pub(super) fn with_credit(blocks: u64) -> Self {
+        let paid_for = (blocks as usize).saturating_add(1).saturating_mul(BLOCK_SIZE + 64);
+        Self { bytes: paid_for.min(Self::FULL.bytes), ..Self::FULL }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Inbox {
     /// What the last turn left: most often the start of a record, or nothing. After a flood of
-    /// tiny frames it is the rest of one read, which is less than the kernel holds for that peer.
-    kept: Vec<u8>,
+    /// tiny frames it is the rest of one read, which the peer's credit has paid for.
+    pub(super) kept: Vec<u8>,
     cursor: Cursor,
     decoder: Decoder<Buffer>,
 }

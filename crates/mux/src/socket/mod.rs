@@ -77,12 +77,20 @@ impl Socket {
     }
 
     /// Adds whole frames to `frames`. It is ready when the turn is over and more may be waiting.
+    /// The peer has `credit` for so many blocks.
     pub(crate) fn poll_read(
         &mut self,
         cx: &mut Context<'_>,
         frames: &mut Vec<Frame<Buffer>>,
+        credit: u64,
     ) -> Poll<Result<(), Loss>> {
-        self.inbox.poll_read(cx, &mut self.tcp, &mut self.records, frames, Turn::FULL)
+        self.inbox.poll_read(
+            cx,
+            &mut self.tcp,
+            &mut self.records,
+            frames,
+            Turn::with_credit(credit),
+        )
     }
 
     /// Reads exactly one frame, outside the driver's turns.
@@ -167,6 +175,27 @@ mod tests {
     use super::*;
     use crate::tls::records::MOST_OVERHEAD;
     use crate::tls::records::pair::pair;
+
+    #[tokio::test]
+    async fn p5_l_a_flood_of_tiny_frames_is_not_read_ahead_beyond_the_connections_charge() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (tcp, [records, mut theirs]) = (listener.accept().await.unwrap().0, pair());
+        let (mut ping, mut bytes) = (Vec::new(), Vec::new());
+        let _ = Frame::<Block>::connection(Content::Ping(1)).encode(&mut ping);
+        while bytes.len() < 48 * 1024 {
+            let mut record = [0; 16 + MOST_OVERHEAD];
+            let size = theirs.seal(&ping, &mut record).unwrap();
+            bytes.extend(&record[..size]);
+        }
+        peer.write_all(&bytes).await.unwrap();
+        while tcp.peek(&mut bytes).await.unwrap() < bytes.len() {}
+
+        let mut socket =
+            Socket { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() };
+        poll_fn(|cx| socket.poll_read(cx, &mut Vec::new(), 0)).await.unwrap();
+        assert!(socket.inbox.kept.len() < 17 * 1024, "{}", socket.inbox.kept.len());
+    }
 
     #[tokio::test]
     async fn p6_b_a_hello_in_tiny_records_lets_other_handshakes_run() {
