@@ -94,7 +94,9 @@ impl<'a> Download<'a> {
     async fn run(&mut self) -> Result<(), Error> {
         let stream = self.call.stream;
         // A client that has given no credit may be waiting to see the head first (O-38).
-        if self.reader.is_done() || stream.room(0).now_or_never().is_none() {
+        // One that has put a large download in a reserved slot should learn so at once (O-57).
+        let is_misplaced = !self.is_small && stream.is_in_reserved_slot();
+        if self.reader.is_done() || is_misplaced || stream.room(0).now_or_never().is_none() {
             self.send_head();
         }
         loop {

@@ -54,6 +54,11 @@ impl Stream {
         self.shared.with(|state| state.treat_as_small(self.id, &self.shared.small_account));
     }
 
+    /// Whether it was opened in a slot that is reserved for small operations (T-19).
+    pub fn is_in_reserved_slot(&self) -> bool {
+        self.shared.with(|state| state.is_reserved(self.id))
+    }
+
     /// The next block, or `None` after the last of a body that is whole.
     pub async fn recv(&self) -> Result<Option<Block>, Error> {
         poll_fn(|cx| self.poll_recv(cx)).await
@@ -174,11 +179,6 @@ impl Stream {
     /// to be sure, [`cancel`](Self::cancel) first.
     pub fn end_sent(&self) -> bool {
         self.shared.with(|state| state.end_sent(self.id))
-    }
-
-    /// Whether it was opened in a reserved slot. If it turns out not to be small, cancel it.
-    pub fn is_in_reserved_slot(&self) -> bool {
-        self.shared.with(|state| state.is_reserved(self.id))
     }
 
     /// Cancels the stream, as dropping it does. Nothing that is still queued will be sent.
