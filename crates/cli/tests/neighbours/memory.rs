@@ -6,10 +6,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelhaul_client::{ListOptions, PutOptions};
+use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
 use keelhaul_testkit::Cluster;
 
-use crate::rude::{Rude, TENANT};
+use crate::rude::{OBJECTS, Rude, TENANT, UPLOADS};
 use crate::support::{BUCKET, Farm, KIB, MIB, connect, eventually, random_bytes};
 
 /// A client can stall these by itself: it does not end its body, or does not read the answer's.
@@ -24,6 +24,7 @@ const STALLED_BY_THE_CLIENT: &[&str] = &[
     "admin-status",
     "admin-view",
     "admin-policy",
+    "admin-apply",
 ];
 
 /// These pile up only while the catalog does not answer.
@@ -140,4 +141,29 @@ async fn p5_l_lists_that_nobody_reads_stop_no_other_tenant_no_dial_and_no_operat
     }
     farm.assert_holds("clip", &body).await;
     farm.cluster.run(&["admin", "revoke", "--tenant", TENANT, "--subject=someone"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_47_lists_that_are_cut_short_by_a_tenants_limit_leave_nothing_out() {
+    let farm = farm(128 * MIB).await;
+    farm.cluster.run(&["admin", "limit", TENANT, "--memory=4MiB"]);
+    let client = Rude::prepare(&farm).await.client;
+
+    let (mut objects, mut options) = (0, ListOptions::default());
+    loop {
+        let page = client.list_page(BUCKET, &options).await.unwrap();
+        assert!(page.entries.len() < OBJECTS, "the page was not cut short");
+        objects += page.entries.len();
+        options.cursor = page.next.into();
+        if options.cursor.is_empty() {
+            break;
+        }
+    }
+    let (mut uploads, mut after) = (0, Some(MultipartInfo::default()));
+    while let Some(MultipartInfo { name, id, .. }) = after {
+        let page = client.list_multiparts(BUCKET, "", (&name, MultipartId::from_bytes(&id)));
+        let page = page.await.unwrap();
+        (uploads, after) = (uploads + page.uploads.len(), page.next);
+    }
+    assert_eq!((objects, uploads), (OBJECTS, UPLOADS));
 }

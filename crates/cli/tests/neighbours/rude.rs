@@ -23,12 +23,16 @@ use crate::support::{BUCKET, Farm, KIB, connect, random_bytes};
 
 pub(crate) const TENANT: &str = "rude";
 const STREAMS_PER_CONNECTION: usize = 128;
-const OBJECTS: usize = 1000;
+pub(crate) const OBJECTS: usize = 1000;
+pub(crate) const UPLOADS: usize = 256;
 
 pub(crate) struct Rude {
+    /// The same tenant, when it behaves.
+    pub(crate) client: Client,
     dialer: Dialer,
     address: String,
     hello: Bytes,
+    cluster_id: String,
     /// The id of a multipart upload for [`longest_name`] 0.
     upload: Vec<u8>,
     block: Block,
@@ -55,14 +59,16 @@ impl Rude {
         page.extend(&[7; BLOCK_SIZE]);
         let checksum = Position { salt: 0, offset: 0 }.checksum(&page);
         let mut rude = Self {
+            client,
             dialer: Dialer { tls: tls.unwrap(), budget, config: Default::default() },
             address: farm.cluster.node("gateway-0").address,
             hello: Hello { token, ..Hello::default() }.encode_to_vec().into(),
+            cluster_id: files::read(&farm.cluster.dir().join("cluster-id")).unwrap().trim().into(),
             upload: Vec::new(),
             block: page.into_block(checksum),
         };
         let connection = rude.dial().await.unwrap();
-        for _ in 0..256 {
+        for _ in 0..UPLOADS {
             let stream = connection.open(rude.request("create-multipart")).await.unwrap();
             let answer = stream.answer().await.unwrap();
             rude.upload = object::MultipartCreated::decode(answer).unwrap().id;
@@ -104,8 +110,9 @@ impl Rude {
     fn request(&self, verb: &str) -> Open {
         let request = Request { id: 1, operation: Some(self.operation(verb)) };
         let one_block = self.dialer.budget.account("").try_lease(1).unwrap();
+        let has_body = ["put", "put-part", "admin-apply"].contains(&verb);
         Open {
-            body: Vec::from_iter(verb.starts_with("put").then(|| self.block.clone())),
+            body: Vec::from_iter(has_body.then(|| self.block.clone())),
             credit: Credit::Exactly(one_block),
             ..Open::new(request.encode_to_vec())
         }
@@ -177,6 +184,9 @@ impl Rude {
             "admin-status" => Operation::AdminStatus(AdminStatus {}),
             "admin-view" => Operation::AdminView(AdminView { text: String::new() }),
             "admin-policy" => Operation::AdminPolicy(AdminPolicy::default()),
+            "admin-apply" => {
+                Operation::AdminApply(AdminApply { cluster_id: self.cluster_id.clone() })
+            }
             other => panic!("there is no verb {other}"),
         }
     }

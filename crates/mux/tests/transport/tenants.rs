@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use keelhaul_mux::{Budget, Code, Config, Connection, Error, Open, Quota, Stream};
 
-use crate::support::{MIB, PAGE, Peer, eventually, within};
+use crate::support::{MIB, PAGE, Peak, Peer, eventually, used, within};
 
 /// A server whose streams stall until their clients cancel them.
 async fn stalling(budget: u64) -> Peer {
@@ -94,4 +96,42 @@ async fn a_quota_limits_pages_but_leaves_each_stream_a_way_forward() {
     assert!((2 * MIB..=4 * MIB).contains(&held), "{held}");
     assert_eq!(within(budget.account("farm").child().lease(16)).await.pages(), 1);
     assert_eq!(take_all("other").len(), 1000);
+}
+
+/// A server whose streams each take all the pages that they can, and keep them, as downloads do
+/// when their client has stopped reading its socket.
+async fn holding_pages(budget: u64) -> Peer {
+    let mut peer = Peer::start(budget, Config::default()).await;
+    peer.serve(|_, stream| async move {
+        let _lease = stream.account().lease(16).await;
+        stream.send_head(Bytes::new());
+        stream.closed().await
+    });
+    peer
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_quota_covers_slots_and_pages_together() {
+    let peer = holding_pages(1024 * MIB).await;
+    let quota = Quota { memory: Some(8 * MIB), ..Quota::default() };
+    peer.budget.set_quotas([("farm".to_owned(), quota)].into());
+    let hoarded = Arc::default();
+    for connection in join_all([(); 8].map(|()| connect(&peer, "farm"))).await {
+        hoard(connection.unwrap(), &hoarded);
+    }
+    let peak = Peak::watch(&peer.budget, used);
+    eventually(|| hoarded.load(Relaxed) >= 16).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(peak.bytes() <= 8 * MIB, "the tenant held {} bytes", peak.bytes());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_tenant_that_holds_every_first_page_shuts_no_other_out() {
+    let (peer, hoarded) = (holding_pages(64 * MIB).await, Arc::default());
+    for connection in join_all([(); 40].map(|()| connect(&peer, "greedy"))).await {
+        hoard(connection.unwrap(), &hoarded);
+    }
+    eventually(|| peer.budget.usage().waiting >= 100).await;
+    let stream = open(&connect(&peer, "second").await.unwrap()).await;
+    within(stream.head()).await.unwrap();
 }
