@@ -9,6 +9,9 @@ that were wrong. Each describes the code as it was then, and names the commits o
 |---|---|
 | [Why not HTTP/2 or QUIC](why-not-http2-or-quic.md) | Neither can take credit back, so a stalled stream either freezes its connection or pins memory. |
 | [The credit design](credit.md) | Credit is counted in blocks, each backed by a page. No floor; a reserve for streams that can move. |
+| [Charging a request for what it holds](charging-requests.md) | Real memory was several times the budget. Large requests, layouts and unread lists are now charged to their tenant. |
+| [Connections that never show credentials](strangers.md) | Every listener evicts the oldest of them to make room, after a grace that follows honest peers' times. |
+| [Slots for small operations](reserved-slots.md) | A client may ask for four slots on each connection that slow streams cannot take. |
 | [Where the specification fell short](specification-gaps.md) | A client written from the text alone found thirteen gaps, none in the credit rules. |
 
 ## Storing objects

@@ -35,7 +35,7 @@ pub(crate) enum Command {
         tenant: String,
         #[arg(long, value_name = "N")]
         connections: Option<u64>,
-        /// Beyond the one that each connection can always have
+        /// Beyond the one that each connection can always have, and its four for small operations
         #[arg(long, value_name = "N")]
         streams: Option<u64>,
         #[arg(long, value_name = "SIZE")]

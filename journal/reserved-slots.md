@@ -1,0 +1,24 @@
+# Slots for small operations
+
+A client may ask, in its HELLO, for four reserved slots on each connection. They are charged with the connection, counted apart from the other slots, and
+renewed without waiting in any line. The client decides what goes in them, and a client that does not ask sees no change.
+
+## The problem
+
+A slot is granted before the gateway knows what it is for, and a slow stream keeps it for as long as it likes. `farm-full.toml` wants 307,200 slots, and one
+gateway of 4 GiB has about 225,000. Small operations waited at the client, behind slow streams, for slots that never came free.
+
+## The options
+
+We chose by argument, and built only the last.
+
+| | |
+|---|---|
+| The gateway keeps slots spare, and answers `Busy` to a request that turns out slow | It would help every client, but those that wait for a slot today would get errors. The 80,000 streams that do not fit would retry for ever, each download at the price of a catalog read. |
+| The client opens one more connection for small operations | No change to the protocol, but it gives one slot for 160 KiB, and the dial can be refused when the gateway is full. |
+| A share of the budget from which any connection borrows | The gateway would have to judge each borrower, and end those that stall. |
+| A fixed number for each connection, paid for in advance | Chosen. It adds 48 KiB to a connection's 160, and misusing it harms only that connection. |
+
+A client cannot know that a download is small until its HEAD arrives. So it tries the download in a reserved slot, and if it is larger than its first credit, cancels it
+and waits for an ordinary slot. That wastes one attempt. To keep it from happening in every short burst, the gateway grants reserved slots only after it has found a
+request for ordinary ones unmet at one of its sweeps, which are 250 ms apart.

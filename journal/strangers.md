@@ -1,0 +1,36 @@
+# Connections that never show credentials
+
+Every listener accepts through one piece of code, `mux/src/accept.rs`. Up to 4,096 connections may be silent at no cost to anyone else. Among those that have
+sent something and shown no credentials, the oldest is evicted to make room for a new one, fast enough to empty the kernel's queue in two seconds.
+
+## The problem
+
+A gateway allowed 256 handshakes at once, and evicted one only when it was a second old. So it accepted 256 connections a second, and 4,000 silent sockets
+that dialled again when closed kept a new client waiting 16 seconds, against its timeout of 10. The test for this used 60 sockets.
+
+Storage nodes and keepers share that code. The monitoring endpoint, the status page and the S3 front were worse: each stopped accepting at its limit, and evicted nothing.
+`crates/cli/tests/neighbours/strangers.rs` sets 4,000 such sockets on five kinds of listener. All five tests failed before the change.
+
+## The options
+
+We chose by argument, and built only the last.
+
+| | |
+|---|---|
+| Let the kernel hold silent sockets (`TCP_DEFER_ACCEPT`) | One byte defeats it. |
+| A limit for each source address | Clients behind one address translator would share it with an attacker. It could be added on top. |
+| Evict at once whenever the limit is reached | In a reconnect storm, honest handshakes would evict one another before any had finished. |
+| Evict after a grace that follows the limit and honest peers' times | Chosen. |
+
+The grace is the longer of two times, and at most a second. The first is the time at which evictions would pass 4,096 connections in two seconds: 400 ms for the
+819 handshakes that 1 GiB allows. The second is four times what peers with good credentials have lately needed, which grows in a storm.
+
+A connection is safe once it has shown a token, a certificate, the status page's key or an S3 signature. The monitoring endpoint has no credentials, so there a
+connection is safe only while its page is being made.
+
+## Limits
+
+- Strangers that send a byte, or finish TLS, still delay a new client by up to about two seconds for each 4,000 of them.
+- Beyond about 8,000 the kernel's queue overflows, and it drops honest dials along with the rest.
+- During such a flood a gateway with a small budget has a short grace (25 ms at 64 MiB), which a distant client may miss.
+- What the kernel has buffered for a connection that is still waiting is not charged to the budget.
