@@ -51,10 +51,11 @@ credit, and one block more. Blocks that are waiting in the kernel were sent on c
 
 We first allowed 4 KiB for an entry of a list while its page is made, and set pages aside only for the encoded result. The gateway grew by 122 MiB under the
 limit of 64, and by 87 once the pages covered all 4 KiB. The catalog returns whole records, with their metadata, and drops that afterwards. The allowance is
-8 KiB for that reason, and can fall if the catalog stops doing so.
+12 KiB for that reason, which is the largest record, and can fall if the catalog stops doing so.
 
 ## Limits
 
+- A full page of 1,000 entries needs a share of 12 MiB, so a gateway with less than about 256 MiB gives shorter ones.
 - A limit below about 3 MiB is too small to complete or to list multipart uploads.
 - A tenant with no limit that stops reading its sockets can delay the bulk transfers of another large tenant, until those connections time out.
 - The test measures resident memory, and not the kernel's socket buffers.

@@ -96,7 +96,7 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         node,
         door: Door::new(),
-        list_memory: WorkingMemory::new(memory / 16),
+        list_memory: WorkingMemory::new(memory / 32),
         status_memory: WorkingMemory::new(memory / 64),
         admin_memory: WorkingMemory::new(memory / 64),
         observer,

@@ -9,11 +9,11 @@ use prost::Message;
 use crate::service::{Answer, Call, encode};
 use crate::{body, get, validate};
 
-/// The memory that an entry takes while its page is made: its record, metadata and all, and the entry
-/// decoded and encoded. Pages are set aside for all of that, so that it counts against the tenant.
-const ENTRY_BYTES: usize = 8 << 10;
-/// The catalog reads a few entries ahead in each of its stripes, however short the page.
-const ENTRIES_READ_AHEAD: usize = 64;
+/// The memory that an entry may take while its page is made. The catalog returns the whole record,
+/// with its metadata and layout. Pages are set aside for this, so that it counts against the tenant.
+const ENTRY_BYTES: usize = 12 << 10;
+/// The catalog also reads a few records ahead in each of its stripes, however short the page.
+const LIST_WORKING_BYTES: u64 = 2 << 20;
 
 const BUCKET_PAGE_BYTES: usize = 80 << 10;
 const BUCKET_PAGE_WORKING_BYTES: u64 = 256 << 10;
@@ -37,8 +37,7 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
     }
     call.session.bucket(Verb::List, &list.bucket, &list.prefix)?;
     let tenant = &call.session.pass.claims.tenant;
-    let working_bytes = (list.limit as usize + ENTRIES_READ_AHEAD) * ENTRY_BYTES;
-    let working_memory = call.gateway.list_memory.take(call, working_bytes as u64);
+    let working_memory = call.gateway.list_memory.take(call, LIST_WORKING_BYTES);
     body::send_list(call, working_memory, list.limit as usize * ENTRY_BYTES, |bytes| async move {
         list.limit = list.limit.min((bytes / ENTRY_BYTES) as u32);
         Ok(call.gateway.catalog.list(tenant, &list).await?.encode_to_vec())

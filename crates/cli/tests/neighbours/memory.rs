@@ -39,6 +39,9 @@ const STALLED_BY_THE_CATALOG: &[&str] = &[
     "delete-bucket",
 ];
 
+/// The allocator gives freed memory back to the kernel within this time.
+const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
+
 const STORAGE_BUDGET: usize = 64 * MIB;
 
 async fn farm(gateway_budget: usize) -> Farm {
@@ -82,12 +85,13 @@ impl Growth {
 /// Stalls each of `verbs` in turn on more streams than fit, and holds each node to its allowance.
 async fn stall_each(farm: &Farm, verbs: &[&str], connections: usize, gateway_allowance: usize) {
     let nodes = [("gateway-0", gateway_allowance), ("storage-0", STORAGE_BUDGET)];
-    let growths = nodes.map(|(node, _)| Growth::watch(&farm.cluster, node));
     let rude = Rude::prepare(farm).await;
+    // Threads' stacks and caches are in use by now. They are the program's, and not a tenant's.
+    tokio::time::sleep(ALLOCATOR_DECAY).await;
+    let growths = nodes.map(|(node, _)| Growth::watch(&farm.cluster, node));
     let (members, mut excesses) = (farm.cluster.names("catalog"), Vec::new());
     for verb in verbs {
-        // The allocator gives back what the last verb used within about a second.
-        tokio::time::sleep(Duration::from_millis(1200)).await;
+        tokio::time::sleep(ALLOCATOR_DECAY).await;
         growths.iter().for_each(|growth| _ = growth.take_peak());
         let paused = if STALLED_BY_THE_CATALOG.contains(verb) { &members[..] } else { &[] };
         paused.iter().for_each(|member| farm.cluster.pause(member));
