@@ -5,6 +5,8 @@
 //! before it is held. If that is refused, the request ends as `Busy`. It does not wait, because
 //! requests that each hold a slot and wait for more could wait for one another for ever.
 
+use std::collections::HashMap;
+
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Charge;
 use keelhaul_turns::{Line, Turn};
@@ -46,25 +48,48 @@ impl Call<'_> {
 ///
 /// Making a page of a list takes megabytes for a few milliseconds, so only a few are made at once,
 /// and tenants take turns. No request may wait for its client while it has a turn.
-pub(crate) struct WorkingMemory(Line);
+pub(crate) struct WorkingMemory {
+    line: Line,
+    /// For each tenant that has a limit on its memory, the line that it passes first, and that limit.
+    limited: Mutex<HashMap<String, (Line, u64)>>,
+}
 
 impl WorkingMemory {
     /// Room for so many bytes at once, or for one request if that needs more.
     pub(crate) fn new(bytes: u64) -> Self {
-        Self(Line::new(kibibytes(bytes)))
+        Self { line: Line::new(kibibytes(bytes)), limited: Mutex::default() }
     }
 
     /// Waits for `bytes` of it, which are given back when the result is dropped.
-    pub(crate) async fn take(&self, call: Call<'_>, bytes: u64) -> Result<(Charge, Turn), Error> {
+    pub(crate) async fn take(
+        &self,
+        call: Call<'_>,
+        bytes: u64,
+    ) -> Result<(Charge, Vec<Turn>), Error> {
         let take = async {
-            let turn = self.0.heavy_turn(kibibytes(bytes)).await;
-            (call.gateway.node.budget().charge(bytes).await, turn)
+            let mut turns = Vec::new();
+            for line in self.tenants_line(call).iter().chain([&self.line]) {
+                turns.push(line.heavy_turn(kibibytes(bytes)).await);
+            }
+            (call.gateway.node.budget().charge(bytes).await, turns)
         };
         tokio::select! {
             biased;
             error = call.stream.closed() => Err(gone(error)),
             taken = take => Ok(taken),
         }
+    }
+
+    /// Keeps a tenant that has a limit to a sixteenth of that.
+    fn tenants_line(&self, call: Call<'_>) -> Option<Line> {
+        let tenant = &call.session.pass.claims.tenant;
+        let map = call.gateway.maps.borrow().clone();
+        let limit = map.tenant_limits.iter().find(|it| it.tenant == *tenant)?.memory_bytes?;
+        let mut limited = self.limited.lock();
+        if limited.get(tenant).is_none_or(|(_, known)| *known != limit) {
+            limited.insert(tenant.clone(), (Line::new(kibibytes(limit / 16).max(1)), limit));
+        }
+        limited.get(tenant).map(|(line, _)| line.clone())
     }
 }
 
