@@ -9,16 +9,17 @@ Every test of the budget read the budget's own counters, so memory that was neve
 took a gateway with a budget of 1 GiB to 4,918 MiB, and unread lists held 876 MiB under a tenant's limit of 64 MiB.
 
 `crates/cli/tests/neighbours/memory.rs` now stalls every kind of request with the largest names and metadata, and reads the gateway's and a storage node's
-resident memory from `/proc`. The table gives the gateway's growth in MiB, from one run each of a debug build.
+resident memory from `/proc`. The table gives the gateway's growth in MiB, from one run each of a debug build. The figures from before
+also include about 10 MiB of warming up, which the test now leaves out.
 
 | Stalled | Allowed | Before | After |
 |---|---|---|---|
-| Puts | a budget of 128 | 619 | 51 |
-| Copies, while the catalog is paused | a budget of 128 | 627 | 48 |
-| Creations of multipart uploads, likewise | a budget of 128 | 715 | 83 |
-| Lists | a budget of 128 | 163 | 53 |
-| Puts | a tenant's limit of 64 | 186 | 25 |
-| Lists | a tenant's limit of 64 | 218 | 54 |
+| Puts | a budget of 128 | 619 | 44 |
+| Copies, while the catalog is paused | a budget of 128 | 627 | 36 |
+| Creations of multipart uploads, likewise | a budget of 128 | 715 | 78 |
+| Lists | a budget of 128 | 163 | 51 |
+| Puts | a tenant's limit of 64 | 186 | 17 |
+| Lists | a tenant's limit of 64 | 218 | 32 |
 
 The storage node grew by at most 10 MiB of its 64 before the change. A stalled stream holds only a small table entry there, so it needed no fix.
 
@@ -51,7 +52,8 @@ credit, and one block more. Blocks that are waiting in the kernel were sent on c
 
 We first allowed 4 KiB for an entry of a list while its page is made, and set pages aside only for the encoded result. The gateway grew by 122 MiB under the
 limit of 64, and by 87 once the pages covered all 4 KiB. The catalog returns whole records, with their metadata, and drops that afterwards. The allowance is
-12 KiB for that reason, which is the largest record, and can fall if the catalog stops doing so.
+12 KiB for that reason, which is the largest record, and can fall if the catalog stops doing so. That still left 58 MiB, so the size of an entry was not all of it.
+Sixteen lists at once were each reading records ahead, outside the tenant's limit. A limited tenant now has a sixteenth of its limit for that.
 
 ## Limits
 
