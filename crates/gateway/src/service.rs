@@ -21,6 +21,7 @@ use tokio::sync::watch;
 
 use crate::access::Access;
 use crate::door::Door;
+use crate::memory::{Footprint, REQUEST_EXPANSION, WorkingMemory};
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::session::Session;
@@ -30,8 +31,14 @@ use crate::{admin, context, copy, get, multipart, names, put, validate};
 const MAX_WELCOME_GATEWAYS: usize = 64;
 const MAX_WELCOME_BYTES: usize = 4096;
 
+/// For each connection that asks. With this many, a put that waits for a disk holds up no get.
+const RESERVED_SLOTS: u32 = 4;
+
 /// The least time between two refreshes of the map, however many requests doubt it.
 const MAP_REFRESH_SPACING: Duration = Duration::from_millis(100);
+
+/// The most that a copy holds of its source: its metadata, its layout and one manifest.
+const COPY_SOURCE_BYTES: u64 = 48 << 10;
 
 const WARNING_SPACING_MS: u64 = 100;
 
@@ -40,6 +47,12 @@ pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
     pub(crate) door: Door,
+    /// For lists of objects.
+    pub(crate) list_memory: WorkingMemory,
+    /// For status reports, which may wait long for a keeper.
+    pub(crate) status_memory: WorkingMemory,
+    /// For operators' other requests.
+    pub(crate) admin_memory: WorkingMemory,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) replicas: Replicas,
@@ -56,6 +69,7 @@ pub(crate) struct Call<'a> {
     pub(crate) session: &'a Session,
     pub(crate) stream: &'a Stream,
     pub(crate) activity: &'a Activity,
+    pub(crate) footprint: &'a Footprint,
     pub(crate) context: &'a RequestContext,
 }
 
@@ -88,25 +102,32 @@ impl Service for Gateway {
         Ok(Admitted { tenant: session.pass.claims.tenant.clone(), session, welcome })
     }
 
+    fn reserved_slots(session: &Session) -> u32 {
+        if session.wants_reserved_slots { RESERVED_SLOTS } else { 0 }
+    }
+
     fn connected(&self, session: &Session, probe: Probe) {
         self.access.watch(session.pass.clone(), probe.clone());
         self.observer.add(session.client(), probe);
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
+        let request_bytes = REQUEST_EXPANSION * request.len() as u64;
         let (id, time_left_ms, operation) = decode(request);
         let context = &context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
         let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
         stream.set_label(activity.clone());
         let kind = activity.kind();
+        let footprint = &Footprint::default();
         let call = Call {
             gateway: &self,
             session: &session,
             stream: &stream,
             activity: &activity,
+            footprint,
             context,
         };
-        let work = match operation {
+        let work = match operation.and_then(|it| call.hold(request_bytes).map(|()| it)) {
             Ok(operation) => dispatch(call, operation),
             Err(error) => ready(Err(error)).boxed(),
         };
@@ -182,7 +203,10 @@ fn dispatch(call: Call<'_>, operation: Operation) -> BoxFuture<'_, Answer> {
     match operation {
         Operation::Put(put) => put::put(call, put).boxed(),
         Operation::Get(get) => get::get(call, get).boxed(),
-        Operation::Copy(copy) => copy::copy(call, copy).boxed(),
+        Operation::Copy(copy) => match call.hold(COPY_SOURCE_BYTES) {
+            Ok(()) => copy::copy(call, copy).boxed(),
+            Err(error) => ready(Err(error)).boxed(),
+        },
         Operation::Head(head) => names::head(call, head).boxed(),
         Operation::Delete(delete) => names::delete(call, delete).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),
