@@ -16,6 +16,7 @@ mod context;
 mod copy;
 mod door;
 mod get;
+mod memory;
 mod metrics;
 mod multipart;
 mod names;
@@ -39,6 +40,7 @@ pub use config::Config;
 
 use access::Access;
 use door::Door;
+use memory::WorkingMemory;
 use metrics::Metrics;
 use observe::{Gauges, Observer};
 use service::Gateway;
@@ -87,6 +89,7 @@ pub async fn run(
         replicas.register(registry);
         catalog.register(registry);
     });
+    let memory = budget.usage().limit;
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let dealt = u64::from(rand::random::<u32>()).into();
@@ -94,6 +97,9 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         node,
         door: Door::new(),
+        list_memory: WorkingMemory::new(memory / 32),
+        status_memory: WorkingMemory::new(memory / 64),
+        admin_memory: WorkingMemory::new(memory / 64),
         observer,
         access,
         catalog,

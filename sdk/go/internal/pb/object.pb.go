@@ -32,7 +32,9 @@ type Hello struct {
 	// keys, so a client that wants to replay a key after a restart must use the same label.
 	Label string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	// Asks to be dealt a gateway for each of so many connections: the first so many in the welcome.
-	Homes         uint32 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
+	Homes uint32 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
+	// Asks for reserved slots, in which small operations go on when there are no others (T-19).
+	ReservedSlots bool `protobuf:"varint,4,opt,name=reserved_slots,json=reservedSlots,proto3" json:"reserved_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *Hello) GetHomes() uint32 {
 		return x.Homes
 	}
 	return 0
+}
+
+func (x *Hello) GetReservedSlots() bool {
+	if x != nil {
+		return x.ReservedSlots
+	}
+	return false
 }
 
 // The payload of WELCOME.
@@ -3387,11 +3396,12 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\x0fkeelhaul.object\"I\n" +
+	"\fobject.proto\x12\x0fkeelhaul.object\"p\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
-	"\x05homes\x18\x03 \x01(\rR\x05homes\"X\n" +
+	"\x05homes\x18\x03 \x01(\rR\x05homes\x12%\n" +
+	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\"X\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
