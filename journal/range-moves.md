@@ -19,7 +19,7 @@ thousand, so half a shard would take 2,500 changes of the map, each of which eve
 **Copy while the writers keep a log.** Every commit already checks its range's guard. A flag there makes each commit add one record that
 names the keys it changed. The mover copies everything, carries the log until it is short, freezes, carries the rest, and hands over.
 
-About 100,000 objects, on a busy machine; [docs/scale.md](../docs/scale.md#moving-a-key-range) has more.
+About 100,000 objects, on a busy machine:
 
 | | Writes wait | Slowest write | Until the new map |
 |---|---|---|---|
