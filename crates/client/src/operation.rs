@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use keelhaul_model::ErrorKind;
 use keelhaul_model::object::{IdempotencyKey, Request, request};
+use keelhaul_model::{ErrorKind, time_left};
 use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open};
 use prost::Message;
 use tokio::time::timeout_at;
@@ -41,11 +41,14 @@ pub(crate) struct Opening {
     pub(crate) end: Option<Bytes>,
     /// The answer has a body, for which the request carries credit.
     pub(crate) expects_body: bool,
+    /// The stream is expected to end soon whatever the application does, so it may take a slot
+    /// that is reserved for small operations (P5.m).
+    pub(crate) is_small: bool,
 }
 
 impl Opening {
-    pub(crate) fn without_body(expects_body: bool) -> Self {
-        Self { body: Vec::new(), end: Some(Bytes::new()), expects_body }
+    pub(crate) fn without_body(expects_body: bool, is_small: bool) -> Self {
+        Self { body: Vec::new(), end: Some(Bytes::new()), expects_body, is_small }
     }
 }
 
@@ -72,7 +75,10 @@ impl Operation {
         let started = Instant::now();
         let open = |link: &Link| {
             let key = self.key_for(link, started).map(|key| key.to_wire());
-            let request = Request { id: self.id, operation: Some(request(key)) };
+            // While a body is still to be sent, its progress restarts the clock (O-75).
+            let time_left = self.retry.limit().saturating_duration_since(Instant::now().into());
+            let time_left_ms = if opening.end.is_some() { time_left::encode(time_left) } else { 0 };
+            let request = Request { id: self.id, time_left_ms, operation: Some(request(key)) };
             if request.encoded_len() > MAX_MESSAGE {
                 let reason = "the name, key or metadata is too long";
                 return Err(Error::new(ErrorKind::Invalid, reason));
@@ -87,7 +93,11 @@ impl Operation {
                 },
             })
         };
-        let route = Route { place: self.client.place, avoid: self.avoid.as_deref() };
+        let route = Route {
+            place: self.client.place,
+            avoid: self.avoid.as_deref(),
+            is_small: opening.is_small,
+        };
         let (stream, link) = match self.client.pool().open(route, open, self.retry.limit()).await {
             Ok(opened) => opened,
             Err(error) => return Err(self.give_up(error)),
@@ -144,7 +154,7 @@ impl Operation {
     }
 
     pub(crate) fn succeed(&self, exchange: Exchange) {
-        self.client.shared.retry_budget.earn();
+        self.retry.succeed(&self.client.shared.retry_budget);
         exchange.succeed();
     }
 
@@ -157,11 +167,7 @@ impl Operation {
         }
         // A lost connection is replaced by the pool, which knows better where to go.
         self.avoid = (!matches!(fault, Fault::Lost(_))).then_some(gateway);
-        let delay = self.retry.after(fault, &self.client.shared.retry_budget)?;
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
-        Ok(())
+        self.retry.wait(fault, &self.client.shared.retry_budget).await
     }
 
     /// The error for an operation that cannot start another attempt.
