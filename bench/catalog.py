@@ -30,7 +30,7 @@ ROWS = {
     "many-names": Row("many-names", 8, ("ops_s", *LATENCY, *COST, *HEALTH)),
     # With the usual grace of two minutes, nothing would be due for collection before the end.
     "collection": Row(
-        "many-names", 20, ("ops_s", "collected_per_put", *LATENCY, *HEALTH), ("keeper.grace=2s",)
+        "many-names", 40, ("ops_s", "collected_per_put", *LATENCY, *HEALTH), ("keeper.grace=2s",)
     ),
     "hot-burst": Row(
         "hot-burst", 32, ("calm_p99_ms", "after_burst_p99_ms", "sync_p99_ms", *HEALTH)
