@@ -1,7 +1,7 @@
 # A burst costs nothing after it ends
 
 A request now carries its deadline to every hop, and work whose time has run out is dropped. A new request is refused before anything is
-written if its own tenant has waited half a second in a queue that it needs, and work that has begun is never refused. Clients retry
+written if its own tenant has waited three seconds in a queue that it needs, and work that has begun is never refused. Clients retry
 such refusals only as far as a budget allows, which successes refill.
 
 ## The problem

@@ -13,13 +13,17 @@ use tokio::time::Instant;
 use crate::{RequestContext, Tenant};
 
 /// A tenant whose oldest request has waited this long has a standing queue: more work from it would
-/// only wait longer. A lower limit keeps waits shorter under overload, but refuses requests during
-/// a pause that the resource would have made up for.
-const MAX_AGE: Duration = Duration::from_millis(500);
+/// only wait longer. This is about how long a backlog may outlast its burst. A lower limit refuses
+/// work that would have been served, and refusals cost more than waiting does. With a higher one,
+/// waits at twice the capacity, which reach twice the limit, would meet the catalog's timeout of 8 s.
+const MAX_AGE: Duration = Duration::from_secs(3);
+
+/// The least time for which a refused client is asked to stay away.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// The answer to a request that is refused because of [`FairQueue::is_overloaded`] (O-76).
 pub fn overloaded(resource: &str) -> Error {
-    Error::new(ErrorKind::Busy, format!("{resource} is overloaded")).retry_after(MAX_AGE / 2)
+    Error::new(ErrorKind::Busy, format!("{resource} is overloaded")).retry_after(RETRY_AFTER)
 }
 
 /// A semaphore whose permits go round the tenants that are waiting, one each. Clones share it.

@@ -68,7 +68,8 @@ async fn p6_d_o_76_a_standing_queue_refuses_its_tenants_new_work_and_finishes_th
     let backlog = join_all(crowd.iter().cycle().take(400).map(|peer| peer.put("old", b"x")));
     let newcomers = async {
         cluster.await_uploaded(401).await;
-        sleep(Duration::from_secs(1)).await;
+        // Longer than a queue may stand, and shorter than a link may be silent.
+        sleep(Duration::from_secs(4)).await;
         let resume = async {
             cluster.await_uploaded(403).await;
             sleep(Duration::from_millis(500)).await;
