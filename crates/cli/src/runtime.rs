@@ -7,8 +7,7 @@ pub(crate) fn block_on<T>(
     threads: Option<usize>,
     work: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
-    let threads = std::env::var("KH_T").ok().and_then(|it| it.parse().ok()).or(threads);
-    let runtime = if threads == Some(0) { tokio::runtime::Builder::new_current_thread() } else { tokio::runtime::Builder::new_multi_thread() }
+    let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.unwrap_or_else(keelhaul_node::machine::cores).max(1))
         .enable_all()
         .build()

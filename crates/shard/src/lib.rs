@@ -98,16 +98,3 @@ pub async fn run(
         () = follow => Ok(()),
     }
 }
-
-/// The designs that are being compared, chosen by the environment.
-struct Trial {
-    entries_in_flight: Option<usize>,
-    raft_thread: bool,
-    inline_sync: bool,
-}
-
-static TRIAL: std::sync::LazyLock<Trial> = std::sync::LazyLock::new(|| Trial {
-    entries_in_flight: std::env::var("KH_F").ok().and_then(|it| it.parse().ok()),
-    raft_thread: std::env::var("KH_R").is_ok_and(|it| it == "1"),
-    inline_sync: std::env::var("KH_S").is_ok_and(|it| it == "1"),
-});

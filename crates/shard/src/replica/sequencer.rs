@@ -62,7 +62,7 @@ impl<C> Sequencer<C> {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.in_flight.len() < crate::TRIAL.entries_in_flight.unwrap_or(ENTRIES_IN_FLIGHT)
+        self.in_flight.len() < ENTRIES_IN_FLIGHT
     }
 
     /// Evaluates calls from the front of `waiting`. The caller must propose the entry that results.

@@ -25,7 +25,6 @@ pub(super) struct Driver {
     copying: Option<AbortOnDropHandle<()>>,
     /// How many copies have failed. Each next one is asked of another member.
     failed_copies: u64,
-    writes: Vec<LogWrite>,
 }
 
 impl Driver {
@@ -35,7 +34,7 @@ impl Driver {
         let syncs = run.server.metrics.sync_duration.clone();
         let thread = std::thread::Builder::new().name("catalog-log".into());
         thread.spawn(move || write_log(&log, &writes, &inbox, |took| syncs.observe(took)))?;
-        Ok(Self { run, replica, writer, copying: None, failed_copies: 0, writes: Vec::new() })
+        Ok(Self { run, replica, writer, copying: None, failed_copies: 0 })
     }
 
     /// Runs until `shutdown`, or until the disk fails.
@@ -55,18 +54,6 @@ impl Driver {
             self.replica.advance(now, now_ms())?;
             self.publish();
             self.act()?;
-            if let Some(number) = self.writes.last().map(|write| write.number) {
-                if self.replica.status().is_serving {
-                    tokio::task::yield_now().await;
-                }
-                self.run.log.write(&self.writes)?;
-                self.writes.clear();
-                self.replica.written(number, Instant::now());
-                self.act()?;
-                tokio::task::yield_now().await;
-                events.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(INBOX_EVENTS));
-                continue;
-            }
 
             if stop_by.is_some_and(|at| now >= at || !self.replica.status().is_serving) {
                 // The vote that elects the successor may still be waiting for this member's disk,
@@ -156,7 +143,6 @@ impl Driver {
         for action in self.replica.take_actions() {
             match action {
                 Action::Send(to, message) => self.run.peers.send(to, message),
-                Action::Write(write) if crate::TRIAL.inline_sync => self.writes.push(write),
                 // If the thread has ended, its error is in the inbox.
                 Action::Write(write) => {
                     if let Err(std::sync::mpsc::TrySendError::Full(_)) = self.writer.try_send(write)

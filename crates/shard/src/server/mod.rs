@@ -55,7 +55,6 @@ pub(crate) struct Server {
     members: watch::Receiver<Vec<Member>>,
     metrics: Metrics,
     cache: Cache,
-    raft: tokio::runtime::Handle,
 }
 
 /// What lasts from one opening of the data folder until its disk fails or the member stops. Each
@@ -80,15 +79,7 @@ impl Server {
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
         let cache = Cache::new_lru_cache(config.cache.0 as usize);
-        let mut raft = tokio::runtime::Handle::current();
-        if crate::TRIAL.raft_thread {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let runtime = runtime.map_err(DiskError::from)?;
-            raft = runtime.handle().clone();
-            let thread = std::thread::Builder::new().name("catalog-raft".into());
-            thread.spawn(move || runtime.block_on(std::future::pending::<()>())).map_err(DiskError::from)?;
-        }
-        Ok(Arc::new(Self { config, settings, node, members, metrics, cache, raft }))
+        Ok(Arc::new(Self { config, settings, node, members, metrics, cache }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
@@ -156,12 +147,12 @@ impl Server {
             transport.serve(listener, service, std::future::pending::<()>()).await;
         });
         for (peer, outbox) in outboxes {
-            tasks.spawn_on(run.clone().keep_link(peer, outbox), &self.raft);
+            tasks.spawn(run.clone().keep_link(peer, outbox));
         }
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
 
-        let driver = self.raft.spawn(Driver::new(run, replica)?.drive(events, shutdown.clone()));
+        let driver = tokio::spawn(Driver::new(run, replica)?.drive(events, shutdown.clone()));
         let driver = tokio_util::task::AbortOnDropHandle::new(driver);
         let result =
             driver.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));

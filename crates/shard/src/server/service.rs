@@ -23,7 +23,7 @@ pub(super) enum Session {
     Writer,
     /// A storage node, which only follows the cluster map.
     Reader,
-    Member(MemberId, Member, tokio::runtime::Handle),
+    Member(MemberId, Member),
 }
 
 impl Service for Run {
@@ -39,24 +39,17 @@ impl Service for Run {
             Role::Catalog => {
                 let (id, member) =
                     self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?;
-                Session::Member(id, member, self.server.raft.clone())
+                Session::Member(id, member)
             }
         };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
-    }
-
-    fn runtime(session: &Session) -> Option<&tokio::runtime::Handle> {
-        match session {
-            Session::Member(.., raft) if crate::TRIAL.raft_thread => Some(raft),
-            _ => None,
-        }
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: Stream) {
         let Ok(request) = Request::receive(opening, &stream).await else { return };
         let result = match (&request.operation, &*session) {
             (None, _) => Ok(self.response(&self.status.read())),
-            (Some(Operation::Link(())), Session::Member(id, member, _)) => {
+            (Some(Operation::Link(())), Session::Member(id, member)) => {
                 return self.receive_messages(*id, member, stream).await;
             }
             (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
