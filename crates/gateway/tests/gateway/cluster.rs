@@ -8,8 +8,7 @@ use std::time::Duration;
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
-use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{CreateBucket, Hello};
+use keelhaul_model::object::Hello;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_mux::Budget;
 use keelhaul_node::pki::Authority;
@@ -23,7 +22,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
-use crate::peer::{BUCKET, Peer, fresh_key};
+use crate::peer::{BUCKET, Peer};
 use crate::relay::Relay;
 
 pub(crate) const TENANT: &str = "farm";
@@ -138,8 +137,7 @@ impl Cluster {
             dir,
         };
         let peer = cluster.connect(&Claims::unrestricted(TENANT, "test", HOUR)).await;
-        let create = CreateBucket { bucket: BUCKET.into(), key: fresh_key() };
-        peer.ask(Operation::CreateBucket(create)).await.unwrap();
+        peer.create_bucket().await;
         (cluster, peer)
     }
 
@@ -153,7 +151,7 @@ impl Cluster {
         let hello = Hello { token: token.to_owned(), ..Hello::default() }.encode_to_vec();
         let address = self.gateway.to_string();
         let (connection, _) = dialer.dial(&address, "gateway.keelhaul", hello.into()).await?;
-        Ok(Peer { connection, budget: dialer.budget })
+        Ok(Peer { connection, budget: dialer.budget, time_left_ms: 0 })
     }
 
     pub(crate) async fn layout(&self, name: &str) -> Layout {

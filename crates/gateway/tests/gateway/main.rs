@@ -5,6 +5,7 @@
 mod bad_input;
 mod cluster;
 mod operations;
+mod overload;
 mod peer;
 mod relay;
 mod replica_faults;

@@ -212,6 +212,8 @@ type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and repeated in every log line about this request.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How much longer the client will wait for the answer. 0 leaves it to the gateway (O-75).
+	TimeLeftMs uint32 `protobuf:"varint,15,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Put
@@ -270,6 +272,13 @@ func (*Request) Descriptor() ([]byte, []int) {
 func (x *Request) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Request) GetTimeLeftMs() uint32 {
+	if x != nil {
+		return x.TimeLeftMs
 	}
 	return 0
 }
@@ -3389,9 +3398,11 @@ const file_object_proto_rawDesc = "" +
 	"\bgateways\x18\x03 \x03(\tR\bgateways\"G\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xff\b\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xa1\t\n" +
 	"\aRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
+	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
+	"timeLeftMs\x12(\n" +
 	"\x03put\x18\x02 \x01(\v2\x14.keelhaul.object.PutH\x00R\x03put\x12(\n" +
 	"\x03get\x18\x03 \x01(\v2\x14.keelhaul.object.GetH\x00R\x03get\x12+\n" +
 	"\x04head\x18\x04 \x01(\v2\x15.keelhaul.object.HeadH\x00R\x04head\x121\n" +
