@@ -62,7 +62,8 @@ impl Driver {
             }
             let wake = self.replica.next_wake(now);
             if wake <= now {
-                tokio::task::consume_budget().await;
+                // The links share this thread, and must get to send what has just been queued.
+                tokio::task::yield_now().await;
                 events.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(INBOX_EVENTS));
                 continue;
             }
@@ -156,8 +157,9 @@ impl Driver {
                     let sources: Vec<_> = self.run.server.settings.peers().collect();
                     let first = sources.iter().position(|id| *id == leader).unwrap_or(0);
                     let source = sources[(first + self.failed_copies as usize) % sources.len()];
-                    let task = tokio::spawn(self.run.clone().copy_store(source, at_least));
-                    self.copying = Some(AbortOnDropHandle::new(task));
+                    let copy = self.run.clone().copy_store(source, at_least);
+                    self.copying =
+                        Some(AbortOnDropHandle::new(self.run.server.workers.spawn(copy)));
                 }
             }
         }

@@ -1,5 +1,9 @@
 //! A member as a server: it drives a [`Replica`](crate::replica::Replica) with real sockets, disks
 //! and clocks.
+//!
+//! It has three kinds of thread. The caller's runtime serves clients, and does all that can be done
+//! in parallel: TLS, reads and prefetching. One thread runs the replica and the links to the other
+//! members, so that Raft's messages cross no thread and wait for no client. One more syncs the log.
 
 mod driver;
 mod metrics;
@@ -16,7 +20,9 @@ use keelhaul_catalog::engine::remote::protocol;
 use keelhaul_node::{Node, Shutdown};
 use parking_lot::RwLock;
 use rocksdb::Cache;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::sync::DropGuard;
 
 use self::driver::Driver;
 use self::metrics::Metrics;
@@ -57,6 +63,9 @@ pub(crate) struct Server {
     members: watch::Receiver<Vec<Member>>,
     metrics: Metrics,
     cache: Cache,
+    workers: Handle,
+    raft_thread: Handle,
+    _ends_raft_thread: DropGuard,
 }
 
 /// What lasts from one opening of the data folder until its disk fails or the member stops. Each
@@ -81,7 +90,18 @@ impl Server {
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
         let cache = Cache::new_lru_cache(config.cache.0 as usize);
-        Ok(Arc::new(Self { config, settings, node, members, metrics, cache }))
+        let (raft_thread, _ends_raft_thread) = start_raft_thread().map_err(DiskError::from)?;
+        Ok(Arc::new(Self {
+            config,
+            settings,
+            node,
+            members,
+            metrics,
+            cache,
+            workers: Handle::current(),
+            raft_thread,
+            _ends_raft_thread,
+        }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
@@ -158,18 +178,29 @@ impl Server {
             transport.serve(listener, service, std::future::pending::<()>()).await;
         });
         for (peer, outbox) in outboxes {
-            tasks.spawn(run.clone().keep_link(peer, outbox));
+            tasks.spawn_on(run.clone().keep_link(peer, outbox), &self.raft_thread);
         }
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
 
-        let driver = tokio::spawn(Driver::new(run, replica)?.drive(events, shutdown.clone()));
-        let driver = tokio_util::task::AbortOnDropHandle::new(driver);
+        let driver = Driver::new(run, replica)?.drive(events, shutdown.clone());
+        let driver = tokio_util::task::AbortOnDropHandle::new(self.raft_thread.spawn(driver));
         let result =
             driver.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
         tasks.shutdown().await;
         Ok(result?)
     }
+}
+
+fn start_raft_thread() -> std::io::Result<(Handle, DropGuard)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (handle, ended) = (runtime.handle().clone(), Shutdown::new());
+    let guard = ended.clone().drop_guard();
+    std::thread::Builder::new().name("catalog-raft".into()).spawn(move || {
+        runtime.block_on(ended.cancelled());
+        runtime.shutdown_background();
+    })?;
+    Ok((handle, guard))
 }
 
 pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {

@@ -17,6 +17,7 @@ use prost::Message as _;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc};
 
+use super::service::Session;
 use super::{Event, Run};
 use crate::Member;
 use crate::replica::{MemberId, Message, Settings};
@@ -36,6 +37,16 @@ pub(super) struct Hello {
     /// Its own, as its config lists it.
     #[prost(string, tag = "2")]
     address: String,
+    /// The connection is for copying a store, and not for Raft's messages.
+    #[prost(bool, tag = "3")]
+    is_for_copy: bool,
+}
+
+/// What a connection between members is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Link,
+    Copy,
 }
 
 /// The other members.
@@ -93,8 +104,9 @@ impl Run {
     }
 
     /// Which member has said `hello` with a certificate for `name`, or why it is refused.
-    pub(super) fn recognise(&self, name: &str, hello: Bytes) -> Result<(MemberId, Member), String> {
-        let Hello { shard, address } = Hello::decode(hello).map_err(|error| error.to_string())?;
+    pub(super) fn recognise(&self, name: &str, hello: Bytes) -> Result<Session, String> {
+        let Hello { shard, address, is_for_copy } =
+            Hello::decode(hello).map_err(|error| error.to_string())?;
         let own = self.server.config.shard_identity();
         if shard != own {
             return Err(format!("this is {own}, and not {shard}"));
@@ -102,14 +114,20 @@ impl Run {
         let caller = Member { name: name.to_owned(), address };
         let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
         let id = id.ok_or_else(|| format!("{name} at {} is not listed here", caller.address))?;
-        Ok((id, caller))
+        let raft_thread = self.server.raft_thread.clone();
+        Ok(if is_for_copy { Session::Copier } else { Session::Member(id, caller, raft_thread) })
     }
 
-    pub(super) async fn dial(&self, member: &Member) -> Result<Connection, keelhaul_mux::Error> {
+    pub(super) async fn dial(
+        &self,
+        member: &Member,
+        purpose: Purpose,
+    ) -> Result<Connection, keelhaul_mux::Error> {
         let server = &self.server;
         let (shard, address) =
             (server.config.shard_identity(), self.member(server.settings.id).address);
-        let hello = Hello { shard, address }.encode_to_vec().into();
+        let hello =
+            Hello { shard, address, is_for_copy: purpose == Purpose::Copy }.encode_to_vec().into();
         let (dialer, name) =
             (server.node.dialer(protocol::transport()), Role::Catalog.node_dns_name(&member.name));
         Ok(dialer.dial(&member.address, &name, hello).await?.0)
@@ -126,7 +144,7 @@ impl Run {
         loop {
             let member = self.member(id);
             let link = async {
-                let connection = self.dial(&member).await?;
+                let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
                 send_messages(&connection, &mut outbox).await
             };

@@ -19,6 +19,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::peers::Purpose;
 use super::{Event, Run, blocking};
 use crate::disk::RocksStore;
 use crate::replica::{DiskError, MemberId, Store};
@@ -103,7 +104,7 @@ impl Run {
         let request =
             Request { operation: Some(Operation::CopyStore(at_least)), ..Request::default() };
         let open = Open::new(request.encode_to_vec());
-        let connection = self.dial(&self.member(source)).await?;
+        let connection = self.dial(&self.member(source), Purpose::Copy).await?;
         let stream = connection
             .open(Open { credit: Credit::Window, end: Some(Bytes::new()), ..open })
             .await?;

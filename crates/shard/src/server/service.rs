@@ -10,6 +10,7 @@ use keelhaul_catalog::engine::Fault;
 use keelhaul_catalog::engine::remote::protocol::{self, Found, Operation, Read, Request, Response};
 use keelhaul_mux::{Admitted, Code, Hello, Service, Stream};
 use keelhaul_node::{Peer, Role};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::{Event, Run, blocking};
@@ -23,7 +24,10 @@ pub(super) enum Session {
     Writer,
     /// A storage node, which only follows the cluster map.
     Reader,
-    Member(MemberId, Member),
+    /// Another member, with the thread that serves its link.
+    Member(MemberId, Member, Handle),
+    /// Another member, which has come to copy the store.
+    Copier,
 }
 
 impl Service for Run {
@@ -36,23 +40,26 @@ impl Service for Run {
         let session = match peer.role {
             Role::Gateway | Role::Keeper => Session::Writer,
             Role::Storage => Session::Reader,
-            Role::Catalog => {
-                let (id, member) =
-                    self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?;
-                Session::Member(id, member)
-            }
+            Role::Catalog => self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?,
         };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
+    }
+
+    fn runtime(session: &Session) -> Option<&Handle> {
+        match session {
+            Session::Member(.., raft_thread) => Some(raft_thread),
+            _ => None,
+        }
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: Stream) {
         let Ok(request) = Request::receive(opening, &stream).await else { return };
         let result = match (&request.operation, &*session) {
             (None, _) => Ok(self.response(&self.status.read())),
-            (Some(Operation::Link(())), Session::Member(id, member)) => {
+            (Some(Operation::Link(())), Session::Member(id, member, _)) => {
                 return self.receive_messages(*id, member, stream).await;
             }
-            (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
+            (Some(Operation::CopyStore(at_least)), Session::Copier) => {
                 return self.send_store(*at_least, &stream).await;
             }
             (Some(Operation::Read(read)), Session::Reader) if !has_span(read) => {
