@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::engine::{Cluster, Engine, Remote, Role as MemberRole};
@@ -227,10 +228,12 @@ impl Drop for Member {
     }
 }
 
-/// Each member has a loopback address of its own, so tests never compete for ports.
+/// An address that nothing else uses, and nor the next port. Each process has a loopback address
+/// of its own, made from its id, and counts out ports below those that the kernel hands out.
 pub(crate) fn free_address() -> SocketAddr {
-    let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
-    SocketAddr::new(Ipv4Addr::new(127, a, b, c).into(), 7300)
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(30_000);
+    let host = Ipv4Addr::from_bits(Ipv4Addr::new(127, 128, 0, 0).to_bits() + std::process::id());
+    SocketAddr::new(host.into(), NEXT_PORT.fetch_add(2, Ordering::Relaxed))
 }
 
 /// A key that a library has just made.
