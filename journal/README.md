@@ -26,7 +26,9 @@ that were wrong. Each describes the code as it was then, and names the commits o
 
 | | |
 |---|---|
-| [A catalog member with an old disk](catalog-rejoin.md) | It asks both others how far they are, and may not vote until it has caught up. |
+| [A catalog member with an old disk](catalog-rejoin.md) | Replaced by the next entry. It asked both others how far they were, which could stall, and did not extend to five members. |
+| [Rejoining by fencing](rejoin-by-fencing.md) | A member that starts moves a majority to a new term, so its old promises no longer count. Every start costs one quick election. |
+| [The shard's simulator](shard-simulator.md) | The production state machine under seeded faults. Every safeguard is taken out once, and the simulator must notice. |
 | [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
 | [Auditing the disks](audit-of-the-disks.md) | The catalog is held against the disks all the time, and a pass vouches only for the processes that it saw. |

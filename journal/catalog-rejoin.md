@@ -1,5 +1,7 @@
 # A catalog member that comes back with an old or empty disk
 
+**Replaced by [rejoining by fencing](rejoin-by-fencing.md).** The rule below could stall after one lost disk, and did not extend to five members.
+
 ## The problem
 
 Raft trusts each member to remember its votes and the entries that it acknowledged. A restored or replaced disk breaks that, and

@@ -8,7 +8,7 @@ use keelhaul_sim::shard::{self, Counts, Options};
 
 /// Every seed that has ever failed. A change to the simulator gives a seed another history, so a bug
 /// that one found should also get a mutant.
-const ONCE_FAILED: &[u64] = &[984, 2185];
+const ONCE_FAILED: &[u64] = &[51, 984, 2185];
 
 fn require_pass(seed: u64, report: &shard::Report) {
     assert_eq!(report.violation, None, "replay it with: make sim SEEDS=1 SEED={seed}");
@@ -18,7 +18,7 @@ fn require_pass(seed: u64, report: &shard::Report) {
 fn a_shard_is_safe_under_faults_and_recovers_after_them() {
     let mut counts = Counts::default();
     let run = |seed| shard::run(seed, Options::default());
-    for_each_seed(0..300, 2, run, |seed, report| {
+    for_each_seed(0..600, 2, run, |seed, report| {
         require_pass(seed, &report);
         counts.add(&report.counts);
     });
