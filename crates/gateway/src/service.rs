@@ -15,22 +15,30 @@ use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, Service, Stream};
 use keelhaul_node::Node;
 use keelhaul_replicas::Replicas;
+use keelhaul_turns::RequestContext;
 use prost::Message;
 use tokio::sync::watch;
 
 use crate::access::Access;
 use crate::door::Door;
+use crate::memory::{Footprint, REQUEST_EXPANSION, WorkingMemory};
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::session::Session;
-use crate::{admin, copy, get, multipart, names, put, validate};
+use crate::{admin, context, copy, get, multipart, names, put, validate};
 
 /// How many other gateways a WELCOME names, and how many bytes of it they may take.
 const MAX_WELCOME_GATEWAYS: usize = 64;
 const MAX_WELCOME_BYTES: usize = 4096;
 
+/// For each connection that asks. With this many, a put that waits for a disk holds up no get.
+const RESERVED_SLOTS: u32 = 4;
+
 /// The least time between two refreshes of the map, however many requests doubt it.
 const MAP_REFRESH_SPACING: Duration = Duration::from_millis(100);
+
+/// The most that a copy holds of its source: its metadata, its layout and one manifest.
+const COPY_SOURCE_BYTES: u64 = 48 << 10;
 
 const WARNING_SPACING_MS: u64 = 100;
 
@@ -39,6 +47,12 @@ pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
     pub(crate) door: Door,
+    /// For lists of objects.
+    pub(crate) list_memory: WorkingMemory,
+    /// For status reports, which may wait long for a keeper.
+    pub(crate) status_memory: WorkingMemory,
+    /// For operators' other requests.
+    pub(crate) admin_memory: WorkingMemory,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) replicas: Replicas,
@@ -55,8 +69,20 @@ pub(crate) struct Call<'a> {
     pub(crate) session: &'a Session,
     pub(crate) stream: &'a Stream,
     pub(crate) activity: &'a Activity,
-    /// The client's name for it, for logs.
-    pub(crate) id: u64,
+    pub(crate) footprint: &'a Footprint,
+    pub(crate) context: &'a RequestContext,
+}
+
+impl Call<'_> {
+    /// The catalog, for this request.
+    pub(crate) fn catalog(self) -> Catalog {
+        self.gateway.catalog.for_request(*self.context)
+    }
+
+    /// The storage nodes, for this request, which has `context` from here on.
+    pub(crate) fn replicas(self, context: RequestContext) -> Replicas {
+        self.gateway.replicas.for_request(context, self.activity.waits.clone())
+    }
 }
 
 /// The payload of a successful CLOSE, or why there is none.
@@ -76,31 +102,45 @@ impl Service for Gateway {
         Ok(Admitted { tenant: session.pass.claims.tenant.clone(), session, welcome })
     }
 
+    fn reserved_slots(session: &Session) -> u32 {
+        if session.wants_reserved_slots { RESERVED_SLOTS } else { 0 }
+    }
+
     fn connected(&self, session: &Session, probe: Probe) {
         self.access.watch(session.pass.clone(), probe.clone());
         self.observer.add(session.client(), probe);
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
-        let (id, operation) = decode(request);
+        let request_bytes = REQUEST_EXPANSION * request.len() as u64;
+        let (id, time_left_ms, operation) = decode(request);
+        let context = &context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
         let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
         stream.set_label(activity.clone());
         let kind = activity.kind();
-        let call =
-            Call { gateway: &self, session: &session, stream: &stream, activity: &activity, id };
-        let work = match operation {
+        let footprint = &Footprint::default();
+        let call = Call {
+            gateway: &self,
+            session: &session,
+            stream: &stream,
+            activity: &activity,
+            footprint,
+            context,
+        };
+        let work = match operation.and_then(|it| call.hold(request_bytes).map(|()| it)) {
             Ok(operation) => dispatch(call, operation),
             Err(error) => ready(Err(error)).boxed(),
         };
         let in_flight = self.metrics.begin(kind);
+        self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
         let work = async {
             // An operator who is only watching should not make a lone tenant share the door.
             if !matches!(kind, Kind::Admin) {
-                self.door.enter(session.party, activity.started).await;
+                self.door.enter(context, activity.started).await?;
             }
             work.await
         };
-        let answer = session.party.run(activity.waits.record(work)).await;
+        let answer = work.await;
         in_flight.end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
         let (code, payload) = match answer {
             Ok(payload) => {
@@ -108,7 +148,7 @@ impl Service for Gateway {
                 (Code::OK, payload)
             }
             Err(error) => {
-                note_failure(&self.metrics, id, kind, &error);
+                note_failure(&self.metrics, context, kind, &error);
                 error.encode()
             }
         };
@@ -147,12 +187,14 @@ impl Gateway {
     }
 }
 
-/// The request's id, or 0 if there is none to be had, and its operation.
-fn decode(request: Bytes) -> (u64, Result<Operation, Error>) {
+/// The request's id and time left, or 0 if they are not to be had, and its operation.
+fn decode(request: Bytes) -> (u64, u32, Result<Operation, Error>) {
     let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know the operation");
     match Request::decode(request) {
-        Ok(Request { id, operation }) => (id, operation.ok_or_else(unknown)),
-        Err(error) => (0, Err(validate::undecodable(error))),
+        Ok(Request { id, time_left_ms, operation }) => {
+            (id, time_left_ms, operation.ok_or_else(unknown))
+        }
+        Err(error) => (0, 0, Err(validate::undecodable(error))),
     }
 }
 
@@ -161,7 +203,10 @@ fn dispatch(call: Call<'_>, operation: Operation) -> BoxFuture<'_, Answer> {
     match operation {
         Operation::Put(put) => put::put(call, put).boxed(),
         Operation::Get(get) => get::get(call, get).boxed(),
-        Operation::Copy(copy) => copy::copy(call, copy).boxed(),
+        Operation::Copy(copy) => match call.hold(COPY_SOURCE_BYTES) {
+            Ok(()) => copy::copy(call, copy).boxed(),
+            Err(error) => ready(Err(error)).boxed(),
+        },
         Operation::Head(head) => names::head(call, head).boxed(),
         Operation::Delete(delete) => names::delete(call, delete).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),
@@ -192,12 +237,15 @@ fn log_success(id: u64, activity: &Activity) {
 
 /// The cluster's own failures are an operator's business; a client's mistakes are not. An outage
 /// fails thousands of requests a second, so only a sample gets a warning.
-fn note_failure(metrics: &Metrics, id: u64, kind: Kind, error: &Error) {
-    use ErrorKind::{Internal, OutcomeUnknown, StorageFull, Unavailable};
+fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: &Error) {
+    use ErrorKind::{Busy, Cancelled, Internal, OutcomeUnknown, StorageFull, Unavailable};
     static WARNED_IN: AtomicU64 = AtomicU64::new(0);
     let period = now_ms() / WARNING_SPACING_MS;
-    let request = format_args!("{id:016x}");
-    let is_ours = matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
+    let request = format_args!("{:016x}", context.id);
+    let has_timed_out = error.kind == Cancelled && context.is_expired();
+    let is_ours = has_timed_out
+        || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
+    metrics.refusals.inc_by((error.kind == Busy).into());
     metrics.failures.inc_by(is_ours.into());
     if is_ours && WARNED_IN.swap(period, Ordering::Relaxed) != period {
         tracing::warn!(%request, operation = kind.name(), %error, "a request failed");

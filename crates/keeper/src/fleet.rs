@@ -13,11 +13,11 @@ use keelhaul_model::chunk::{
     InventoryPage, Layout, NodeStatus, Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
-use keelhaul_replicas::{Lane, Replicas};
+use keelhaul_replicas::Replicas;
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
@@ -39,7 +39,7 @@ const LINK_IDLE: Duration = Duration::from_secs(20);
 /// Well above a full page of an inventory, with the longest names.
 const MAX_RESULT_BYTES: usize = 16 << 20;
 /// So many ids fit in a request.
-const IDS_PER_REMOVE: usize = 200;
+pub(crate) const IDS_PER_REMOVE: usize = 200;
 /// So many chunks fit in a request.
 pub(crate) const CHUNKS_PER_FIND: usize = 128;
 
@@ -132,12 +132,14 @@ impl Fleet {
         self.ask(node, Operation::Fetch(fetch), patience).await
     }
 
-    pub(crate) async fn remove(&self, node: u32, group: u32, ids: &[ChunkId]) -> Result<(), Error> {
-        for ids in ids.chunks(IDS_PER_REMOVE) {
-            let remove = Remove { group, ids: ids.to_vec() };
-            self.ask::<()>(node, Operation::Remove(remove), TIMEOUT).await?;
-        }
-        Ok(())
+    /// Deletes up to [`IDS_PER_REMOVE`] chunks.
+    pub(crate) async fn remove(
+        &self,
+        node: u32,
+        group: u32,
+        ids: Vec<ChunkId>,
+    ) -> Result<(), Error> {
+        self.ask(node, Operation::Remove(Remove { group, ids }), TIMEOUT).await
     }
 
     pub(crate) async fn drop_group(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {
@@ -174,11 +176,12 @@ impl Fleet {
 
     async fn exchange(&self, node: u32, operation: Operation) -> Result<Vec<u8>, Error> {
         // Whether a node is up is judged by its status, so nothing may delay that.
-        let lane = if matches!(operation, Operation::Status(_)) { Lane::Small } else { Lane::Bulk };
-        let request = Request { id: rand::random(), operation: Some(operation) };
+        let is_status = matches!(operation, Operation::Status(_));
+        let priority = if is_status { Priority::Small } else { Priority::Background };
+        let request = Request { id: rand::random(), time_left_ms: 0, operation: Some(operation) };
         let request = Bytes::from(request.encode_to_vec());
         let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
-        let stream = self.replicas.open(node, lane, open).await?;
+        let stream = self.replicas.open(node, priority, open).await?;
         let body = document::receive(&stream, MAX_RESULT_BYTES).await?;
         stream.answer().await.map_err(stream_error)?;
         Ok(body)

@@ -5,13 +5,19 @@ pub mod defect;
 mod error;
 mod etag;
 pub mod limits;
+mod metadata;
 mod part_set;
+mod priority;
+mod retry_budget;
+pub mod time_left;
 pub mod units;
 
 pub use error::{Error, ErrorKind};
 pub use etag::etag_digest;
 pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
 pub use part_set::PartSet;
+pub use priority::Priority;
+pub use retry_budget::RetryBudget;
 
 /// The wall clock, in the Unix milliseconds that messages and records carry. Such times decide when
 /// records may be purged, and are shown to people. They never decide order.
@@ -22,6 +28,8 @@ pub fn now_ms() -> u64 {
 /// What a client and a gateway say to each other.
 #[allow(missing_docs, clippy::large_enum_variant)]
 pub mod object {
+    pub use crate::metadata::{Attributes, Metadata};
+
     include!(concat!(env!("OUT_DIR"), "/keelhaul.object.rs"));
 }
 

@@ -1,6 +1,5 @@
 //! The side that listens, and serves streams.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -15,15 +14,14 @@ use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
 use tokio::task::{self, JoinSet};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Charge, Purpose};
 use crate::driver::{Driver, LINGER};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
-use crate::{Config, Loss, Probe, Stream};
+use crate::{Config, Incoming, Loss, Probe, Stream, accept};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
@@ -31,10 +29,6 @@ const HANDSHAKE_BYTES: u64 = 80 * 1024;
 /// Handshakes together take at most this fraction of the budget, which fits between the ceilings
 /// for streams and for connections.
 const HANDSHAKE_DIVISOR: u64 = 16;
-
-/// When every place is taken, a handshake older than this gives way to a new one, so that peers
-/// who never finish cannot shut others out (T-4).
-const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
 
 /// What a server does with its connections and their requests.
 pub trait Service: Send + Sync + 'static {
@@ -56,6 +50,12 @@ pub trait Service: Send + Sync + 'static {
     /// The runtime for a connection and its requests, if it is not the listener's.
     fn runtime(_session: &Self::Session) -> Option<&Handle> {
         None
+    }
+
+    /// How many slots to reserve for the peer's small operations (T-19). It must be zero unless the
+    /// peer has said that it knows of them. They are charged with the connection.
+    fn reserved_slots(_session: &Self::Session) -> u32 {
+        0
     }
 
     /// A connection that was admitted is about to be served.
@@ -121,22 +121,15 @@ impl Server {
     ) {
         let mut shutdown = pin!(shutdown);
         let mut handshakes = FuturesUnordered::new();
-        // When each handshake began, oldest first. Dropping the sender ends it.
-        let mut places: VecDeque<(Instant, oneshot::Sender<()>)> = VecDeque::new();
         let affordable = self.budget.usage().limit / HANDSHAKE_DIVISOR / self.handshake_bytes();
-        let most_places = self.config.max_handshakes.min(affordable as usize).max(1);
+        let permits = affordable.min(self.config.max_handshakes.into()) as u32;
+        let mut incoming = Box::pin(accept(listener, permits, self.config.handshake_timeout));
         let mut connections = Connections::default();
         loop {
-            places.retain(|(_, place)| !place.is_closed());
-            let is_full = places.len() >= most_places;
-            let opening = places.front().filter(|_| is_full).map(|(at, _)| *at + HANDSHAKE_GRACE);
             tokio::select! {
                 _ = &mut shutdown => break,
-                (tcp, address) = accept(&listener, opening) => {
-                    places.pop_front_if(|_| is_full);
-                    let (place, evicted) = oneshot::channel();
-                    places.push_back((Instant::now(), place));
-                    handshakes.push(self.handshake(tcp, address, &*service, evicted));
+                Some(incoming) = incoming.next() => {
+                    handshakes.push(self.handshake(incoming, &*service));
                 }
                 Some(accepted) = handshakes.next() => {
                     if let Some(accepted) = accepted {
@@ -146,7 +139,7 @@ impl Server {
                 Some(()) = connections.reap() => {}
             }
         }
-        drop((listener, handshakes));
+        drop((incoming, handshakes));
         connections.drain(self.config.drain_timeout).await;
     }
 
@@ -157,15 +150,14 @@ impl Server {
 
     async fn handshake<S: Service>(
         &self,
-        tcp: TcpStream,
-        address: SocketAddr,
+        Incoming { socket, address, permit }: Incoming,
         service: &S,
-        evicted: oneshot::Receiver<()>,
     ) -> Option<Accepted<S::Session>> {
         let result = tokio::select! {
-            result = self.greet(tcp, address, service) => result,
+            biased;
+            result = self.greet(socket, address, service) => result.inspect(|_| permit.confirm()),
             () = sleep(self.config.handshake_timeout) => Err(Loss::Silent),
-            _ = evicted => Err(Loss::Silent),
+            () = permit.evicted() => Err(Loss::Silent),
         };
         result.inspect_err(|error| tracing::debug!(%address, %error, "handshake failed")).ok()
     }
@@ -176,8 +168,6 @@ impl Server {
         address: SocketAddr,
         service: &S,
     ) -> Result<Accepted<S::Session>, Loss> {
-        // A peer that says nothing costs no TLS state.
-        tcp.readable().await?;
         let handshake_charge =
             self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
         let (mut socket, certificate) = Socket::accept(tcp, self.tls.clone(), &self.config).await?;
@@ -189,7 +179,9 @@ impl Server {
             Err(loss) => return Err(loss),
         };
         let verdict = verdict.and_then(|admitted| {
-            let charge = self.budget.admit(&admitted.tenant, CONNECTION_BYTES);
+            let reserved = S::reserved_slots(&admitted.session);
+            let bytes = CONNECTION_BYTES + u64::from(reserved) * self.config.stream_charge;
+            let charge = self.budget.admit(&admitted.tenant, bytes, 1 + reserved);
             Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
         });
         match verdict {
@@ -204,23 +196,6 @@ impl Server {
                 socket.write_one(Frame::connection(refusal)).await?;
                 let _ = timeout(LINGER, socket.close()).await;
                 Err(Loss::Closed)
-            }
-        }
-    }
-}
-
-/// The next socket, but not before `opening`.
-async fn accept(listener: &TcpListener, opening: Option<Instant>) -> (TcpStream, SocketAddr) {
-    if let Some(opening) = opening {
-        sleep_until(opening).await;
-    }
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => {
-                // Most likely out of file descriptors, which only time will cure.
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(100)).await;
             }
         }
     }
@@ -248,6 +223,7 @@ impl Connections {
         }
         let shared =
             Shared::new(Side::Server, &server.budget, &new.admitted.tenant, server.config.clone());
+        shared.with(|state| state.reserve_slots(S::reserved_slots(&new.admitted.session)));
         let driver = Driver::new(shared.clone(), new.socket, new.charge);
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::object::range::Kind;
 use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{Get, GetStart, IdempotencyKey, Put, PutEnd, Range, Request, Written};
+use keelhaul_model::object::{
+    CreateBucket, Get, GetStart, IdempotencyKey, Put, PutEnd, Range, Request, Written,
+};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Block, Budget, Connection, Credit, Open, Stream};
 use prost::Message;
@@ -16,15 +18,27 @@ pub(crate) const MIB: usize = 1 << 20;
 pub(crate) struct Peer {
     pub(crate) connection: Connection,
     pub(crate) budget: Budget,
+    /// What each request says.
+    pub(crate) time_left_ms: u32,
 }
 
 impl Peer {
+    fn request(&self, operation: Operation) -> Bytes {
+        let (id, time_left_ms) = (rand::random(), self.time_left_ms);
+        Request { id, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
+    }
+
     pub(crate) async fn open(&self, operation: Operation, credit: Credit) -> Stream {
-        self.connection.open(Open { credit, ..Open::new(request(operation)) }).await.unwrap()
+        self.connection.open(Open { credit, ..Open::new(self.request(operation)) }).await.unwrap()
     }
 
     pub(crate) async fn ask(&self, operation: Operation) -> Result<Bytes, ErrorKind> {
         self.open(operation, Credit::None).await.answer().await.map_err(kind)
+    }
+
+    pub(crate) async fn create_bucket(&self) {
+        let create = CreateBucket { bucket: BUCKET.into(), key: fresh_key() };
+        self.ask(Operation::CreateBucket(create)).await.unwrap();
     }
 
     /// The body of an answer that is not an object.
@@ -43,7 +57,7 @@ impl Peer {
     pub(crate) async fn put_as(&self, put: Put, body: &[u8]) -> Result<Written, ErrorKind> {
         let blocks = self.blocks(Position { salt: put.salt, offset: 0 }, body).await;
         let end = Some(end_mark(sum(body)));
-        let open = Open { body: blocks, end, ..Open::new(request(Operation::Put(put))) };
+        let open = Open { body: blocks, end, ..Open::new(self.request(Operation::Put(put))) };
         written(&self.connection.open(open).await.unwrap()).await
     }
 
@@ -146,10 +160,6 @@ pub(crate) fn kind(error: keelhaul_mux::Error) -> ErrorKind {
         keelhaul_mux::Error::Closed { code, .. } => ErrorKind::from_code(code),
         other => panic!("the connection failed: {other}"),
     }
-}
-
-fn request(operation: Operation) -> Bytes {
-    Request { id: rand::random(), operation: Some(operation) }.encode_to_vec().into()
 }
 
 fn end_mark(BodySum { size, checksum }: BodySum) -> Bytes {

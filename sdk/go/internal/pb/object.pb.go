@@ -32,7 +32,9 @@ type Hello struct {
 	// keys, so a client that wants to replay a key after a restart must use the same label.
 	Label string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	// Asks to be dealt a gateway for each of so many connections: the first so many in the welcome.
-	Homes         uint32 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
+	Homes uint32 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
+	// Asks for reserved slots, in which small operations go on when there are no others (T-19).
+	ReservedSlots bool `protobuf:"varint,4,opt,name=reserved_slots,json=reservedSlots,proto3" json:"reserved_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *Hello) GetHomes() uint32 {
 		return x.Homes
 	}
 	return 0
+}
+
+func (x *Hello) GetReservedSlots() bool {
+	if x != nil {
+		return x.ReservedSlots
+	}
+	return false
 }
 
 // The payload of WELCOME.
@@ -212,6 +221,8 @@ type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and repeated in every log line about this request.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How much longer the client will wait for the answer. 0 leaves it to the gateway (O-75).
+	TimeLeftMs uint32 `protobuf:"varint,15,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Put
@@ -270,6 +281,13 @@ func (*Request) Descriptor() ([]byte, []int) {
 func (x *Request) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Request) GetTimeLeftMs() uint32 {
+	if x != nil {
+		return x.TimeLeftMs
 	}
 	return 0
 }
@@ -3378,20 +3396,23 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\x0fkeelhaul.object\"I\n" +
+	"\fobject.proto\x12\x0fkeelhaul.object\"p\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
-	"\x05homes\x18\x03 \x01(\rR\x05homes\"X\n" +
+	"\x05homes\x18\x03 \x01(\rR\x05homes\x12%\n" +
+	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\"X\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
 	"\bgateways\x18\x03 \x03(\tR\bgateways\"G\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xff\b\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xa1\t\n" +
 	"\aRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
+	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
+	"timeLeftMs\x12(\n" +
 	"\x03put\x18\x02 \x01(\v2\x14.keelhaul.object.PutH\x00R\x03put\x12(\n" +
 	"\x03get\x18\x03 \x01(\v2\x14.keelhaul.object.GetH\x00R\x03get\x12+\n" +
 	"\x04head\x18\x04 \x01(\v2\x15.keelhaul.object.HeadH\x00R\x04head\x121\n" +

@@ -84,6 +84,10 @@ impl Members {
         self.all[index].status.lock().as_ref().map_or(self.all.len(), |it| it.size as usize)
     }
 
+    pub(super) fn reaches_leader(&self) -> bool {
+        self.route.borrow().is_some_and(|route| !route.is_relay)
+    }
+
     /// The best member to ask, as soon as there is one.
     pub(super) async fn route(self: &Arc<Self>) -> Result<Route, Fault> {
         let (mut routes, give_up) = (self.route.subscribe(), Instant::now() + SILENT_AFTER);
@@ -121,7 +125,10 @@ impl Members {
             loop {
                 self.probe_all();
                 sleep(PROBE_SPACING).await;
-                let has_moved = |now: Route| now.member != route.member && now.term > route.term;
+                // A follower that takes over still waits for the leader to which it passed the work.
+                let has_moved = |now: Route| {
+                    now.term > route.term && (now.member != route.member || route.is_relay)
+                };
                 if self.route.borrow().is_some_and(has_moved) {
                     return "the leader changed";
                 } else if !self.all[route.member].is_reachable() {
