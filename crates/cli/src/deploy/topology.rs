@@ -223,12 +223,16 @@ mod tests {
     }
 
     #[test]
-    fn copies_and_shard_members_never_share_a_domain() {
+    fn no_domain_has_two_copies_or_a_majority_of_a_shard() {
         let one_rack =
             problem(|t| t.machines.values_mut().for_each(|m| m.domain = Some("r".into())));
         assert!(one_rack.contains("3 failure domains, not 1"), "{one_rack}");
-        let shared = problem(|t| node(t, "catalog-0-1").domain = Some("one".into()));
-        assert!(shared.contains("shard 0"), "{shared}");
+        let shared = problem(|t| {
+            for member in ["catalog-0-1", "catalog-0-2"] {
+                node(t, member).domain = Some("one".into());
+            }
+        });
+        assert!(shared.contains("shard 0 would lose its majority"), "{shared}");
     }
 
     #[test]

@@ -104,9 +104,9 @@ pub(crate) async fn restart_in_turn(
     await_healthy(client, topology).await
 }
 
-/// A domain has at most one copy of a chunk and one member of a shard, so its nodes of those roles
-/// go together. Nothing keeps gateways or keepers apart, so they go one by one. Keepers are last, as
-/// they are the ones that begin to use a new format.
+/// A domain has at most one copy of a chunk and a minority of a shard, so its nodes of those
+/// roles go together. Nothing keeps gateways or keepers apart, so they go one by one. Keepers are
+/// last, as they are the ones that begin to use a new format.
 fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
     let mut batches = Vec::new();
     for role in [Role::Catalog, Role::Storage] {
