@@ -9,6 +9,9 @@ that were wrong. Each describes the code as it was then, and names the commits o
 |---|---|
 | [Why not HTTP/2 or QUIC](why-not-http2-or-quic.md) | Neither can take credit back, so a stalled stream either freezes its connection or pins memory. |
 | [The credit design](credit.md) | Credit is counted in blocks, each backed by a page. No floor; a reserve for streams that can move. |
+| [Charging a request for what it holds](charging-requests.md) | Real memory was several times the budget. Large requests, layouts and unread lists are now charged to their tenant. |
+| [Connections that never show credentials](strangers.md) | Every listener evicts the oldest of them to make room, after a grace that follows honest peers' times. |
+| [Slots for small operations](reserved-slots.md) | A client may ask for four slots on each connection that slow streams cannot take. |
 | [Where the specification fell short](specification-gaps.md) | A client written from the text alone found thirteen gaps, none in the credit rules. |
 
 ## Storing objects
@@ -27,7 +30,9 @@ that were wrong. Each describes the code as it was then, and names the commits o
 
 | | |
 |---|---|
-| [A catalog member with an old disk](catalog-rejoin.md) | It asks both others how far they are, and may not vote until it has caught up. |
+| [A catalog member with an old disk](catalog-rejoin.md) | Replaced by the next entry. It asked both others how far they were, which could stall, and did not extend to five members. |
+| [Rejoining by fencing](rejoin-by-fencing.md) | A member that starts moves a majority to a new term, so its old promises no longer count. Every start costs one quick election. |
+| [The shard's simulator](shard-simulator.md) | The production state machine under seeded faults. Every safeguard is taken out once, and the simulator must notice. |
 | [Trusting RocksDB and raft-engine](shard-libraries.md) | Damage is noticed or looks like an old disk. Their kinds of error, the recovery of an empty log, and ingested files are not trusted. |
 | [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |

@@ -12,6 +12,7 @@ use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::Reader;
 use keelhaul_turns::RequestContext;
+use prost::Message;
 
 use crate::service::{Answer, Call, encode, gone};
 
@@ -72,6 +73,8 @@ impl<'a> Download<'a> {
         let Object { info, layout } =
             find(call, (&get.bucket, &get.name), get.version, get.condition).await?;
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
+        // The description is held decoded until the head is made, and then as the head.
+        call.hold(3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;
         // A small part of a large object is a small operation.
         let priority = Priority::of_size(end - start);
         let is_small = priority.is_small();
@@ -97,7 +100,9 @@ impl<'a> Download<'a> {
     async fn run(&mut self) -> Result<(), Error> {
         let stream = self.call.stream;
         // A client that has given no credit may be waiting to see the head first (O-38).
-        if self.reader.is_done() || stream.room(0).now_or_never().is_none() {
+        // One that has put a large download in a reserved slot should learn so at once (O-57).
+        let is_misplaced = !self.is_small && stream.is_in_reserved_slot();
+        if self.reader.is_done() || is_misplaced || stream.room(0).now_or_never().is_none() {
             self.send_head();
         }
         loop {
