@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::replica::{MemberId, Settings};
 
+/// Of the log's entries and state, and of what the store holds beside the catalog's records.
+const FORMAT: u32 = 1;
+
 /// A catalog member's config file.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -141,8 +144,9 @@ impl Config {
         format!("shard {} ({}) of cluster {}", self.shard, names.join(", "), self.node.cluster_id)
     }
 
-    /// Names this member, so that no other uses its data.
+    /// Names this member and the format of its files, so that they are used by no other member, and
+    /// by no program that would misread them.
     pub(crate) fn identity(&self) -> String {
-        format!("{} in {}", self.node.name, self.shard_identity())
+        format!("{} in {}, with format {FORMAT}", self.node.name, self.shard_identity())
     }
 }

@@ -42,6 +42,9 @@ pub enum Error {
     /// Its data folder is that of some other program.
     #[error("the data folder is not a catalog member's: it holds {0}")]
     Foreign(String),
+    /// It is its shard's only member, so there is nobody to fill an empty data folder.
+    #[error("the catalog's data folder is empty: it was lost, or the shard was never created")]
+    NotCreated,
     /// [`create`] was given the folder of a member that has run.
     #[error("the data folder is not empty; a shard is created only once")]
     NotEmpty,

@@ -28,7 +28,8 @@ pub(super) struct Health {
     /// How long the last two writes to the log took. The shorter counts, so one slow write does not.
     syncs: [Duration; 2],
     slow_rounds: u32,
-    next_hand_over: Instant,
+    /// The term in which this member last tried to hand over, and when.
+    handed_over: Option<(u64, Instant)>,
 }
 
 #[derive(Debug)]
@@ -48,7 +49,7 @@ impl Health {
             peers: BTreeMap::new(),
             syncs: [Duration::ZERO; 2],
             slow_rounds: 0,
-            next_hand_over: now,
+            handed_over: None,
         }
     }
 
@@ -97,6 +98,7 @@ impl Health {
         &mut self,
         own: Option<Duration>,
         fastest: Option<(Duration, MemberId)>,
+        term: u64,
         now: Instant,
     ) -> Option<MemberId> {
         let is_far_better = |(theirs, _): &(Duration, MemberId)| {
@@ -104,10 +106,12 @@ impl Health {
         };
         let better = fastest.filter(is_far_better);
         self.slow_rounds = if better.is_some() { self.slow_rounds + 1 } else { 0 };
-        if self.slow_rounds < SLOW_ROUNDS || now < self.next_hand_over {
+        // If it still leads the same term, the last attempt failed, and is simply made again.
+        let is_recent = |(then, at): (u64, Instant)| then != term && now < at + HAND_OVER_SPACING;
+        if self.slow_rounds < SLOW_ROUNDS || self.handed_over.is_some_and(is_recent) {
             return None;
         }
-        (self.slow_rounds, self.next_hand_over) = (0, now + HAND_OVER_SPACING);
+        (self.slow_rounds, self.handed_over) = (0, Some((term, now)));
         better.map(|(_, id)| id)
     }
 

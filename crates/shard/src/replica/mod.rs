@@ -210,7 +210,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
     fn compare_speeds(&mut self, now: Instant) {
         let own = self.health.commit_time(self.sync_time(now));
         let fastest = self.fastest_follower().filter(|_| self.consensus.is_leader());
-        if let Some(successor) = self.health.successor(own, fastest, now) {
+        if let Some(successor) = self.health.successor(own, fastest, self.consensus.term(), now) {
             tracing::warn!(
                 ?own,
                 ?fastest,

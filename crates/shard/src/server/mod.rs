@@ -146,17 +146,8 @@ impl Server {
             None => folder.insert(open_folder(&self.config)?).clone(),
         };
         let (server, opened) = (self.clone(), folder.clone());
-        let (log, store) = blocking(move || {
-            let log = DiskLog::open(&opened)?;
-            if log.owner().is_none() {
-                log.claim(&server.config.identity(), false)?;
-            }
-            let is_ours = log.owner() == Some(server.config.identity());
-            let store = is_ours.then(|| RocksStore::open_current(&opened, &server.cache));
-            Ok((log, store.transpose()?))
-        })
-        .await?;
-        let store = store.ok_or_else(|| Error::OtherOwner(log.owner().unwrap_or_default()))?;
+        let open = move || Ok(open_files(&server.config, &opened, &server.cache));
+        let (log, store) = blocking(open).await??;
 
         let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
         let replica =
@@ -212,6 +203,21 @@ pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
     }
 }
 
+fn open_files(
+    config: &Config,
+    folder: &Arc<Folder>,
+    cache: &Cache,
+) -> Result<(DiskLog, RocksStore), Error> {
+    let log = DiskLog::open(folder)?;
+    match log.owner() {
+        Some(owner) if owner == config.identity() => {}
+        Some(owner) => return Err(Error::OtherOwner(owner)),
+        None if config.members.len() == 1 => return Err(Error::NotCreated),
+        None => log.claim(&config.identity(), false)?,
+    }
+    Ok((log, RocksStore::open_current(folder, cache)?))
+}
+
 impl Run {
     fn store(&self) -> RocksStore {
         self.store.read().clone()
@@ -228,4 +234,42 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
 ) -> Result<T, DiskError> {
     tokio::task::spawn_blocking(work).await.map_err(|error| DiskError::Failed(error.to_string()))?
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_node::Role;
+    use keelhaul_node::pki::Authority;
+
+    use super::*;
+
+    fn alone(folder: &std::path::Path) -> Config {
+        let (name, address) = ("catalog-0", "127.0.0.1:1");
+        let authority = Authority::generate("test").unwrap();
+        let node = authority.provision(folder, Role::Catalog, name, address.parse().unwrap());
+        let members = vec![Member { name: name.into(), address: address.into() }];
+        Config::new(node.unwrap(), 0, folder.join("data"), members)
+    }
+
+    fn open(config: &Config) -> Result<(), Error> {
+        open_files(config, &open_folder(config)?, &Cache::new_lru_cache(1 << 20)).map(drop)
+    }
+
+    #[test]
+    fn p1_b_a_member_that_is_alone_does_not_take_a_lost_disk_for_a_new_shard() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = alone(folder.path());
+        assert!(matches!(open(&config), Err(Error::NotCreated)));
+        drop(crate::create(&config).unwrap());
+        open(&config).unwrap();
+    }
+
+    #[test]
+    fn a_data_folder_of_a_newer_format_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = alone(folder.path());
+        let newer = config.identity().replace("format 1", "format 2");
+        DiskLog::open(&open_folder(&config).unwrap()).unwrap().claim(&newer, true).unwrap();
+        assert!(open(&config).unwrap_err().to_string().contains("format 2"));
+    }
 }

@@ -114,8 +114,7 @@ impl Run {
         let caller = Member { name: name.to_owned(), address };
         let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
         let id = id.ok_or_else(|| format!("{name} at {} is not listed here", caller.address))?;
-        let raft_thread = self.server.raft_thread.clone();
-        Ok(if is_for_copy { Session::Copier } else { Session::Member(id, caller, raft_thread) })
+        Ok(Session::Member(id, caller, (!is_for_copy).then(|| self.server.raft_thread.clone())))
     }
 
     pub(super) async fn dial(

@@ -24,10 +24,8 @@ pub(super) enum Session {
     Writer,
     /// A storage node, which only follows the cluster map.
     Reader,
-    /// Another member, with the thread that serves its link.
-    Member(MemberId, Member, Handle),
-    /// Another member, which has come to copy the store.
-    Copier,
+    /// Another member. If the connection is its link, this has the thread that is to serve it.
+    Member(MemberId, Member, Option<Handle>),
 }
 
 impl Service for Run {
@@ -47,7 +45,7 @@ impl Service for Run {
 
     fn runtime(session: &Session) -> Option<&Handle> {
         match session {
-            Session::Member(.., raft_thread) => Some(raft_thread),
+            Session::Member(.., raft_thread) => raft_thread.as_ref(),
             _ => None,
         }
     }
@@ -59,7 +57,7 @@ impl Service for Run {
             (Some(Operation::Link(())), Session::Member(id, member, _)) => {
                 return self.receive_messages(*id, member, stream).await;
             }
-            (Some(Operation::CopyStore(at_least)), Session::Copier) => {
+            (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
                 return self.send_store(*at_least, &stream).await;
             }
             (Some(Operation::Read(read)), Session::Reader) if !has_span(read) => {

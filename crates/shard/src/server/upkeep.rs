@@ -9,6 +9,8 @@ use super::{Event, Run, blocking};
 use crate::replica::{DiskError, DiskUsage, Waiting};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
+/// Longer than an ordinary start takes, so that no operator is told of the override without need.
+const COMPLAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// The log is kept for a member that is away while it is smaller than the store, since sending it is
 /// then the cheaper way to catch up. These bound that.
@@ -27,7 +29,7 @@ const SCRUB_PASS: Duration = Duration::from_secs(5);
 impl Run {
     /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
     pub(super) async fn measure_disk(self: Arc<Self>) {
-        let mut complained = None;
+        let (mut complained, began) = (None, Instant::now());
         loop {
             let (run, waiting) = (self.clone(), self.status.read().waiting);
             match blocking(move || Ok((run.measure(waiting)?, run.folder.take_override()))).await {
@@ -42,7 +44,8 @@ impl Run {
             }
             sleep(MEASURE_EVERY).await;
 
-            let is_stuck = waiting == self.status.read().waiting && waiting != complained;
+            let is_stuck = began.elapsed() >= COMPLAIN_AFTER && waiting != complained;
+            let is_stuck = is_stuck && waiting == self.status.read().waiting;
             if let Some(reason) = waiting.filter(|it| is_stuck && *it != Waiting::Entries) {
                 let file = self.folder.path().join(crate::disk::OVERRIDE);
                 let file = file.display();
