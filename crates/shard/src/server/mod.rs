@@ -1,5 +1,9 @@
 //! A member as a server: it drives a [`Replica`](crate::replica::Replica) with real sockets, disks
 //! and clocks.
+//!
+//! It has three kinds of thread. The caller's runtime serves clients, and does all that can be done
+//! in parallel: TLS, reads and prefetching. One thread runs the replica and the links to the other
+//! members, so that Raft's messages cross no thread and wait for no client. One more syncs the log.
 
 mod driver;
 mod metrics;
@@ -16,7 +20,9 @@ use keelhaul_catalog::engine::remote::protocol;
 use keelhaul_node::{Node, Shutdown};
 use parking_lot::RwLock;
 use rocksdb::Cache;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::sync::DropGuard;
 
 use self::driver::Driver;
 use self::metrics::Metrics;
@@ -57,6 +63,9 @@ pub(crate) struct Server {
     members: watch::Receiver<Vec<Member>>,
     metrics: Metrics,
     cache: Cache,
+    workers: Handle,
+    raft_thread: Handle,
+    _ends_raft_thread: DropGuard,
 }
 
 /// What lasts from one opening of the data folder until its disk fails or the member stops. Each
@@ -81,7 +90,18 @@ impl Server {
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
         let cache = Cache::new_lru_cache(config.cache.0 as usize);
-        Ok(Arc::new(Self { config, settings, node, members, metrics, cache }))
+        let (raft_thread, _ends_raft_thread) = start_raft_thread().map_err(DiskError::from)?;
+        Ok(Arc::new(Self {
+            config,
+            settings,
+            node,
+            members,
+            metrics,
+            cache,
+            workers: Handle::current(),
+            raft_thread,
+            _ends_raft_thread,
+        }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
@@ -126,17 +146,8 @@ impl Server {
             None => folder.insert(open_folder(&self.config)?).clone(),
         };
         let (server, opened) = (self.clone(), folder.clone());
-        let (log, store) = blocking(move || {
-            let log = DiskLog::open(&opened)?;
-            if log.owner().is_none() {
-                log.claim(&server.config.identity(), false)?;
-            }
-            let is_ours = log.owner() == Some(server.config.identity());
-            let store = is_ours.then(|| RocksStore::open_current(&opened, &server.cache));
-            Ok((log, store.transpose()?))
-        })
-        .await?;
-        let store = store.ok_or_else(|| Error::OtherOwner(log.owner().unwrap_or_default()))?;
+        let open = move || Ok(open_files(&server.config, &opened, &server.cache));
+        let (log, store) = blocking(open).await??;
 
         let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
         let replica =
@@ -158,18 +169,29 @@ impl Server {
             transport.serve(listener, service, std::future::pending::<()>()).await;
         });
         for (peer, outbox) in outboxes {
-            tasks.spawn(run.clone().keep_link(peer, outbox));
+            tasks.spawn_on(run.clone().keep_link(peer, outbox), &self.raft_thread);
         }
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
 
-        let driver = tokio::spawn(Driver::new(run, replica)?.drive(events, shutdown.clone()));
-        let driver = tokio_util::task::AbortOnDropHandle::new(driver);
+        let driver = Driver::new(run, replica)?.drive(events, shutdown.clone());
+        let driver = tokio_util::task::AbortOnDropHandle::new(self.raft_thread.spawn(driver));
         let result =
             driver.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
         tasks.shutdown().await;
         Ok(result?)
     }
+}
+
+fn start_raft_thread() -> std::io::Result<(Handle, DropGuard)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (handle, ended) = (runtime.handle().clone(), Shutdown::new());
+    let guard = ended.clone().drop_guard();
+    std::thread::Builder::new().name("catalog-raft".into()).spawn(move || {
+        runtime.block_on(ended.cancelled());
+        runtime.shutdown_background();
+    })?;
+    Ok((handle, guard))
 }
 
 pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
@@ -179,6 +201,21 @@ pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
         Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Err(Error::InUse),
         Err(error) => Err(Error::Disk(error.into())),
     }
+}
+
+fn open_files(
+    config: &Config,
+    folder: &Arc<Folder>,
+    cache: &Cache,
+) -> Result<(DiskLog, RocksStore), Error> {
+    let log = DiskLog::open(folder)?;
+    match log.owner() {
+        Some(owner) if owner == config.identity() => {}
+        Some(owner) => return Err(Error::OtherOwner(owner)),
+        None if config.members.len() == 1 => return Err(Error::NotCreated),
+        None => log.claim(&config.identity(), false)?,
+    }
+    Ok((log, RocksStore::open_current(folder, cache)?))
 }
 
 impl Run {
@@ -197,4 +234,42 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
 ) -> Result<T, DiskError> {
     tokio::task::spawn_blocking(work).await.map_err(|error| DiskError::Failed(error.to_string()))?
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_node::Role;
+    use keelhaul_node::pki::Authority;
+
+    use super::*;
+
+    fn alone(folder: &std::path::Path) -> Config {
+        let (name, address) = ("catalog-0", "127.0.0.1:1");
+        let authority = Authority::generate("test").unwrap();
+        let node = authority.provision(folder, Role::Catalog, name, address.parse().unwrap());
+        let members = vec![Member { name: name.into(), address: address.into() }];
+        Config::new(node.unwrap(), 0, folder.join("data"), members)
+    }
+
+    fn open(config: &Config) -> Result<(), Error> {
+        open_files(config, &open_folder(config)?, &Cache::new_lru_cache(1 << 20)).map(drop)
+    }
+
+    #[test]
+    fn p1_b_a_member_that_is_alone_does_not_take_a_lost_disk_for_a_new_shard() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = alone(folder.path());
+        assert!(matches!(open(&config), Err(Error::NotCreated)));
+        drop(crate::create(&config).unwrap());
+        open(&config).unwrap();
+    }
+
+    #[test]
+    fn a_data_folder_of_a_newer_format_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = alone(folder.path());
+        let newer = config.identity().replace("format 1", "format 2");
+        DiskLog::open(&open_folder(&config).unwrap()).unwrap().claim(&newer, true).unwrap();
+        assert!(open(&config).unwrap_err().to_string().contains("format 2"));
+    }
 }

@@ -10,6 +10,7 @@ use keelhaul_catalog::engine::Fault;
 use keelhaul_catalog::engine::remote::protocol::{self, Found, Operation, Read, Request, Response};
 use keelhaul_mux::{Admitted, Code, Hello, Service, Stream};
 use keelhaul_node::{Peer, Role};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::{Event, Run, blocking};
@@ -23,7 +24,8 @@ pub(super) enum Session {
     Writer,
     /// A storage node, which only follows the cluster map.
     Reader,
-    Member(MemberId, Member),
+    /// Another member. If the connection is its link, this has the thread that is to serve it.
+    Member(MemberId, Member, Option<Handle>),
 }
 
 impl Service for Run {
@@ -36,20 +38,23 @@ impl Service for Run {
         let session = match peer.role {
             Role::Gateway | Role::Keeper => Session::Writer,
             Role::Storage => Session::Reader,
-            Role::Catalog => {
-                let (id, member) =
-                    self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?;
-                Session::Member(id, member)
-            }
+            Role::Catalog => self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?,
         };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
+    }
+
+    fn runtime(session: &Session) -> Option<&Handle> {
+        match session {
+            Session::Member(.., raft_thread) => raft_thread.as_ref(),
+            _ => None,
+        }
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: Stream) {
         let Ok(request) = Request::receive(opening, &stream).await else { return };
         let result = match (&request.operation, &*session) {
             (None, _) => Ok(self.response(&self.status.read())),
-            (Some(Operation::Link(())), Session::Member(id, member)) => {
+            (Some(Operation::Link(())), Session::Member(id, member, _)) => {
                 return self.receive_messages(*id, member, stream).await;
             }
             (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
