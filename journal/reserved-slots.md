@@ -22,3 +22,25 @@ We chose by argument, and built only the last.
 A client cannot know that a download is small until its HEAD arrives. So it tries the download in a reserved slot, and if it is larger than its first credit, cancels it
 and waits for an ordinary slot. That wastes one attempt. To keep it from happening in every short burst, the gateway grants reserved slots only after it has found a
 request for ordinary ones unmet at one of its sweeps, which are 250 ms apart.
+
+## The result
+
+`farm-full.toml` on one gateway of 4 GiB, measured for 15 s after its warm-up, with release builds. The machine has 32 cores and was shared with other work: its load
+average was 23 for the run from before, and 33 to 42 for the two from after. Trust the shares more than the times.
+
+| | Before (`01ce931`) | After, two runs |
+|---|---|---|
+| Small gets delivered | 1.3% | 100%, 100% |
+| Small puts delivered | 1.4% | 100%, 100% |
+| Small get p99, ms | 17,695 | 28, 29 |
+| Small put p99, ms | 17,957 | 48, 51 |
+| Streams open at once | 228,835 | 219,269, 219,319 |
+| Slow gets delivered | 86% | 80%, 80% |
+
+The reserved slots take memory that 9,600 slow streams had before. Two earlier runs, while the machine was also compiling, were worse on both sides:
+under 1% before, and 85% of small gets and 62% of small puts after, with a p99 of 8 and 18 s. Reserved slots do not help when the gateway is short of CPU.
+
+## A wrong guess
+
+We expected a large download to leave its reserved slot within a round trip. But its HEAD waited to share a write with its first blocks, and those waited behind all
+the other bulk. A third of the small gets were still unfinished when that run ended. The gateway now sends such a HEAD at once.
