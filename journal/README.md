@@ -20,6 +20,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 |---|---|
 | [Credit and replication](credit-and-replication.md) | Bounded appends share the client's pages. A late third copy gets a short margin, then is left behind. |
 | [The storage layout](storage-layout.md) | Blocks in order of arrival; segments with a table at the front, and no log to replay. |
+| [The catalog on Raft and RocksDB](catalog-on-raft.md) | Why etcd was chosen, why it lost, and what we now have to test ourselves. |
 | [The catalog and its receipts](catalog-receipts.md) | A commit is a pure function of the keys that it read, and its receipt lives in the record. |
 | [The catalog's rules run in the shard](rules-in-the-shard.md) | A write is one command, so gateways no longer race, and six mechanisms against the race are gone. |
 | [Multipart uploads](multipart.md) | A part is an ordinary write, and completing moves no bytes. |
@@ -60,6 +61,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Sharing a disk](sharing-a-disk.md) | Direct writes need huge pages; repair paces itself and gives way; popular names set the put p99. |
 | [Which thread touches a byte](threads-and-caches.md) | A storage link stays on one thread. A second runtime for bulk made the gateway worse. |
 | [Storage nodes](storage-speed.md) | Direct writes beat buffered ones, and fan-out beat a chain. Bulk has its own threads. |
+| [A catalog member's threads](shard-threads.md) | Raft and its links have one thread, clients a pool, and the log's syncs another. |
 | [Tuning the catalog member](catalog-node-tuning.md) | Few threads, and a tie-break that shortens elections. |
 | [Reads in one round trip](catalog-reads.md) | The leader answers, and one follower vouches for its term. |
 | [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |

@@ -1,5 +1,7 @@
 # A flipped bit in a catalog member
 
+**Replaced** by [The catalog on Raft and RocksDB](catalog-on-raft.md). This entry is about the etcd member, which no longer exists.
+
 A member already checksummed each row, kept their sum, and refilled itself when either was wrong. We went looking for what that misses: can one bit
 on a disk still give a wrong answer, or keep a member from healing?
 

@@ -1,5 +1,7 @@
 # Tuning the catalog member
 
+**Replaced** by [The catalog on Raft and RocksDB](catalog-on-raft.md). This entry is about the etcd member, which no longer exists.
+
 All figures are from the benchmarks in `catalog-node/e2e`: three members and the client on one shared 32-core virtual machine, loopback, TLS, real syncs.
 Cells are single runs of 2 s, and CPU figures differed by up to a quarter between repeats. CPU is the sum over the three members.
 

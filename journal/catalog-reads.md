@@ -1,5 +1,7 @@
 # Linearizable reads in one round trip
 
+The idea stands, but this entry describes it on etcd. [The catalog on Raft and RocksDB](catalog-on-raft.md) says what changed.
+
 ## The problem
 
 Every get reads the catalog, and etcd confirms each read with ReadIndex: the leader sends heartbeats to both followers and waits for one.

@@ -1,5 +1,7 @@
 # Making the catalog cheap, and where its requests are batched
 
+**Replaced** by [The catalog on Raft and RocksDB](catalog-on-raft.md). This entry is about the etcd member, which no longer exists.
+
 ## The problem
 
 At the baseline (eff39bb) the catalog was most of a small operation's wait, and a third of all CPU. `perf` showed little that was work. Half of a member's time was
