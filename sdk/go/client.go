@@ -47,7 +47,7 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("keelhaul: config: %w", err)
 	}
 	// The pool adds a number to this, of a few bytes.
-	hello, err := proto.Marshal(&pb.Hello{Token: config.Token, Label: config.Label})
+	hello, err := proto.Marshal(&pb.Hello{Token: config.Token, Label: config.Label, ReservedSlots: true})
 	if err != nil || len(hello) > frame.MaxMessage-8 || len(config.Label) > 256 {
 		return nil, fmt.Errorf("keelhaul: config: the token or the label is too long, or not UTF-8")
 	}

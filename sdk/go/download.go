@@ -41,6 +41,7 @@ type Reader struct {
 	mu       sync.Mutex // held throughout a Read
 	op       *operation
 	started  bool   // info, start and end are set
+	large    bool   // the last head showed more bytes than the first credit covers
 	position uint64 // the object offset of the caller's next byte
 	salt     uint64
 	offset   uint64          // the object offset of the stream's next block
@@ -185,7 +186,7 @@ func (r *Reader) open() error {
 		get.Version, get.Condition, get.Range = &r.info.Version, nil, Between(int64(r.position), int64(r.end)).wire
 	}
 	r.op.client.memory.Join((*readerMemory)(r))
-	if err := r.op.open(mux.Opening{Window: firstWindow}); err != nil {
+	if err := r.op.open(mux.Opening{Window: firstWindow, Small: !r.large}); err != nil {
 		return err
 	}
 	r.stream.Store(r.op.stream)
@@ -201,6 +202,13 @@ func (r *Reader) open() error {
 	sound := head.Start <= head.End && head.End <= uint64(info.Size) && info.Size >= 0 && head.FirstBlockOffset <= head.Start
 	if !sound || (r.started && (!sameObject(info, r.info) || head.Start != r.position || head.End != r.end)) {
 		return fmt.Errorf("%w: it is not what was asked for", ErrCorrupt)
+	}
+	// Only the head tells whether a download is small. One that is not leaves its reserved slot,
+	// and waits for an ordinary one (O-57).
+	r.large = head.End-head.FirstBlockOffset > firstWindow*blockSize
+	if r.large && r.op.stream.InReservedSlot() {
+		r.op.hangUp()
+		return r.open()
 	}
 	if !r.started {
 		r.started, r.info, r.start, r.end, r.position = true, info, head.Start, head.End, head.Start

@@ -93,6 +93,42 @@ func TestP5g127StalledUploadsHoldBackNothing(t *testing.T) {
 	s.expect("126", data)
 }
 
+func TestP5mSmallOperationsPassWhenSlowStreamsWantMoreSlotsThanThereAre(t *testing.T) {
+	const slots, slowStreams = 128, 150
+	s := newStore(t, oneConnection, memory(128*mib))
+	s.put("large", random(2*mib))
+
+	ctx, stop := context.WithCancel(t.Context())
+	var slow sync.WaitGroup
+	defer slow.Wait()
+	defer stop()
+	opened := make(chan struct{}, slowStreams)
+	for range slowStreams {
+		slow.Go(func() {
+			if unread, err := s.Get(ctx, s.bucket, "large", nil); err == nil {
+				opened <- struct{}{}
+				<-ctx.Done()
+				unread.Close()
+			}
+		})
+	}
+	for range slots {
+		<-opened
+	}
+
+	for i := range 20 {
+		data := random(1 + i*13_000)
+		s.put("small", data)
+		s.expect("small", data)
+		must(s.Stat(t.Context(), s.bucket, "small", nil))
+		must(s.ListPage(t.Context(), s.bucket, nil))
+		must(s.Delete(t.Context(), s.bucket, "small", nil))
+	}
+	if len(opened) > 0 {
+		t.Errorf("%d large downloads have kept a reserved slot", len(opened))
+	}
+}
+
 func TestP5cCancelsLeaveTheConnectionSound(t *testing.T) {
 	s, data := newStore(t), random(mib)
 	s.put("a", data)

@@ -203,7 +203,8 @@ func backoff(failures int, cause error) time.Duration {
 // call runs an operation that has no body in either direction.
 func (o *operation) call(answer proto.Message) error {
 	return o.run(func() error {
-		if err := o.open(mux.Opening{}); err != nil {
+		// A copy lasts as long as its object takes to rewrite.
+		if err := o.open(mux.Opening{Small: o.request.GetCopy() == nil}); err != nil {
 			return err
 		}
 		return o.await(answer)
@@ -222,7 +223,7 @@ func (o *operation) await(answer proto.Message) error {
 // fetch runs an operation whose reply is a body, and gives that to parse (O-10).
 func (o *operation) fetch(parse func([]byte) error) error {
 	return o.run(func() error {
-		if err := o.open(mux.Opening{Window: firstWindow}); err != nil {
+		if err := o.open(mux.Opening{Window: firstWindow, Small: true}); err != nil {
 			return err
 		}
 		var body []byte

@@ -162,7 +162,7 @@ func (p *pool) grow(avoid *gateway) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(count[a]-count[b], a.failures-b.failures) })
 	chosen.dialSince = now
-	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label}
+	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label, ReservedSlots: true}
 	if p.undealt {
 		hello.Homes = uint32(p.config.Connections)
 	}

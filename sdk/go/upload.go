@@ -138,7 +138,7 @@ func (u *upload) attempt(body source, resume, startOver bool) error {
 	}
 	u.put.Salt, u.put.Resume, u.put.StartOver = rand.Uint64(), resume && whole == nil, startOver
 	if whole != nil {
-		err = u.open(mux.Opening{Body: whole.bind(u.put.Salt), Trailer: whole.trailer()})
+		err = u.open(mux.Opening{Body: whole.bind(u.put.Salt), Trailer: whole.trailer(), Small: true})
 	} else {
 		err = u.send(body)
 	}

@@ -20,24 +20,26 @@ const (
 type Type uint8
 
 const (
-	Hello        Type = 0x01
-	Welcome      Type = 0x02
-	GoAway       Type = 0x03
-	Ping         Type = 0x04
-	Pong         Type = 0x05
-	Slots        Type = 0x06
-	WantSlots    Type = 0x07
-	Open         Type = 0x10
-	Head         Type = 0x11
-	Data         Type = 0x12
-	End          Type = 0x13
-	Note         Type = 0x14
-	Close        Type = 0x15
-	WindowUpdate Type = 0x20
-	Want         Type = 0x21
-	Reclaim      Type = 0x22
-	Forfeit      Type = 0x23
-	Optional     Type = 0x80 // and all above it
+	Hello         Type = 0x01
+	Welcome       Type = 0x02
+	GoAway        Type = 0x03
+	Ping          Type = 0x04
+	Pong          Type = 0x05
+	Slots         Type = 0x06
+	WantSlots     Type = 0x07
+	ReservedSlots Type = 0x08
+	Open          Type = 0x10
+	Head          Type = 0x11
+	Data          Type = 0x12
+	End           Type = 0x13
+	Note          Type = 0x14
+	Close         Type = 0x15
+	OpenReserved  Type = 0x16
+	WindowUpdate  Type = 0x20
+	Want          Type = 0x21
+	Reclaim       Type = 0x22
+	Forfeit       Type = 0x23
+	Optional      Type = 0x80 // and all above it
 )
 
 // Frame is any frame. A and B are its numeric fields, in the order of T-6's table.
@@ -65,24 +67,26 @@ type layout struct {
 }
 
 var layouts = [Optional + 1]layout{
-	Hello:        {"HELLO", streamZero, 0, 0, 0, MaxMessage},
-	Welcome:      {"WELCOME", streamZero, 0, 0, 0, MaxMessage},
-	GoAway:       {"GOAWAY", streamZero, 4, 2, 0, MaxMessage},
-	Ping:         {"PING", streamZero, 8, 0, 0, 0},
-	Pong:         {"PONG", streamZero, 8, 0, 0, 0},
-	Slots:        {"SLOTS", streamZero, 4, 0, 0, 0},
-	WantSlots:    {"WANT_SLOTS", streamZero, 4, 0, 0, 0},
-	Open:         {"OPEN", notStreamZero, 2, 2, 0, MaxMessage},
-	Head:         {"HEAD", notStreamZero, 0, 0, 0, MaxMessage},
-	Data:         {"DATA", notStreamZero, 4, 0, 1, BlockSize},
-	End:          {"END", notStreamZero, 0, 0, 0, maxNote},
-	Note:         {"NOTE", notStreamZero, 0, 0, 0, maxNote},
-	Close:        {"CLOSE", notStreamZero, 2, 0, 0, MaxMessage},
-	WindowUpdate: {"WINDOW_UPDATE", anyStream, 8, 8, 0, 0},
-	Want:         {"WANT", anyStream, 8, 4, 0, 0},
-	Reclaim:      {"RECLAIM", anyStream, 0, 0, 0, 0},
-	Forfeit:      {"FORFEIT", anyStream, 8, 8, 0, 0},
-	Optional:     {"optional", anyStream, 0, 0, 0, MaxMessage},
+	Hello:         {"HELLO", streamZero, 0, 0, 0, MaxMessage},
+	Welcome:       {"WELCOME", streamZero, 0, 0, 0, MaxMessage},
+	GoAway:        {"GOAWAY", streamZero, 4, 2, 0, MaxMessage},
+	Ping:          {"PING", streamZero, 8, 0, 0, 0},
+	Pong:          {"PONG", streamZero, 8, 0, 0, 0},
+	Slots:         {"SLOTS", streamZero, 4, 0, 0, 0},
+	WantSlots:     {"WANT_SLOTS", streamZero, 4, 0, 0, 0},
+	ReservedSlots: {"RESERVED_SLOTS", streamZero, 4, 0, 0, 0},
+	Open:          {"OPEN", notStreamZero, 2, 2, 0, MaxMessage},
+	Head:          {"HEAD", notStreamZero, 0, 0, 0, MaxMessage},
+	Data:          {"DATA", notStreamZero, 4, 0, 1, BlockSize},
+	End:           {"END", notStreamZero, 0, 0, 0, maxNote},
+	Note:          {"NOTE", notStreamZero, 0, 0, 0, maxNote},
+	Close:         {"CLOSE", notStreamZero, 2, 0, 0, MaxMessage},
+	OpenReserved:  {"OPEN_RESERVED", notStreamZero, 2, 2, 0, MaxMessage},
+	WindowUpdate:  {"WINDOW_UPDATE", anyStream, 8, 8, 0, 0},
+	Want:          {"WANT", anyStream, 8, 4, 0, 0},
+	Reclaim:       {"RECLAIM", anyStream, 0, 0, 0, 0},
+	Forfeit:       {"FORFEIT", anyStream, 8, 8, 0, 0},
+	Optional:      {"optional", anyStream, 0, 0, 0, MaxMessage},
 }
 
 func (t Type) layout() *layout { return &layouts[min(t, Optional)] }

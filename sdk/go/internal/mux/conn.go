@@ -70,6 +70,11 @@ type sendWindow struct {
 	asked    bool   // WANT has been sent for this value of granted (T-23)
 }
 
+// slots counts the streams that may be opened, and those that have been, in one kind of slot (T-19).
+type slots struct{ limit, used uint32 }
+
+func (s *slots) hasSpare() bool { return s.used < s.limit }
+
 // Conn is a connection to a gateway.
 type Conn struct {
 	link   net.Conn
@@ -85,7 +90,7 @@ type Conn struct {
 	streams               map[uint32]*Stream
 	unopened              []*Stream // waiting for slots, in order
 	lastOpened, lastAsked uint32
-	slots                 uint32
+	slots, reserved       slots
 	lastProcessed         uint32 // from GOAWAY, if goingAway
 	goingAway             bool
 

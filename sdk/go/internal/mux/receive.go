@@ -74,11 +74,9 @@ func (c *Conn) onControl(f frame.Frame) error {
 	case frame.Pong:
 		return c.onPong(f.A)
 	case frame.Slots:
-		if uint32(f.A) < c.slots {
-			return frame.BadCounter
-		}
-		c.slots = uint32(f.A)
-		signal(c.wake)
+		return c.onSlots(&c.slots, uint32(f.A))
+	case frame.ReservedSlots:
+		return c.onSlots(&c.reserved, uint32(f.A))
 	case frame.WindowUpdate:
 		return c.onWindowUpdate(f, s)
 	case frame.Reclaim:
@@ -118,6 +116,15 @@ func (s *Stream) onFrame(f frame.Frame) error {
 		}
 	}
 	signal(s.changed)
+	return nil
+}
+
+func (c *Conn) onSlots(kind *slots, limit uint32) error {
+	if limit < kind.limit {
+		return frame.BadCounter
+	}
+	kind.limit = limit
+	signal(c.wake)
 	return nil
 }
 

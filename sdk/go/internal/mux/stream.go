@@ -37,6 +37,9 @@ type Opening struct {
 	// Body and Trailer are a whole body, if Trailer is not nil. Body is borrowed until Close.
 	Body    []Block
 	Trailer []byte
+	// Small means that the stream is expected to end soon whatever the application does, so it may
+	// take a reserved slot (O-57).
+	Small bool
 	// Patience bounds each wait for the gateway. Any sign of life on the stream starts it anew.
 	Patience time.Duration
 }
@@ -46,12 +49,14 @@ type Stream struct {
 	conn     *Conn
 	request  []byte
 	patience time.Duration
+	small    bool
 	unwatch  func() bool
 	changed  chan struct{}
 	done     chan struct{}
 
 	// The rest is guarded by conn.mu.
 	id            uint32 // 0 until OPEN is written
+	reserved      bool   // it was opened in a reserved slot
 	ended         bool
 	err           error
 	dirty, queued bool // it is in the writer's lists
@@ -82,7 +87,7 @@ type Stream struct {
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
 		conn: c, request: o.Request, patience: o.Patience, window: o.Window, outbox: o.Body, trailer: o.Trailer,
-		changed: make(chan struct{}, 1), done: make(chan struct{}),
+		small: o.Small, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -162,6 +167,14 @@ func (s *Stream) Sent() (open, end bool) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	return s.id != 0, s.endSent
+}
+
+// InReservedSlot reports whether the stream was opened in a reserved slot. If it turns out not to
+// be small, close it.
+func (s *Stream) InReservedSlot() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.reserved
 }
 
 // Buffered reports whether Recv would return a block at once.

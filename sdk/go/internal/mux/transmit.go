@@ -2,6 +2,7 @@ package mux
 
 import (
 	"math"
+	"slices"
 
 	"keelhaul/sdk/go/internal/frame"
 )
@@ -121,18 +122,43 @@ func (s *Stream) addControl(out *batch) {
 }
 
 func (c *Conn) addOpens(out *batch) {
-	for len(c.unopened) > 0 && c.lastOpened < c.slots && len(*out) < writeSize {
-		s := c.unopened[0]
-		c.unopened[0], c.unopened = nil, c.unopened[1:]
+	for len(*out) < writeSize {
+		s := c.takeSlot()
+		if s == nil {
+			break
+		}
 		c.lastOpened++
 		s.id, c.streams[c.lastOpened] = c.lastOpened, s
 		s.addOpen(out)
 	}
-	wanted := uint32(min(uint64(c.lastOpened)+uint64(len(c.unopened)), math.MaxUint32))
-	if wanted > c.slots && wanted > c.lastAsked { // T-11
+	wanted := uint32(min(uint64(c.slots.used)+uint64(len(c.unopened)), math.MaxUint32))
+	if wanted > c.slots.limit && wanted > c.lastAsked { // T-11
 		c.lastAsked = wanted
 		out.add(frame.WantSlots, 0, uint64(wanted), 0, nil)
 	}
+}
+
+// takeSlot gives a slot to the stream whose turn it is, if there is one for it. When the ordinary
+// slots have run out, small streams pass the others and take reserved ones (O-57).
+func (c *Conn) takeSlot() *Stream {
+	if len(c.unopened) > 0 && c.slots.hasSpare() {
+		s := c.unopened[0]
+		c.unopened[0], c.unopened = nil, c.unopened[1:]
+		c.slots.used++
+		return s
+	}
+	if !c.reserved.hasSpare() {
+		return nil
+	}
+	first := slices.IndexFunc(c.unopened, func(s *Stream) bool { return s.small })
+	if first < 0 {
+		return nil
+	}
+	s := c.unopened[first]
+	c.unopened = slices.Delete(c.unopened, first, first+1)
+	c.reserved.used++
+	s.reserved = true
+	return s
 }
 
 // addOpen sends the request, and with it a whole body if the opening allowance covers it (T-31).
@@ -153,7 +179,11 @@ func (s *Stream) addOpen(out *batch) {
 	} else {
 		addWant(out, 0, &c.allowance, whole)
 	}
-	out.add(frame.Open, s.id, s.send.granted, s.recv.granted, s.request)
+	kind := frame.Open
+	if s.reserved {
+		kind = frame.OpenReserved
+	}
+	out.add(kind, s.id, s.send.granted, s.recv.granted, s.request)
 	for s.canSend() {
 		s.addBlock(out)
 	}
