@@ -26,7 +26,7 @@ pub(crate) async fn start() -> Config {
     let map = ClusterMap {
         cluster_id: "c".into(),
         storage_nodes: vec![StorageNode { name, address, ..StorageNode::default() }],
-        groups: vec![Group { epoch: 1, members: vec![0], leavers: Vec::new() }],
+        groups: vec![Group { epoch: 1, members: vec![0], ..Group::default() }],
         write_quorum: 1,
         ..ClusterMap::default()
     };

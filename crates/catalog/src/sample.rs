@@ -53,6 +53,7 @@ impl Sample {
         let (modified_ms, size) = (self.made_ms - age_ms, rand::random_range(OBJECT_BYTES));
         let upload = UploadId { started_ms: modified_ms - 10, random: rand::random() };
         let chunk = Chunk {
+            scheme: 0,
             id: Some(ChunkId { upload: Some(upload), sequence: 0 }),
             group: rand::random_range(0..GROUPS),
             size,

@@ -114,7 +114,8 @@ impl<'a> Checkpoints<'a> {
         match result {
             Ok(Some(BodySum { size, checksum })) => {
                 self.call.gateway.metrics.checkpoints.inc();
-                self.call.stream.send_note(encode(&Progress { size, checksum }));
+                let stripe_bytes = self.call.gateway.replicas.stripe_bytes();
+                self.call.stream.send_note(encode(&Progress { size, checksum, stripe_bytes }));
             }
             Ok(None) if self.wanted == 0 => {}
             Ok(None) => {

@@ -104,7 +104,7 @@ async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> A
 }
 
 fn send_start(call: Call<'_>, saved: BodySum, salt: u64) {
-    let saved = Some(Progress { size: saved.size, checksum: saved.checksum });
+    let saved = Some(Progress { size: saved.size, checksum: saved.checksum, stripe_bytes: 0 });
     call.stream.send_head(encode(&PutStart { saved, salt }));
 }
 

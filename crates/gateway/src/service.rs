@@ -183,7 +183,8 @@ impl Gateway {
                 bytes <= MAX_WELCOME_BYTES
             })
             .collect();
-        encode(&Welcome { gateway: self.node.name().to_owned(), time_ms: now_ms(), gateways })
+        let (gateway, stripe_bytes) = (self.node.name().to_owned(), self.replicas.stripe_bytes());
+        encode(&Welcome { gateway, time_ms: now_ms(), gateways, stripe_bytes })
     }
 }
 

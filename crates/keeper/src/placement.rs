@@ -209,7 +209,7 @@ impl Loads {
             self.join(next, &members);
             members.push(next);
         }
-        Some(Group { epoch: 1, members, leavers: Vec::new() })
+        Some(Group { epoch: 1, members, ..Group::default() })
     }
 
     fn join(&mut self, node: u32, members: &[u32]) {

@@ -390,7 +390,12 @@ mod tests {
         let domains = Domains::of(&placement::first_map("c", &roster(6, 3)).unwrap());
         let short_with = |leaver| {
             let holds = |node, chunks| (node, GroupDigest { chunks, ..GroupDigest::default() });
-            let group = Group { epoch: 2, members: vec![1, 2, 3], leavers: vec![leaver] };
+            let group = Group {
+                epoch: 2,
+                members: vec![1, 2, 3],
+                leavers: vec![leaver],
+                ..Group::default()
+            };
             let (members, leavers) =
                 (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver, 9)]);
             estimate_short(

@@ -18,6 +18,14 @@ pub enum Defect {
     NoFence,
     /// `old-disk-votes`: a catalog member that has started trusts its disk, and votes at once.
     OldDiskVotes,
+    /// `wrong-index`: a gateway sends two data pieces each under the other's index.
+    WrongIndex,
+    /// `dirty-parity`: parity is added to whatever its page held before.
+    DirtyParity,
+    /// `no-spare-piece`: a coded chunk counts as saved with just enough pieces to read it.
+    NoSparePiece,
+    /// `any-position`: a keeper takes a node's pieces for those of whatever position it has now.
+    AnyPosition,
 }
 
 impl Defect {
@@ -35,6 +43,10 @@ impl Defect {
             Self::NoChecksum => "no-checksum",
             Self::NoFence => "no-fence",
             Self::OldDiskVotes => "old-disk-votes",
+            Self::WrongIndex => "wrong-index",
+            Self::DirtyParity => "dirty-parity",
+            Self::NoSparePiece => "no-spare-piece",
+            Self::AnyPosition => "any-position",
         };
         *PLANTED == name
     }

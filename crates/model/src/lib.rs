@@ -1,6 +1,7 @@
 //! Keelhaul's vocabulary: names, requests, errors, checksums and the cluster map.
 
 pub mod checksum;
+pub mod column;
 pub mod defect;
 mod error;
 mod etag;

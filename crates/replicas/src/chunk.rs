@@ -104,7 +104,15 @@ impl Destination {
     fn new_chunk(&self, group: u32, origin: Position) -> Chunk {
         let sequence = self.next_sequence.fetch_add(1, Relaxed);
         let id = Some(ChunkId { upload: Some(self.upload.id), sequence });
-        Chunk { id, group, size: 0, checksum: 0, salt: origin.salt, origin: origin.offset }
+        Chunk {
+            id,
+            group,
+            size: 0,
+            checksum: 0,
+            salt: origin.salt,
+            origin: origin.offset,
+            scheme: 0,
+        }
     }
 
     /// An append at `first_block`. With the group's epoch, it also seals `chunk`.

@@ -91,7 +91,7 @@ pub(crate) struct Seeker {
 
 impl Seeker {
     pub(crate) fn new(layout: Layout) -> Result<Self, Error> {
-        if layout.encoding != Encoding::Copies as i32 {
+        if layout.encoding != Encoding::Plain as i32 {
             return Err(Error::new(ErrorKind::Unsupported, "the object's encoding is too new"));
         }
         Ok(Self { root: layout.extents, leaf: Vec::new(), leaf_start: 0 })
@@ -232,7 +232,15 @@ mod tests {
         let (most, many) = (u64::MAX, u32::MAX);
         let upload = Some(UploadId { started_ms: most, random: most });
         let id = Some(ChunkId { upload, sequence: many });
-        let chunk = Chunk { id, group: many, size: many, checksum: most, salt: most, origin: most };
+        let chunk = Chunk {
+            id,
+            group: many,
+            size: many,
+            checksum: most,
+            salt: most,
+            origin: most,
+            scheme: i32::MAX,
+        };
         let extents = vec![Extent { chunk: Some(chunk), depth: many, span: most }; MAX_EXTENTS];
         assert!(Layout { extents, encoding: i32::MAX }.encoded_len() <= BLOCK_SIZE);
     }

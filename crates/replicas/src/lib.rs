@@ -29,10 +29,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::Request;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Error, ErrorKind, Priority, RetryBudget};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, RetryBudget};
 use keelhaul_mux::{Budget, Dialer, Open, Stream};
 use keelhaul_turns::RequestContext;
 use parking_lot::RwLock;
@@ -187,6 +188,12 @@ impl Replicas {
     /// How the storage node with this id has been answering of late.
     pub fn health(&self, node: u32) -> Health {
         self.topology().node(node).map_or(Health::Down, |node| node.read_health())
+    }
+
+    /// How much of an upload fills a stripe; 0 if the cluster codes nothing.
+    pub fn stripe_bytes(&self) -> u32 {
+        let scheme = self.shared.maps.borrow().scheme();
+        if scheme.is_coded() { stripe_blocks(scheme) * BLOCK_SIZE as u32 } else { 0 }
     }
 
     /// Resolves when a storage node's answer suggests that the map is out of date. Whoever feeds

@@ -257,7 +257,7 @@ pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<Written, Error>
     };
     let (id, size) = (Some(ChunkId { upload: Some(upload), sequence: 0 }), 20_000);
     let (group, checksum, salt) = (rand::random_range(0..1024), rand::random(), rand::random());
-    let chunk = Some(Chunk { id, group, size, checksum, salt, origin: 0 });
+    let chunk = Some(Chunk { id, group, size, checksum, salt, ..Chunk::default() });
     let layout =
         Layout { extents: vec![Extent { chunk, ..Extent::default() }], ..Layout::default() };
     let sum = BodySum { size: size.into(), checksum: rand::random() };

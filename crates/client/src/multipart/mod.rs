@@ -200,7 +200,8 @@ impl Multipart {
             return Err(Error::new(ErrorKind::Invalid, "the parts' numbers must rise, to 10,000"));
         }
         let BodySum { size, checksum } = BodySum::of_parts(parts);
-        self.send_completion(numbers().collect(), Some(Progress { size, checksum }), options).await
+        let whole = Progress { size, checksum, ..Progress::default() };
+        self.send_completion(numbers().collect(), Some(whole), options).await
     }
 
     /// The result that a completion with these `options` had, for a caller that no longer knows

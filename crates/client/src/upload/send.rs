@@ -55,7 +55,7 @@ impl<S: Source> Sender<'_, S> {
     async fn resume(&mut self) -> Result<(), Stop> {
         let head = self.operation.wait("the checkpoint", self.exchange.stream.head()).await?;
         let start = PutStart::decode(head.ok_or(EARLY_ANSWER)?)?;
-        let Progress { size, checksum } = start.saved.unwrap_or_default();
+        let Progress { size, checksum, .. } = start.saved.unwrap_or_default();
         let (saved, furthest) = (BodySum { size, checksum }, self.body.tally.furthest);
         if size < furthest.size && size.is_multiple_of(BLOCK_SIZE as u64) {
             return self.body.rewind(start.salt, saved);

@@ -228,7 +228,7 @@ fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {
     let mut groups = Vec::new();
     for a in 0..count {
         for b in a + 1..count {
-            let group = |c| Group { epoch: 1, members: vec![a, b, c], leavers: Vec::new() };
+            let group = |c| Group { epoch: 1, members: vec![a, b, c], ..Group::default() };
             groups.extend((b + 1..count).map(group));
         }
     }

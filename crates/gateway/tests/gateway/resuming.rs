@@ -16,7 +16,7 @@ use crate::peer::{BUCKET, MIB, Peer, Upload, kind, put, random_bytes, sum};
 
 async fn next_checkpoint(upload: &Upload<'_>) -> Result<BodySum, ErrorKind> {
     let note = upload.stream.note().await.map_err(kind)?;
-    let Progress { size, checksum } = Progress::decode(note).unwrap();
+    let Progress { size, checksum, .. } = Progress::decode(note).unwrap();
     Ok(BodySum { size, checksum })
 }
 
@@ -30,7 +30,7 @@ async fn checkpoint(upload: &Upload<'_>) -> Result<(), ErrorKind> {
 async fn resume<'a>(peer: &'a Peer, put: &Put) -> Upload<'a> {
     let mut upload = peer.begin(Put { resume: true, salt: rand::random(), ..put.clone() }).await;
     let start = PutStart::decode(upload.stream.head().await.unwrap().unwrap()).unwrap();
-    let Progress { size, checksum } = start.saved.unwrap();
+    let Progress { size, checksum, .. } = start.saved.unwrap();
     (upload.sum, upload.salt) = (BodySum { size, checksum }, start.salt);
     upload
 }

@@ -107,7 +107,12 @@ mod tests {
         let digest = |chunks| GroupDigest { chunks, digest: chunks, ..GroupDigest::default() };
         let seen = ids.iter().zip(nodes).filter_map(|(&id, &chunks)| Some((id, digest(chunks?))));
         let (members, leavers) = seen.partition(|(id, _)| *id <= 3);
-        let group = Group { epoch: 2, members: ids[..3].into(), leavers: ids[3..].into() };
+        let group = Group {
+            epoch: 2,
+            members: ids[..3].into(),
+            leavers: ids[3..].into(),
+            ..Group::default()
+        };
         Sighting { number: 0, group, members, leavers, strays: Vec::new() }
     }
 

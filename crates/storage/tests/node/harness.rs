@@ -133,6 +133,7 @@ impl Sample {
         let mut sum = ChunkSum::default();
         checksums.iter().for_each(|&checksum| sum.update(checksum));
         let chunk = Chunk {
+            scheme: 0,
             id: Some(ChunkId {
                 upload: Some(UploadId { started_ms: number, random: 1 }),
                 sequence: 2,

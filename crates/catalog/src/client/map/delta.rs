@@ -78,7 +78,7 @@ mod tests {
     use super::*;
 
     fn encoded(groups: impl IntoIterator<Item = u32>) -> Vec<u8> {
-        let group = |n| Group { epoch: 1, members: vec![n, n + 1, n + 2], leavers: Vec::new() };
+        let group = |n| Group { epoch: 1, members: vec![n, n + 1, n + 2], ..Group::default() };
         let groups = groups.into_iter().map(group).collect();
         ClusterMap { groups, stripes: 16, ..ClusterMap::default() }.encode_to_vec()
     }

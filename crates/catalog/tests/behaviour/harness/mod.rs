@@ -223,7 +223,15 @@ impl Upload {
     pub(crate) fn with(mut self, bytes: &str) -> Self {
         let id = ChunkId { upload: Some(self.id), sequence: self.layout.extents.len() as u32 };
         let (size, checksum, salt) = (bytes.len() as u32, rand::random(), rand::random());
-        let chunk = Chunk { id: Some(id), group: 200, size, checksum, salt, origin: self.sum.size };
+        let chunk = Chunk {
+            id: Some(id),
+            group: 200,
+            size,
+            checksum,
+            salt,
+            origin: self.sum.size,
+            scheme: 0,
+        };
         self.layout.extents.push(Extent { chunk: Some(chunk), ..Extent::default() });
         self.sum.update(bytes.as_bytes());
         self

@@ -1,0 +1,127 @@
+//! Which node keeps what of a placement group.
+//!
+//! The members of a group of copies all keep the same. In a coded group each member has a
+//! *position*, and keeps the pieces that belong there. A node can come to hold the pieces of two
+//! positions, if it leaves one and is later given another. So nodes are never asked about a group,
+//! but about a [`Column`] of it, and pieces of one position cannot be taken for another's.
+
+use crate::chunk::{Chunk, Scheme};
+use crate::cluster::Group;
+
+/// A column's number has its group in the bits below these.
+const POSITION_SHIFT: u32 = 24;
+
+/// What one member of a group keeps: its copies, or the pieces of one position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Column {
+    /// The placement group.
+    pub group: u32,
+    /// `None` for copies.
+    pub position: Option<u8>,
+}
+
+impl Column {
+    /// What stands for it in requests and on disk. For copies, that is the group's own number.
+    pub fn number(self) -> u32 {
+        self.group | self.position.map_or(0, |position| u32::from(position) + 1) << POSITION_SHIFT
+    }
+
+    /// The column that has this [`number`](Self::number).
+    pub fn from_number(number: u32) -> Self {
+        let position = ((number >> POSITION_SHIFT) as u8).checked_sub(1);
+        Self { group: number & ((1 << POSITION_SHIFT) - 1), position }
+    }
+}
+
+/// A storage node, as the holder of one column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Holder {
+    /// Its id.
+    pub node: u32,
+    /// What it holds.
+    pub column: Column,
+}
+
+impl Scheme {
+    /// How many pieces a chunk is cut into, which is also how many are needed to read it. Of
+    /// copies, one is needed.
+    pub fn data(self) -> usize {
+        match self {
+            Self::Copies => 1,
+            Self::Rs4Plus2 => 4,
+            Self::Rs6Plus3 => 6,
+        }
+    }
+
+    /// How many pieces of parity are added.
+    pub fn parity(self) -> usize {
+        match self {
+            Self::Copies => 0,
+            Self::Rs4Plus2 => 2,
+            Self::Rs6Plus3 => 3,
+        }
+    }
+
+    /// How many pieces there are in all.
+    pub fn pieces(self) -> usize {
+        self.data() + self.parity()
+    }
+
+    /// Whether chunks are kept as pieces, and not as copies.
+    pub fn is_coded(self) -> bool {
+        self != Self::Copies
+    }
+}
+
+impl std::fmt::Display for Scheme {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Copies => f.write_str("copies"),
+            coded => write!(f, "{}+{}", coded.data(), coded.parity()),
+        }
+    }
+}
+
+impl Chunk {
+    /// Whether this program knows the chunk's scheme. If not, [`Chunk::scheme`] wrongly says copies.
+    pub fn has_known_scheme(&self) -> bool {
+        Scheme::try_from(self.scheme).is_ok()
+    }
+}
+
+impl Group {
+    /// Its members, given that it is group `number`.
+    pub fn members_of(&self, number: u32) -> impl Iterator<Item = Holder> {
+        let holder = move |(&node, position)| self.holder(number, node, position);
+        self.members.iter().zip(0..).map(holder)
+    }
+
+    /// Its leavers, given that it is group `number`.
+    pub fn leavers_of(&self, number: u32) -> impl Iterator<Item = Holder> {
+        let positions = self.leaver_positions.iter().copied().chain(std::iter::repeat(0));
+        let holder = move |(&node, position)| self.holder(number, node, position);
+        self.leavers.iter().zip(positions).map(holder)
+    }
+
+    /// Its members, and then its leavers.
+    pub fn holders_of(&self, number: u32) -> impl Iterator<Item = Holder> {
+        self.members_of(number).chain(self.leavers_of(number))
+    }
+
+    fn holder(&self, group: u32, node: u32, position: u32) -> Holder {
+        let position = self.scheme().is_coded().then_some(position as u8);
+        Holder { node, column: Column { group, position } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_column_has_a_number_of_its_own() {
+        let columns = [None, Some(0), Some(8)].map(|position| Column { group: 70_000, position });
+        assert_eq!(columns.map(Column::number), [70_000, 0x0101_1170, 0x0901_1170]);
+        assert_eq!(columns.map(|column| Column::from_number(column.number())), columns);
+    }
+}
