@@ -17,8 +17,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_mux::Block;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::health::Health;
-use crate::node::Node;
+use crate::node::{Node, Standing};
 use crate::{Caller, Replicas};
 
 /// A replica may lag by this many of the quorum's usual writes, if that is more than the setting.
@@ -43,20 +42,21 @@ struct Member {
     node: Arc<Node>,
     appends: FuturesUnordered<BoxFuture<'static, Result<(), Error>>>,
     answered: u32,
-    /// It was known to be slow already when the chunk was opened.
+    /// It was not in good standing even when the chunk was opened.
     on_probation: bool,
 }
 
 impl Copies {
     pub(crate) fn new(nodes: &[Arc<Node>], quorum: usize) -> Self {
+        let now = Instant::now();
         let member = |node: &Arc<Node>| Member {
             node: node.clone(),
             appends: FuturesUnordered::new(),
             answered: 0,
-            on_probation: node.writes.health() != Health::Good,
+            on_probation: node.write_standing(now) != Standing::Good,
         };
         let members = nodes.iter().map(member).collect();
-        Self { members, quorum, catch_up: None, busy_since: Instant::now(), is_degraded: false }
+        Self { members, quorum, catch_up: None, busy_since: now, is_degraded: false }
     }
 
     /// Whether a replica has failed, or fallen behind.
@@ -146,14 +146,18 @@ impl Copies {
     }
 
     fn note_laggards(&self, replicas: &Replicas) {
+        let now = Instant::now();
         let target = self.catch_up.as_ref().map_or(0, |(target, _)| *target);
         for Member { node, on_probation, .. } in self.members.iter().filter(|m| m.answered < target)
         {
             replicas.shared.metrics.left_behind.inc();
-            if node.write_health() == Health::Good {
+            if node.write_standing(now) == Standing::Good {
                 tracing::warn!(node = node.name, "leaving a lagging replica behind");
             }
-            if *on_probation { node.writes.failed() } else { node.writes.lagged() }
+            node.seals.eject(Duration::MAX, now);
+            if *on_probation {
+                node.failed_a_write();
+            }
         }
     }
 }

@@ -1,10 +1,10 @@
 //! When a read has taken long enough that another replica should be asked too.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_model::RetryBudget;
+use keelhaul_mux::Latency;
+use parking_lot::Mutex;
 
 /// After this long a read is worth hedging, whatever the statistics say.
 const MAX_DELAY: Duration = Duration::from_millis(500);
@@ -20,47 +20,36 @@ const HEDGE_BURST: u32 = 64;
 /// to excuse a slow one.
 pub(crate) struct Hedging {
     min_delay: Duration,
-    mean_us: AtomicU64,
-    deviation_us: AtomicU64,
+    latency: Mutex<Latency<32>>,
     budget: RetryBudget,
 }
 
 impl Hedging {
     pub(crate) fn new(min_delay: Duration) -> Self {
-        let (mean_us, deviation_us) = Default::default();
         let budget = RetryBudget::new(READS_PER_HEDGE, HEDGE_BURST);
-        Self { min_delay, mean_us, deviation_us, budget }
+        Self { min_delay, latency: Mutex::default(), budget }
     }
 
     /// Notes a successful read.
     pub(crate) fn record(&self, took: Duration) {
-        let (took_us, mean_us) = (took.as_micros() as u64, self.mean_us.load(Relaxed));
-        let blend = |old: u64, new: u64| (old * 31 + new) / 32;
-        self.mean_us.store(blend(mean_us, took_us), Relaxed);
-        let deviation_us = blend(self.deviation_us.load(Relaxed), took_us.abs_diff(mean_us));
-        self.deviation_us.store(deviation_us, Relaxed);
+        self.latency.lock().record(took);
         self.budget.earn();
     }
 
     /// How long a read runs before it is hedged, if the budget [`permits`](Self::permits).
     pub(crate) fn delay(&self) -> Duration {
-        self.unusually_long().clamp(self.min_delay, MAX_DELAY)
+        self.latency.lock().hedge_delay().clamp(self.min_delay, MAX_DELAY)
     }
 
     /// How much longer it runs if the budget does not. This grows with the load, or an overload
     /// that made every read late would triple itself.
     pub(crate) fn further_delay(&self) -> Duration {
-        (2 * self.unusually_long()).max(MAX_DELAY)
+        (2 * self.latency.lock().hedge_delay()).max(MAX_DELAY)
     }
 
     /// Whether a read that has passed the delay may be hedged now.
     pub(crate) fn permits(&self) -> bool {
         self.budget.try_spend()
-    }
-
-    /// A time that few healthy reads exceed.
-    fn unusually_long(&self) -> Duration {
-        Duration::from_micros(2 * self.mean_us.load(Relaxed) + 6 * self.deviation_us.load(Relaxed))
     }
 }
 

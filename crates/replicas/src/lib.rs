@@ -7,7 +7,6 @@
 
 mod chunk;
 mod copies;
-mod health;
 mod hedge;
 mod joiner;
 mod layout;
@@ -42,7 +41,6 @@ use prost::Message;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 
-pub use health::Health;
 pub use joiner::Joiner;
 pub use reader::Reader;
 pub use waits::Waits;
@@ -185,9 +183,11 @@ impl Replicas {
         timeout(REQUEST_TIMEOUT, node.open(priority, open)).await.map_err(|_| node.timed_out())?
     }
 
-    /// How the storage node with this id has been answering of late.
-    pub fn health(&self, node: u32) -> Health {
-        self.topology().node(node).map_or(Health::Down, |node| node.read_health())
+    /// How long the node with this id has lately taken over a read, and over a seal. Appends
+    /// do not wait for the disk, so they would only hide a slow one.
+    pub fn latencies(&self, node: u32) -> [Option<Duration>; 2] {
+        let Ok(node) = self.topology().node(node) else { return [None; 2] };
+        [&node.reads, &node.seals].map(node::recent_latency)
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

@@ -1,22 +1,22 @@
 //! One storage node, as its callers see it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, Priority};
-use keelhaul_mux::{Block, Credit, Open, Stream};
+use keelhaul_mux::{Block, Cooldown, Credit, Health, Latency, Open, Stream};
 use keelhaul_turns::{FairQueue, RequestContext};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::Caller;
-use crate::health::{Conduct, Health};
 use crate::link::{Link, Linker};
-use crate::waits::Latency;
 
 /// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes
 /// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
@@ -34,14 +34,34 @@ const SMALL_READ_PERMITS: u32 = 128;
 /// How long a node counts as full after it has refused a write for lack of room.
 const FULL_FOR: Duration = Duration::from_secs(5);
 
+/// Trying a node again costs only a hedged read or a late copy, so its cooldowns are short.
+const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
+
+/// How long a node that has failed a write gets none. Longer leaves more copies for repair to make.
+const UNWRITABLE_FOR: Duration = Duration::from_secs(2);
+
+/// A node that has been asked nothing for this long has no latency to go by.
+const STALE_AFTER: Duration = Duration::from_secs(30);
+
+/// How willing we are to use a storage node. Better is less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Good,
+    /// Another node is preferred, if there is one.
+    Ejected,
+    /// Unreachable, silent or failing. It is used only when there is no other way.
+    Down,
+}
+
 pub(crate) struct Node {
     pub(crate) id: u32,
     pub(crate) name: String,
     pub(crate) address: String,
-    pub(crate) reads: Conduct,
-    pub(crate) writes: Conduct,
-    pub(crate) read_latency: Arc<Latency>,
-    pub(crate) seal_latency: Arc<Latency>,
+    /// Reads and seals are judged apart, because a disk that is slow to sync may still read well.
+    pub(crate) reads: Health,
+    pub(crate) seals: Health,
+    unwritable: Cooldown,
+    full: Cooldown,
     /// The keeper cannot reach it. That may be the keeper's trouble, or old news.
     pub(crate) reported_down: AtomicBool,
     /// Small operations have a link to themselves, so they never wait behind bulk for a stream
@@ -57,8 +77,7 @@ pub(crate) struct Node {
     bulk_writes: FairQueue,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     bulk_seals: FairQueue,
-    bulk_write_us: AtomicU64,
-    last_full: Mutex<Option<Instant>>,
+    bulk_write_latency: Mutex<Latency<16>>,
 }
 
 impl Node {
@@ -68,10 +87,10 @@ impl Node {
             id: entry.id,
             name: entry.name.clone(),
             address: entry.address.clone(),
-            reads: Conduct::default(),
-            writes: Conduct::default(),
-            read_latency: Arc::default(),
-            seal_latency: Arc::default(),
+            reads: Health::new(COOLDOWNS),
+            seals: Health::new(COOLDOWNS),
+            unwritable: Cooldown::default(),
+            full: Cooldown::default(),
             reported_down: AtomicBool::new(false),
             small_link: link(false),
             bulk_link: link(true),
@@ -81,17 +100,20 @@ impl Node {
             small_writes: FairQueue::new(WRITE_PERMITS),
             bulk_writes: FairQueue::new(WRITE_PERMITS),
             bulk_seals: FairQueue::new(WRITE_PERMITS),
-            bulk_write_us: AtomicU64::new(0),
-            last_full: Mutex::default(),
+            bulk_write_latency: Mutex::default(),
         }
     }
 
-    pub(crate) fn read_health(&self) -> Health {
-        self.reachability().max(self.reads.health())
+    pub(crate) fn read_standing(&self, now: Instant) -> Standing {
+        self.standing(&self.reads, now)
     }
 
-    pub(crate) fn write_health(&self) -> Health {
-        self.reachability().max(self.writes.health())
+    pub(crate) fn write_standing(&self, now: Instant) -> Standing {
+        if self.unwritable.is_active(now) {
+            Standing::Down
+        } else {
+            self.standing(&self.seals, now)
+        }
     }
 
     /// How many of this process's appends and seals the node has yet to answer.
@@ -101,25 +123,29 @@ impl Node {
 
     /// How long its bulk writes have taken of late, queueing included.
     pub(crate) fn write_time(&self) -> Duration {
-        Duration::from_micros(self.bulk_write_us.load(Relaxed))
+        self.bulk_write_latency.lock().mean()
+    }
+
+    pub(crate) fn failed_a_write(&self) {
+        self.unwritable.begin(UNWRITABLE_FOR..=UNWRITABLE_FOR, Instant::now());
     }
 
     pub(crate) fn had_no_room(&self) {
-        *self.last_full.lock() = Some(Instant::now());
-        self.writes.failed();
+        self.full.begin(FULL_FOR..=FULL_FOR, Instant::now());
+        self.failed_a_write();
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.last_full.lock().is_some_and(|at| at.elapsed() < FULL_FOR)
+        self.full.is_active(Instant::now())
     }
 
-    fn reachability(&self) -> Health {
+    fn standing(&self, health: &Health, now: Instant) -> Standing {
         if self.small_link.is_down() || self.bulk_link.is_down() {
-            Health::Down
-        } else if self.reported_down.load(Relaxed) {
-            Health::Slow
+            Standing::Down
+        } else if self.reported_down.load(Relaxed) || health.is_ejected(now) {
+            Standing::Ejected
         } else {
-            Health::Good
+            Standing::Good
         }
     }
 
@@ -174,9 +200,7 @@ impl Node {
         }
         self.call(caller, operation, body).await?;
         if !priority.is_small() {
-            let took_us = started.elapsed().as_micros() as u64;
-            self.bulk_write_us
-                .store((self.bulk_write_us.load(Relaxed) * 15 + took_us) / 16, Relaxed);
+            self.bulk_write_latency.lock().record(started.elapsed());
         }
         Ok(())
     }
@@ -192,5 +216,26 @@ impl Node {
 
     pub(crate) fn timed_out(&self) -> Error {
         Error::new(ErrorKind::Unavailable, format!("{} did not answer in time", self.name))
+    }
+}
+
+/// A latency estimate, unless it is stale.
+pub(crate) fn recent_latency(health: &Health) -> Option<Duration> {
+    health.latency(STALE_AFTER, Instant::now())
+}
+
+/// Records in a node's health how long a request took, whether it ends or is given up.
+pub(crate) struct Timer<'a>(&'a Health, Instant);
+
+impl<'a> Timer<'a> {
+    pub(crate) fn start(health: &'a Health) -> Self {
+        Self(health, Instant::now())
+    }
+}
+
+impl Drop for Timer<'_> {
+    fn drop(&mut self) {
+        let now = Instant::now();
+        self.0.record(now - self.1, now);
     }
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use keelhaul_model::cluster::Group;
 use keelhaul_model::{Error, ErrorKind};
 use tokio::time::{Instant, timeout_at};
 
-use crate::node::Node;
+use crate::node::{Node, Timer, recent_latency};
 use crate::{REQUEST_TIMEOUT, Replicas};
 
 /// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds
@@ -39,11 +39,12 @@ impl Replicas {
         let (mut waiting, mut calls) = (Vec::new(), FuturesUnordered::new());
         for (node, seal) in seals.filter(|(node, _)| terms.group.members.contains(&node.id)) {
             waiting.push(node.clone());
-            let timer = node.seal_latency.time();
-            calls.push(seal.map(move |result| {
+            calls.push(async move {
+                let timer = Timer::start(&node.seals);
+                let result = seal.await;
                 drop(timer);
                 (node, result)
-            }));
+            });
         }
         let started = Instant::now();
         let (mut synced, mut deadline) = (0, self.caller.context.step_deadline(REQUEST_TIMEOUT));
@@ -60,7 +61,7 @@ impl Replicas {
                 }
                 continue;
             }
-            node.writes.was_timely();
+            node.seals.was_timely();
             synced += 1;
             if synced == terms.quorum {
                 deadline = Instant::now() + margin(started.elapsed(), &node);
@@ -72,7 +73,7 @@ impl Replicas {
         }
 
         for node in &waiting {
-            node.writes.was_late();
+            node.seals.was_late(Instant::now());
             self.caller.waits.excuse(node.id);
         }
         let mut expected = synced;
@@ -95,9 +96,9 @@ impl Replicas {
             ErrorKind::StorageFull => node.had_no_room(),
             // The client chose the deadline, and must not be able to discredit a node with it.
             ErrorKind::TimedOut => {}
-            ErrorKind::Internal => node.writes.failed(),
+            ErrorKind::Internal => node.failed_a_write(),
             // If the link was lost, it is already finding out whether the node is too.
-            _ => node.writes.was_late(),
+            _ => node.seals.was_late(Instant::now()),
         }
     }
 }
@@ -110,5 +111,5 @@ fn margin(took: Duration, node: &Node) -> Duration {
     if took <= MAX_MARGIN {
         return took.clamp(MIN_MARGIN, MAX_MARGIN);
     }
-    took.min(node.seal_latency.recent().unwrap_or_default()).max(MAX_MARGIN)
+    took.min(recent_latency(&node.seals).unwrap_or_default()).max(MAX_MARGIN)
 }

@@ -14,7 +14,7 @@ use keelhaul_mux::{Account, Block, Credit, Lease, Open};
 use keelhaul_turns::RequestContext;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::node::Node;
+use crate::node::{Node, Timer};
 use crate::{Caller, REQUEST_TIMEOUT, Replicas, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
@@ -106,7 +106,7 @@ impl Replicas {
                     hedging.record(took);
                     node.reads.was_timely();
                     if let Some(beaten) = overdue.filter(|overdue| overdue.id != node.id) {
-                        beaten.reads.was_late();
+                        beaten.reads.was_late(Instant::now());
                     }
                     return Ok(blocks);
                 }
@@ -164,7 +164,7 @@ impl Wanted<'_> {
         }
         let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };
         let RequestContext { tenant, priority, .. } = caller.context;
-        let _watched = (caller.waits.call(node.id), node.read_latency.time());
+        let _watched = (caller.waits.call(node.id), Timer::start(&node.reads));
         let step = caller.for_step();
         let _permit = match priority {
             Priority::Small => Some(node.small_reads.acquire(tenant).await),

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use keelhaul_model::chunk::Chunk;
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::Health;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
-use crate::health::Health;
 use crate::link::Linker;
-use crate::node::Node;
+use crate::node::{Node, Standing};
 
 /// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
 /// are unhealthy once in four billion times.
@@ -56,9 +57,10 @@ impl Topology {
         if self.map.groups.is_empty() {
             return Err(not_in_map("a placement group".to_owned()));
         }
+        let now = Instant::now();
         let draw = || {
             let number = rand::random_range(0..self.map.groups.len());
-            (Cost::of(self.nodes(&self.map.groups[number].members)), number as u32)
+            (Cost::of(self.nodes(&self.map.groups[number].members), now), number as u32)
         };
         let mut best = draw();
         let mut healthy = usize::from(best.0.is_healthy());
@@ -78,8 +80,9 @@ impl Topology {
     /// The members of `group` to write to. Those that are down are left to repair, unless the
     /// quorum needs them.
     pub(crate) fn writers(&self, group: &Group) -> Vec<Arc<Node>> {
-        let members = || self.nodes(&group.members).cloned();
-        let up: Vec<_> = members().filter(|node| node.write_health() < Health::Down).collect();
+        let (members, now) = (|| self.nodes(&group.members).cloned(), Instant::now());
+        let up: Vec<_> =
+            members().filter(|node| node.write_standing(now) < Standing::Down).collect();
         if up.len() >= self.quorum() { up } else { members().collect() }
     }
 
@@ -98,16 +101,23 @@ impl Topology {
 
     /// The nodes that may hold `chunk`, in the order in which to ask them.
     ///
-    /// While all are healthy, every gateway asks the same one first, so a hot chunk fills one
-    /// page cache and not three.
+    /// Every gateway prefers the same one, so that a chunk fills one page cache and not three. But
+    /// a node passes on what is beyond its share of the load, whether it is popular or slow.
     pub(crate) fn readers(&self, chunk: &Chunk) -> Result<Vec<Arc<Node>>, Error> {
         let group = self.group(chunk.group)?;
         let mut nodes: Vec<_> = self.nodes(&group.members).cloned().collect();
         let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
         nodes.rotate_left(first as usize);
+        let now = Instant::now();
+        let is_good = |node: &Arc<Node>| node.read_standing(now) == Standing::Good;
+        let good_members = nodes.iter().filter(|node| is_good(node)).count();
         nodes.extend(self.nodes(&group.leavers).cloned());
-        if nodes.iter().any(|node| node.read_health() != Health::Good) {
-            nodes.sort_by_cached_key(|node| node.read_health());
+        if good_members < nodes.len() {
+            nodes.sort_by_cached_key(|node| node.read_standing(now));
+        }
+        if good_members > 1 {
+            let chosen = Health::choose(nodes[..good_members].iter().map(|node| &node.reads), now);
+            nodes[..good_members].rotate_left(chosen);
         }
         Ok(nodes)
     }
@@ -121,25 +131,25 @@ impl Topology {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     down: u32,
-    slow: u32,
+    ejected: u32,
     /// Of the busiest member, since a write waits for all of them.
     load: u32,
 }
 
 impl Cost {
-    fn of<'a>(members: impl Iterator<Item = &'a Arc<Node>>) -> Self {
+    fn of<'a>(members: impl Iterator<Item = &'a Arc<Node>>, now: Instant) -> Self {
         members.fold(Self::default(), |cost, node| {
-            let health = node.write_health();
+            let standing = node.write_standing(now);
             Self {
-                down: cost.down + u32::from(health == Health::Down),
-                slow: cost.slow + u32::from(health == Health::Slow),
+                down: cost.down + u32::from(standing == Standing::Down),
+                ejected: cost.ejected + u32::from(standing == Standing::Ejected),
                 load: cost.load.max(node.write_load()),
             }
         })
     }
 
     fn is_healthy(self) -> bool {
-        self.down + self.slow == 0
+        self.down + self.ejected == 0
     }
 }
 

@@ -3,12 +3,13 @@
 //! A wrong choice gets a refusal and never a wrong answer, so this is only about speed. The members
 //! are *probed* for their status when a request fails or is slow, and a healthy shard sees no probes.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_mux::{Connection, Dialer};
+use keelhaul_mux::{Connection, Dialer, Health};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -25,6 +26,8 @@ pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// The least time between two probes of one member.
 const PROBE_SPACING: Duration = Duration::from_millis(20);
+/// Trying a slow witness again delays a few reads by a millisecond, and nothing is gained by it.
+const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(60);
 
 pub(super) struct Members {
     dialer: Dialer,
@@ -34,6 +37,8 @@ pub(super) struct Members {
 
 pub(super) struct Member {
     pub(super) address: String,
+    /// As a witness of reads. The leader is asked however slow it is: it hands over by itself.
+    pub(super) health: Health,
     connection: Mutex<Option<Connection>>,
     /// What it said last, unless it has failed to answer since.
     status: Mutex<Option<Status>>,
@@ -70,6 +75,7 @@ impl Members {
     pub(super) fn new(addresses: &[String], dialer: Dialer) -> Arc<Self> {
         let member = |address: &String| Member {
             address: address.clone(),
+            health: Health::new(COOLDOWNS),
             connection: Mutex::default(),
             status: Mutex::default(),
             dial_failure: Mutex::default(),

@@ -13,8 +13,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::members::{Members, Route, SUSPECT_AFTER};
 use super::protocol::{Found, Operation, Query, Read, Request, Status};
@@ -25,13 +24,11 @@ const ASK_OTHERS_AFTER: Duration = Duration::from_millis(1);
 
 pub(super) struct Reader {
     members: Arc<Members>,
-    /// The members' indexes. Those that have vouched for a read most recently come first.
-    preferred: Mutex<Vec<usize>>,
 }
 
 impl Reader {
     pub(super) fn new(members: Arc<Members>) -> Self {
-        Self { preferred: Mutex::new((0..members.all.len()).collect()), members }
+        Self { members }
     }
 
     /// `request` says how much time is left, and whether to relay.
@@ -62,8 +59,10 @@ impl Reader {
         request: &Request,
     ) -> Result<Option<Vec<Found>>, Fault> {
         let (members, question) = (&*self.members, &Request::default());
-        let mut candidates = self.preferred.lock().clone();
+        let mut candidates = Vec::from_iter(0..members.all.len());
         candidates.retain(|&index| index != leader && members.all[index].is_reachable());
+        let now = Instant::now();
+        candidates.sort_by_cached_key(|&index| members.all[index].health.is_ejected(now));
         let usual = members.size(leader) / 2;
         let Some((usual, others)) = candidates.split_at_checked(usual) else { return Ok(None) };
 
@@ -88,13 +87,15 @@ impl Reader {
                 Some(())
             };
             if let Ok(Some(())) = timeout(patience, confirmed).await {
-                if !more.is_empty() {
-                    let vouched = |index: &usize| {
-                        heard
-                            .iter()
-                            .any(|(it, status)| it == index && vouches(status, &response.status))
-                    };
-                    self.preferred.lock().sort_by_key(|index| !vouched(index));
+                for index in usual {
+                    let health = &members.all[*index].health;
+                    match heard
+                        .iter()
+                        .any(|(it, said)| it == index && vouches(said, &response.status))
+                    {
+                        true => health.was_timely(),
+                        false => health.was_late(Instant::now()),
+                    }
                 }
                 return Ok(Some(response.found));
             }
