@@ -28,6 +28,36 @@ class Transport(RawCase):
         self.assertEqual(self.post(form, body), (204, b""))
         self.assert_holds("form", body)
 
+    def test_p6_b_a_request_without_a_good_signature_is_given_no_memory(self):
+        form = self.s3.generate_presigned_post(self.bucket, "form")
+        forged = form["fields"] | {"x-amz-signature": "0" * 64}
+        part = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
+
+        def beginning(fields: dict, last: str) -> bytes:
+            parts = [f"{part.format(name)}{it}\r\n" for name, it in fields.items()]
+            return "".join([*parts, part.format(last)]).encode()
+
+        as_form = "Content-Type: multipart/form-data; boundary=edge\r\n"
+        for query, headers, sent in [
+            ("", as_form, beginning({"key": "a"}, "file")),
+            ("", as_form, beginning(form["fields"], "x-ignore-this")),
+            ("", as_form, beginning(forged, "file")),
+            ("?delete", "", b"<Delete>"),
+        ]:
+            with self.subTest(query=query, sent=sent):
+                headers += f"Content-Length: {2 * MIB}\r\n"
+                connection = self.start(form["url"] + query, "POST", headers)
+                # A front that kept this would be waiting for the rest.
+                connection.sendall(sent + b"x" * (MIB // 2))
+                self.assertEqual(connection.recv(12), b"HTTP/1.1 403")
+
+    def test_a_multi_delete_may_have_a_thousand_of_the_longest_names(self):
+        doomed = [{"Key": f"{number:01024}"} for number in range(1000)]
+        self.put(doomed[-1]["Key"], b"old")
+        answer = self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": doomed})
+        self.assertEqual(len(answer["Deleted"]), 1000)
+        self.assertEqual(self.s3.list_objects_v2(Bucket=self.bucket)["KeyCount"], 0)
+
     def test_a_presigned_url_does_what_was_signed_and_no_more(self):
         self.put("secret", b"secret")
         put, get = self.url("a b+é", "PUT"), self.url("a b+é")

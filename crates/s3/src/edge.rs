@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::stream;
 use http::header::{CONNECTION, CONTENT_RANGE, EXPECT, SERVER};
 use http::{HeaderValue, Method, Request, StatusCode, Uri};
-use hyper::body::{Body as _, Incoming};
+use http_body_util::StreamBody;
+use hyper::body::{Body as _, Frame, Incoming};
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::host::{S3Host, VirtualHost};
@@ -25,6 +27,11 @@ const MAX_XML_BYTES: usize = 4 << 20;
 const MAX_FORM_PIECE_BYTES: usize = 32 << 10;
 
 const CDATA: &[u8] = b"<![CDATA[";
+
+tokio::task_local! {
+    /// That of the request which `s3s` is working on.
+    static METER: Arc<Meter>;
+}
 
 pub(crate) struct Edge {
     service: S3Service,
@@ -63,11 +70,11 @@ impl Edge {
         let max_piece = if method == Method::POST { MAX_FORM_PIECE_BYTES } else { usize::MAX };
         let mut request = request.map(|body| meter.clone().wrap(body, max_piece));
         request.extensions_mut().insert(meter.clone());
+        if method == Method::POST && has_parameter(&uri, "delete") {
+            request = check_deletes(request, meter.clone());
+        }
 
-        let outcome = match check_deletes(&mut request).await {
-            Ok(()) => Ok(self.service.call(request).await?),
-            Err(error) => Err(error),
-        };
+        let outcome = Ok(METER.scope(meter.clone(), self.service.call(request)).await?);
         // `s3s` does not know why a body failed, and would blame the wrong party.
         let answer = meter.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
         let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
@@ -114,17 +121,23 @@ fn has_parameter(uri: &Uri, wanted: &str) -> bool {
 }
 
 /// `s3s` would not check the digests of a multi-delete's list, and would drop CDATA from its names.
-async fn check_deletes(request: &mut Request<Body>) -> S3Result<()> {
-    if request.method() == Method::POST && has_parameter(request.uri(), "delete") {
-        let xml = request.body_mut().store_all_limited(MAX_XML_BYTES).await;
+/// The list is read when `s3s` asks for it, which is after it has checked the signature.
+fn check_deletes(request: Request<Body>, meter: Arc<Meter>) -> Request<Body> {
+    let headers = request.headers().clone();
+    let read = async move |mut list: Body| {
+        let xml = list.store_all_limited(MAX_XML_BYTES).await;
         let xml =
             xml.map_err(|_| s3_error!(MalformedXML, "The list is too long, or cut short."))?;
-        body::check_whole(request.headers(), &xml)?;
+        body::check_whole(&headers, &xml)?;
         if xml.windows(CDATA.len()).any(|it| it == CDATA) {
             return Err(s3_error!(NotImplemented, "CDATA is not supported."));
         }
-    }
-    Ok(())
+        Ok(Frame::data(xml))
+    };
+    request.map(|list| {
+        let checked = async move { read(list).await.map_err(|error| meter.refuse(error)) };
+        Body::http_body_unsync(StreamBody::new(stream::once(checked)))
+    })
 }
 
 /// Gives S3's own error for a key that is not known.
@@ -133,6 +146,9 @@ struct Keys(SimpleAuth);
 #[async_trait::async_trait]
 impl s3s::auth::S3Auth for Keys {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<s3s::auth::SecretKey> {
+        // `s3s` checks the signature next, and reads no further if that is wrong. It has no hook
+        // between that check and its reading of a form's file.
+        METER.with(|meter| meter.note_signature());
         let secret = self.0.lookup(access_key).cloned();
         secret.ok_or_else(|| s3_error!(InvalidAccessKeyId, "There is no such access key."))
     }

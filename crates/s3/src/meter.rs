@@ -1,7 +1,8 @@
 //! Bounds the memory that a request's body can take.
 //!
 //! `s3s` reads some things whole: XML, forms, and each chunk of an `aws-chunked` body. It sets no
-//! useful bound on that, so the bound is set here, on what it may take from the connection.
+//! useful bound on that, so the bound is set here, on what it may take from the connection. It even
+//! reads an unsigned form to its end, so a request gets no shared memory before it shows a signature.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,6 +23,10 @@ use crate::server::BUFFER_BYTES;
 /// The most that is read whole: an uploaded form, or one chunk.
 pub(crate) const MAX_HELD_BYTES: usize = 32 << 20;
 
+/// The most that is read before a signature is checked. A form has its signature among the fields
+/// that come before its file, and S3 allows those 20 KB.
+const MAX_UNSIGNED_BYTES: usize = 64 << 10;
+
 /// How long a request waits for memory, or holds some while it waits for its client.
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -30,14 +35,20 @@ pub(crate) struct Meter {
     memory: Arc<Semaphore>,
     /// How many there are, and the memory for those that the connection's own does not cover.
     held: Mutex<(usize, Option<OwnedSemaphorePermit>)>,
+    is_signed: AtomicBool,
     has_ended: AtomicBool,
     failure: Mutex<Option<S3Error>>,
 }
 
 impl Meter {
     pub(crate) fn new(memory: Arc<Semaphore>) -> Self {
-        let (held, has_ended, failure) = Default::default();
-        Self { memory, held, has_ended, failure }
+        let (held, is_signed, has_ended, failure) = Default::default();
+        Self { memory, held, is_signed, has_ended, failure }
+    }
+
+    /// Says that the body will be read further only if the request's signature is good.
+    pub(crate) fn note_signature(&self) {
+        self.is_signed.store(true, Ordering::Relaxed);
     }
 
     /// Says that so many bytes of the decoded body have been passed on.
@@ -60,10 +71,7 @@ impl Meter {
         let pieces = stream::try_unfold((self, body), |(meter, mut body)| async move {
             match meter.read(&mut body).await {
                 Ok(piece) => Ok(piece.map(|piece| (piece, (meter, body)))),
-                Err(error) => {
-                    *meter.failure.lock() = Some(error);
-                    Err(io::Error::other("the body was refused"))
-                }
+                Err(error) => Err(meter.refuse(error)),
             }
         });
         let divide = move |mut rest: Bytes| {
@@ -78,14 +86,23 @@ impl Meter {
         self.has_ended.load(Ordering::Relaxed)
     }
 
+    /// Keeps `error` for the answer, and gives one to end the body with.
+    pub(crate) fn refuse(&self, error: S3Error) -> io::Error {
+        self.failure.lock().get_or_insert(error);
+        io::Error::other("the body was refused")
+    }
+
     /// Why the body could not be read, if it could not.
     pub(crate) fn take_failure(&self) -> Option<S3Error> {
         self.failure.lock().take()
     }
 
     async fn read(&self, body: &mut Incoming) -> S3Result<Option<Bytes>> {
-        let holds_memory = self.held.lock().0 > BUFFER_BYTES;
-        let frame = match holds_memory {
+        let held = self.held.lock().0;
+        if held > MAX_UNSIGNED_BYTES && !self.is_signed.load(Ordering::Relaxed) {
+            return Err(s3_error!(AccessDenied, "There is no signature in the first 64 KiB."));
+        }
+        let frame = match held > BUFFER_BYTES {
             true => timeout(PATIENCE, body.frame()).await.map_err(|_| s3_error!(RequestTimeout))?,
             false => body.frame().await,
         };
