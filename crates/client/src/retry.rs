@@ -13,7 +13,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// Short enough that service returns within seconds of the cluster.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
-/// Stops an upload that moves bytes, and so never times out, but always fails at the same place.
+/// Stops an upload that always fails at the same place, however long its timeout is.
 const MAX_FAILURES: u32 = 100;
 
 /// Another gateway or replica may do better, but damage that persists will not mend in a moment.
@@ -83,6 +83,9 @@ pub(crate) struct Retry {
     limits: Limits,
     progress_at: Instant,
     failures: u32,
+    /// The pauses between those failures. An upload restarts its clock even when it sends the same
+    /// bytes again, so without this one that always fails at its commit would ignore its timeout.
+    paused: Duration,
     garbled: u8,
     has_retried: bool,
     /// An attempt sent its end mark, and its outcome never came back.
@@ -91,8 +94,16 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub(crate) fn new(limits: Limits) -> Self {
-        let progress_at = Instant::now();
-        Self { limits, progress_at, failures: 0, garbled: 0, has_retried: false, in_doubt: false }
+        let (failures, paused, garbled, has_retried, in_doubt) = Default::default();
+        Self {
+            limits,
+            progress_at: Instant::now(),
+            failures,
+            paused,
+            garbled,
+            has_retried,
+            in_doubt,
+        }
     }
 
     /// When the operation gives up, unless it makes progress first.
@@ -113,6 +124,7 @@ impl Retry {
     /// The operation has got further than ever before.
     pub(crate) fn forget_failures(&mut self) {
         self.failures = 0;
+        self.paused = Duration::ZERO;
         self.garbled = 0;
     }
 
@@ -156,7 +168,9 @@ impl Retry {
         self.failures += 1;
         self.has_retried = true;
         loop {
-            if self.failures > MAX_FAILURES || Instant::now() + delay >= self.limit() {
+            self.paused += delay;
+            let is_stuck = self.failures > MAX_FAILURES || self.paused >= self.limits.timeout;
+            if is_stuck || Instant::now() + delay >= self.limit() {
                 return Err(self.verdict(fault));
             }
             if !delay.is_zero() {
@@ -284,6 +298,23 @@ mod tests {
         assert!(wait(&mut retry, answer(ErrorKind::Busy), &budget).await.is_ok());
         tokio::time::advance(Duration::from_secs(30)).await;
         assert_eq!(wait(&mut retry, answer(ErrorKind::Busy), &budget).await, Err(ErrorKind::Busy));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sending_the_same_bytes_again_does_not_outlast_the_timeout() {
+        let timeout = Duration::from_secs(2);
+        let mut retry = Retry::new(Limits { timeout, deadline: None });
+        let budget = SharedBudget::new();
+        // Getting further than before earns the whole timeout again.
+        for _ in 0..2 {
+            let started = Instant::now();
+            while wait(&mut retry, answer(ErrorKind::Unavailable), &budget).await.is_ok() {
+                retry.restart_clock();
+            }
+            let (took, rounding) = (started.elapsed(), Duration::from_millis(100));
+            assert!((timeout - MAX_BACKOFF..timeout + rounding).contains(&took), "{took:?}");
+            retry.forget_failures();
+        }
     }
 
     #[test]
