@@ -59,6 +59,8 @@ pub(crate) struct Report {
     collection_held: bool,
     /// Why it is not healthy, for people.
     problems: Vec<String>,
+    /// What needs an operator, although it is no reason not to stop the next node.
+    warnings: Vec<String>,
     /// Each counted once, with those that await collection.
     chunks: u64,
     bytes: u64,
@@ -173,6 +175,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
             .collect(),
         collection_held: map.restored.is_some(),
         problems,
+        warnings: disk_warnings(&survey),
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
         bytes: fullest().map(|(_, digest)| digest.bytes).sum(),
         copies: map.groups.first().map_or(0, |group| group.members.len()),
@@ -202,6 +205,17 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
         problems.push(format!("{first}{others}, and the audit of the disks has yet to end"));
     }
     problems
+}
+
+/// The chunks in an unreadable file count as missing until repair has replaced them. After that the
+/// disk is still bad, and an unhealthy cluster would only keep the operator from replacing it.
+fn disk_warnings(survey: &Survey) -> Vec<String> {
+    let warning = |node: &StorageNode| {
+        let (name, files) = (&node.name, survey.status(node.id)?.unreadable_files);
+        (files > 0)
+            .then(|| format!("{name}: {files} files have unreadable parts; replace its disk"))
+    };
+    survey.map.storage_nodes.iter().filter_map(warning).collect()
 }
 
 /// Whether the leader is about to move or add groups.
@@ -378,11 +392,20 @@ fn estimate_short(domains: &Domains, sighting: &Sighting) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::chunk::GroupDigest;
+    use keelhaul_model::chunk::{GroupDigest, NodeStatus};
     use keelhaul_model::cluster::Group;
 
     use super::*;
     use crate::roster::tests::roster;
+
+    #[test]
+    fn a_disk_with_unreadable_files_is_named() {
+        let status = |unreadable_files| Ok(NodeStatus { unreadable_files, ..Default::default() });
+        let map = placement::first_map("c", &roster(3, 3)).unwrap().into();
+        let survey = Survey { map, statuses: [(1, status(0)), (2, status(4))].into() };
+        let expected = "s0001: 4 files have unreadable parts; replace its disk";
+        assert_eq!(disk_warnings(&survey), [expected]);
+    }
 
     #[test]
     fn p1_h_a_leavers_copy_counts_only_in_a_domain_that_has_no_other() {

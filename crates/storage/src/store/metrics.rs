@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     pub(super) scrub_passes: Counter,
     pub(super) damage_found: Counter,
     pub(super) disk_failures: Counter,
+    pub(super) unreadable_files: Counter,
     syncs: Syncs,
 }
 
@@ -47,6 +48,7 @@ impl Metrics {
             ("scrub_passes", "Times the scrubber has checked every chunk", &self.scrub_passes),
             ("damage_found", "Times a chunk was found to be damaged", &self.damage_found),
             ("disk_failures", "Writes and syncs that failed", &self.disk_failures),
+            ("unreadable_files", "Files not read in full at the start", &self.unreadable_files),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -38,7 +38,8 @@ pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
             Ok((size, footprint)) => core.heap.adopt(id.number, size, footprint),
             // Its chunks are found to be damaged, as if it were gone.
             Err(error) if is_damage(&error) => {
-                tracing::error!(file = id.name(), %error, "cannot open")
+                tracing::error!(file = id.name(), %error, "cannot open");
+                core.metrics.unreadable_files.inc();
             }
             Err(error) => return Err(error),
         }
@@ -80,6 +81,7 @@ pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
 /// index, so repair replaces them. But the error may pass, and theirs may be the last copies.
 fn preserve(core: &Core, id: FileId) {
     tracing::error!(segment = id.name(), "a segment cannot be read in full; replace this disk");
+    core.metrics.unreadable_files.inc();
     let mut index = core.index.write();
     let usage = index.segments.entry(id).or_default();
     // This stands for the unknown chunks, which nothing can delete.

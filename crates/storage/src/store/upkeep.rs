@@ -60,6 +60,7 @@ impl Store {
             damage,
             health: health.into(),
             scrub_passes: core.metrics.scrub_passes.get(),
+            unreadable_files: core.metrics.unreadable_files.get(),
             ..NodeStatus::default()
         }
     }

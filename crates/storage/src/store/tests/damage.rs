@@ -135,6 +135,7 @@ async fn an_unreadable_sector_of_a_table_costs_only_the_entries_in_its_page() {
     disk.set_unreadable(&name, offset, true);
     let store = open(&disk);
     assert_eq!((counts(&store), store.metrics().damage_found.get()), ((36, 0), 64));
+    assert_eq!(store.status().unreadable_files, 1);
     samples[99].read_all(&store).await.unwrap();
 
     // This is what repair does.
@@ -161,6 +162,7 @@ async fn nothing_is_reclaimed_that_an_unreadable_sector_may_name() {
         drop(store);
         disk.set_unreadable(&name, offset, false);
         let store = open(&disk);
+        assert_eq!(store.status().unreadable_files, 0);
         for sample in &samples {
             sample.read_all(&store).await.unwrap();
         }
