@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use futures::StreamExt;
 use keelhaul_testkit::{Builder, Cluster, wait_until};
@@ -176,4 +177,25 @@ fn p1_h_admin_status_fails_when_it_is_not_healthy_and_still_prints_the_report() 
         assert_eq!(output.status.code(), Some(1));
         assert!(String::from_utf8(output.stdout).unwrap().contains("storage-0: "));
     }
+}
+
+/// The keepers are what frees a full shard, so they must be able to take office in one.
+#[test]
+fn p1_h_a_keeper_takes_office_and_collects_while_the_root_shard_is_full() {
+    let builder = Cluster::builder().catalog_shards(1).set("keeper.grace=1s");
+    let cluster = healthy_cluster(builder);
+    let (dir, members) = (cluster.dir().to_str().unwrap(), cluster.names("catalog"));
+    cluster.names("keeper").iter().chain(&members).for_each(|node| cluster.kill(node));
+    cluster.run(&["cluster", "up", dir, "--detach", "--set", "catalog.quota=1B"]);
+    let impatient = cluster.client.with_timeout(Duration::from_secs(1));
+    wait_until("the shard refuses new objects", || {
+        let put = impatient.put(BUCKET, "kept/empty", body(0, 0), Default::default());
+        cluster.runtime.block_on(put).is_err_and(|error| error.to_string().contains("nearly full"))
+    });
+
+    cluster.kill(cluster.keepers().0);
+    wait_until("the other keeper leads", || cluster.keeper_metric("leading") == 1.0);
+    cluster.start_all();
+    cluster.delete("kept");
+    cluster.wait_exact();
 }
