@@ -89,6 +89,29 @@ async fn p5_j_with_every_slot_taken_callers_wait_in_order_or_are_told() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p5_j_with_the_reserved_slots_taken_too_small_callers_wait_or_are_told() {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
+    let farm = Farm::on(cluster, |config| config.connections = 1).await;
+    farm.put("master", &random_bytes(3, 4 * MIB)).await;
+    let _stalled = join_all((0..SLOTS).map(|_| stall_after(&farm.client, "master", 1))).await;
+    let body = random_bytes(4, KIB);
+    farm.put("first", &body).await;
+
+    // These keep their reserved slots until the storage nodes wake. A head would not need those.
+    let storage = farm.cluster.names("storage");
+    storage.iter().for_each(|node| farm.cluster.pause(node));
+    let waiting = join_all((0..50).map(|_| farm.put("queue", &body)));
+    let impatient = async {
+        let client = farm.client.with_timeout(Duration::from_millis(200));
+        let error = client.head(BUCKET, "first", None).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Busy);
+        assert!(error.to_string().contains("slot"), "{error}");
+        storage.iter().for_each(|node| farm.cluster.resume(node));
+    };
+    tokio::join!(biased; waiting, impatient);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p5_c_thousands_of_cancels_leak_no_credit_and_no_slot() {
     let farm = one_connection(8 * MIB).await;
     let body = random_bytes(5, 2 * MIB);
