@@ -48,6 +48,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Creep](creep.md) | Abandonment is counted in the catalog too. Its own growth was receipts that the purge passed over, and fences. |
 | [`retention` still trusts clocks](retention-and-clocks.md) | A gateway whose clock was far behind could have an application's key applied twice. |
 | [The logical clock](logical-clock.md) | Every wait is counted by the shard. Old keys are refused by spans of dates, so a wrong clock blocks no write for long. |
+| [What three audits missed](what-audits-missed.md) | They broke machines under polite clients, and believed the system's own reports. Twelve faults lay outside that, and each kind now has tests. |
 | [Flaky tests](flaky-tests.md) | Three were bugs: in form uploads, in popular names, and in when the heap is synced. The rest were the tests' own. |
 | [How long the tests take](test-time.md) | Most of them wait, so they run side by side. The fault suite computes, and runs alone. |
 

@@ -57,7 +57,8 @@ Sixteen lists at once were each reading records ahead, outside the tenant's limi
 
 ## Limits
 
-- A full page of 1,000 entries needs a share of 12 MiB, so a gateway with less than about 256 MiB gives shorter ones.
+- A full page of 1,000 entries needs a share of 12 MiB, so a gateway with less than about 256 MiB gives shorter ones. Listing 10,000 names took 10 pages
+  on an idle gateway of 256 MiB, and 15 beside 64 downloads. With 128 MiB it took about 20 and 55, and with 64 MiB about 43 and 240.
 - A limit below about 3 MiB is too small to complete or to list multipart uploads.
 - A tenant with no limit that stops reading its sockets can delay the bulk transfers of another large tenant, until those connections time out.
 - The test measures resident memory, and not the kernel's socket buffers.

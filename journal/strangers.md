@@ -28,6 +28,13 @@ The grace is the longer of two times, and at most a second. The first is the tim
 A connection is safe once it has shown a token, a certificate, the status page's key or an S3 signature. The monitoring endpoint has no credentials, so there a
 connection is safe only while its page is being made.
 
+## Bodies that come before a signature
+
+A later review found that a stranger could still hold the S3 front's memory. The `s3s` library reads the whole file of a form before it refuses the form as
+unsigned, and our own check of a multi-delete read its list before `s3s` had seen the request. Both drew on the memory that signed requests share, and a byte every
+20 seconds kept it. A separate allowance for such bodies would have let strangers stop every signed form. So a request may now send only 64 KiB before its signature
+is checked, which its connection's buffers cover. `s3s` has no hook at that point, so we use its lookup of the secret key, which comes directly before the check.
+
 ## Limits
 
 - Strangers that send a byte, or finish TLS, still delay a new client by up to about two seconds for each 4,000 of them.
