@@ -15,6 +15,11 @@ pub fn stripe_blocks(scheme: Scheme) -> u32 {
     scheme.data() as u32 * CELL_BLOCKS
 }
 
+/// The salt of a chunk whose piece with this index is [bound](CodedChunk::binding) to `piece_salt`.
+pub fn chunk_salt(piece_salt: u64, index: usize) -> u64 {
+    piece_salt.wrapping_sub(1 + index as u64)
+}
+
 /// How a chunk of some size is cut into pieces. Data pieces have the lowest indexes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Geometry {

@@ -117,8 +117,12 @@ impl Destination {
 
     /// An append at `first_block`. With the group's epoch, it also seals `chunk`.
     fn append_request(&self, chunk: &Chunk, first_block: u32, epoch: Option<u64>) -> Operation {
-        let seal =
-            |epoch| Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch };
+        let seal = |epoch| Seal {
+            chunk: Some(*chunk),
+            owner: Some(self.upload.owner.clone()),
+            epoch,
+            piece: None,
+        };
         let Chunk { id, salt, origin, .. } = *chunk;
         Operation::Append(Append { id, first_block, salt, origin, seal: epoch.map(seal) })
     }

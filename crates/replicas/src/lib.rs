@@ -6,6 +6,7 @@
 //! every request is a bounded append or read that runs to its end by itself.
 
 mod chunk;
+mod coded;
 mod copies;
 mod hedge;
 mod joiner;
@@ -41,6 +42,7 @@ use prost::Message;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 
+pub use coded::{Recovery, Rows};
 pub use joiner::Joiner;
 pub use reader::Reader;
 pub use waits::Waits;

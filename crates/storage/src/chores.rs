@@ -1,13 +1,18 @@
 //! What a node does unasked: reclaiming space, forgetting idle chunks, and scrubbing.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
+use crate::service::StorageService;
 use crate::store::{Error, Store};
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+/// Between two samples of parity, each of which dials the other members of a group.
+const PARITY_PAUSE: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(10);
 
 /// Never returns.
 pub(crate) async fn tidy(store: &Store, config: &Config) {
@@ -43,6 +48,16 @@ pub(crate) async fn scrub(store: &Store, config: &Config) {
         sleep(config.scrub_pause.0.max(Duration::from_millis(10))).await;
         if let Err(error) = scrub_once(store, bytes_a_second).await {
             tracing::warn!(%error, "cannot finish scrubbing");
+        }
+    }
+}
+
+/// Returns only if scrubbing is off. See [`StorageService::check_some_parity`].
+pub(crate) async fn check_parity(service: &StorageService, config: &Config) {
+    while config.scrub_rate.0 > 0 {
+        sleep(config.scrub_pause.0.clamp(*PARITY_PAUSE.start(), *PARITY_PAUSE.end())).await;
+        if let Err(error) = service.check_some_parity().await {
+            tracing::debug!(%error, "a piece of parity was not found to be right");
         }
     }
 }

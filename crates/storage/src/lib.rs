@@ -137,7 +137,8 @@ impl Storage {
             }
         };
         let background = async {
-            tokio::join!(following, chores::tidy(&store, &config), chores::scrub(&store, &config))
+            let (tidy, scrub) = (chores::tidy(&store, &config), chores::scrub(&store, &config));
+            tokio::join!(following, tidy, scrub, chores::check_parity(&service, &config))
         };
         let stopping = async {
             shutdown.cancelled().await;

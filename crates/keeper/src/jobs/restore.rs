@@ -135,6 +135,7 @@ impl Restore {
             epoch: self.sighting.group.epoch,
             bytes_a_second: config.repair_rate.0.max(1),
             urgent: batch.has_last_copy,
+            ..Fetch::default()
         };
         let failures = fleet.fetch(member, fetch).await?.failures;
         metrics.repaired_chunks.inc_by(count.saturating_sub(failures.len() as u64));

@@ -9,7 +9,7 @@ use std::{fmt, iter, mem};
 
 use parking_lot::Mutex;
 
-use super::{Budget, Buffer, Charge, Class, PAGE_BYTES, Page, Purpose, Tenant};
+use super::{Block, Budget, Buffer, Charge, Class, PAGE_BYTES, Page, Purpose, Tenant};
 
 /// A tenant, a connection or a stream, as a holder of pages. Clones are the same account.
 ///
@@ -118,6 +118,29 @@ impl Account {
         (pages > 0).then(|| self.count(pages))
     }
 
+    /// Takes `unit` pages, or a multiple up to `most`, for work that is of no use with fewer and
+    /// that gives them back soon. It waits for one unit if there is no surplus.
+    pub async fn lease_units(&self, unit: u32, most: u32) -> Lease {
+        if let Some(lease) = self.try_lease_units(unit, most) {
+            return lease;
+        }
+        let bytes = u64::from(unit) * PAGE_BYTES;
+        self.budget().enqueue(Purpose::Progress, bytes).await.into_pages();
+        self.parent().count(unit)
+    }
+
+    /// Takes `unit` pages of surplus, or a multiple up to `most`, or none. A unit may be more than
+    /// a stream's share, so the pages are charged to the account's parent.
+    pub fn try_lease_units(&self, unit: u32, most: u32) -> Option<Lease> {
+        let parent = self.parent();
+        let units = |free| (parent.share(free) / u64::from(unit)).min(most.into()) as u32;
+        let pages = self.budget().take_surplus(self.0.class, |free| units(free) * unit);
+        if pages == 0 {
+            self.budget().note_refusal();
+        }
+        (pages > 0).then(|| parent.count(pages))
+    }
+
     /// A lease of no pages.
     pub fn empty_lease(&self) -> Lease {
         Lease { account: self.clone(), pages: 0 }
@@ -188,6 +211,10 @@ impl Account {
         self.uncount(pages);
     }
 
+    fn parent(&self) -> &Self {
+        self.0.parent.as_ref().unwrap_or(self)
+    }
+
     fn lineage(&self) -> impl Iterator<Item = &Node> {
         iter::successors(Some(&*self.0), |node| node.parent.as_ref().map(|parent| &*parent.0))
     }
@@ -239,6 +266,15 @@ impl Lease {
             other.account.uncount(pages);
         }
         self.pages += pages;
+    }
+
+    /// Spends one page of the lease on `block`, and frees the page that it was charged as. So a
+    /// block that was received can be kept without holding back its stream's credit. Nothing
+    /// changes if the block has clones, or the lease is empty.
+    pub fn take_over(&mut self, block: &mut Block) {
+        if self.pages > 0 && block.move_to(&self.account) {
+            self.pages -= 1;
+        }
     }
 
     /// Spends one page of the lease on a buffer that exists already.

@@ -121,6 +121,15 @@ impl Block {
     pub fn with_checksum(self, checksum: u32) -> Self {
         Self { checksum, ..self }
     }
+
+    /// Gives the page back to its account, and has it stand for one that `account` has leased.
+    /// Returns false if it is shared.
+    pub(super) fn move_to(&mut self, account: &Account) -> bool {
+        let Some(page) = Arc::get_mut(&mut self.page) else { return false };
+        assert!(Arc::ptr_eq(&page.account.budget().0, &account.budget().0));
+        std::mem::replace(&mut page.account, account.clone()).release(1);
+        true
+    }
 }
 
 impl Deref for Block {

@@ -3,16 +3,20 @@
 //! A fetched chunk is written and sealed like any other, against the id, size and checksum that the
 //! keeper names. So repair cannot copy damage, and cannot get past a fence.
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use keelhaul_coding::CodedChunk;
+use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding, LinkHello, Read, Request};
+use keelhaul_model::chunk::{
+    Chunk, Fetch, FetchFailure, Fetched, Holding, LinkHello, Owner, Read, Request, RowSums,
+};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
-use keelhaul_mux::{Account, Block, Connection, Credit, Open};
+use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
+use keelhaul_replicas::Rows;
 use prost::Message;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -28,21 +32,27 @@ const STEP_BLOCKS: u32 = 16;
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
 /// What a step costs a disk however small it is, as far as the rate limit goes.
-const STEP_OVERHEAD_BYTES: u64 = 4096;
+pub(super) const STEP_OVERHEAD_BYTES: u64 = 4096;
 
 /// For a source that answers pings while its disk hangs.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node to copy from. It is dialled at most once for a request.
-struct Source {
+pub(super) struct Source {
     node: u32,
     link: OnceCell<Result<Connection, Error>>,
     /// Set by the first read that times out, so that the request waits for it only once.
     is_hung: AtomicBool,
 }
 
+impl Source {
+    pub(super) fn new(node: u32) -> Self {
+        Self { node, link: OnceCell::new(), is_hung: false.into() }
+    }
+}
+
 /// Frees a chunk's blocks unless it has been sealed.
-struct Unfinished<'a>(&'a Store, Draft);
+pub(super) struct Unfinished<'a>(pub(super) &'a Store, pub(super) Draft);
 
 impl Drop for Unfinished<'_> {
     fn drop(&mut self) {
@@ -51,35 +61,41 @@ impl Drop for Unfinished<'_> {
 }
 
 impl StorageService {
-    pub(super) async fn fetch(&self, fetch: Fetch) -> Fetched {
-        let source = |&node| Source { node, link: OnceCell::new(), is_hung: false.into() };
-        let sources: Vec<_> = fetch.sources.iter().map(source).collect();
+    pub(super) async fn fetch(&self, mut fetch: Fetch) -> Fetched {
+        let holdings = std::mem::take(&mut fetch.holdings);
+        let sources: Vec<_> = fetch.sources.iter().copied().map(Source::new).collect();
         let terms = Terms { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
         let fetch_one = async |Holding { chunk, owner, .. }| {
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
             let _turn = self.fetches.acquire_many(step).await;
-            let copying =
-                async { self.copy(Label::new(chunk, owner)?, fetch.epoch, &sources, terms).await };
+            let copying = async {
+                match chunk.and_then(CodedChunk::new) {
+                    Some(coded) => self.rebuild(coded, owner, &fetch, &sources, terms).await,
+                    None => self.copy(chunk, owner, fetch.epoch, &sources, terms).await,
+                }
+            };
             let Error { kind, reason, .. } = Box::pin(copying).await.err()?;
             let id = chunk.and_then(|chunk| chunk.id);
             Some(FetchFailure { id, code: kind.code().0.into(), reason })
         };
-        let outcomes = join_all(fetch.holdings.into_iter().map(fetch_one)).await;
+        let outcomes = join_all(holdings.into_iter().map(fetch_one)).await;
         Fetched { failures: outcomes.into_iter().flatten().collect() }
     }
 
     async fn copy(
         &self,
-        label: Label,
+        chunk: Option<Chunk>,
+        owner: Option<Owner>,
         epoch: u64,
         sources: &[Source],
         terms: Terms,
     ) -> Result<(), Error> {
+        let (label, chunk) = (Label::new(chunk, owner, None)?, chunk.unwrap_or_default());
         let draft = Draft::by_repair(label.key);
         let _unfinished = Unfinished(&self.store, draft);
         if self.store.holds(&label)? {
             // The epoch must still be checked.
-            return Ok(self.store.seal(draft, &label, epoch).await?);
+            return Ok(self.store.check_epoch(&label, epoch)?);
         }
         let account = self.dialer.budget.account("repair");
         let mut staged = self.store.stage(label.size);
@@ -87,7 +103,7 @@ impl StorageService {
         while next < block_count(label.size) {
             let step = (label.size - next * BLOCK_BYTES).min(STEP_BLOCKS * BLOCK_BYTES);
             self.pace.admit(u64::from(step) + STEP_OVERHEAD_BYTES, terms).await;
-            let blocks = self.read_from_any(sources, &label, next, &account).await?;
+            let blocks = self.read_from_any(sources, &chunk, next, &account).await?;
             let count = blocks.len() as u32;
             match &mut staged {
                 Some(staged) => blocks.iter().try_for_each(|b| staged.push(b, b.checksum()))?,
@@ -111,25 +127,18 @@ impl StorageService {
     async fn read_from_any(
         &self,
         sources: &[Source],
-        label: &Label,
+        chunk: &Chunk,
         first: u32,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
-        let mut failure = Error::new(ErrorKind::Unavailable, "no source answers");
+        let mut failure = Error::new(ErrorKind::Unavailable, "there is no source");
         // Every copy may be damaged within a step, and yet each block be good in one of them.
-        for most in [STEP_BLOCKS.min(block_count(label.size) - first), 1] {
-            for source in sources.iter().filter(|source| !source.is_hung.load(Ordering::Relaxed)) {
-                let reading = self.read_from(source, label, first..first + most, account);
-                let error = match timeout(STEP_TIMEOUT, reading).await {
-                    Ok(Ok(blocks)) => return Ok(blocks),
-                    Ok(Err(error)) => error,
-                    Err(_) => {
-                        source.is_hung.store(true, Ordering::Relaxed);
-                        continue;
-                    }
-                };
-                if failure.kind != ErrorKind::ChunkDamaged {
-                    failure = error;
+        for most in [STEP_BLOCKS.min(block_count(chunk.size) - first), 1] {
+            for source in sources {
+                match self.read_rows(source, chunk, first, account.lease(most).await).await {
+                    Ok(rows) => return Ok(rows.blocks),
+                    Err(error) if failure.kind != ErrorKind::ChunkDamaged => failure = error,
+                    Err(_) => {}
                 }
             }
             if failure.kind != ErrorKind::ChunkDamaged {
@@ -139,31 +148,52 @@ impl StorageService {
         Err(failure)
     }
 
+    /// Verified blocks of a copy or a piece: at least one, and at most one for each page of `lease`.
+    pub(super) async fn read_rows(
+        &self,
+        source: &Source,
+        chunk: &Chunk,
+        first_block: u32,
+        lease: Lease,
+    ) -> Result<Rows, Error> {
+        if !source.is_hung.load(Ordering::Relaxed)
+            && let Ok(read) =
+                timeout(STEP_TIMEOUT, self.read_from(source, chunk, first_block, lease)).await
+        {
+            return read;
+        }
+        source.is_hung.store(true, Ordering::Relaxed);
+        Err(Error::new(ErrorKind::Unavailable, "a source does not answer"))
+    }
+
     async fn read_from(
         &self,
         source: &Source,
-        label: &Label,
-        wanted: Range<u32>,
-        account: &Account,
-    ) -> Result<Vec<Block>, Error> {
+        chunk: &Chunk,
+        first_block: u32,
+        lease: Lease,
+    ) -> Result<Rows, Error> {
         let dial = || self.dial(source.node, LinkHello { bulk: true });
         let link = source.link.get_or_init(dial).await.clone()?;
-        let lease = account.lease(wanted.len() as u32).await;
-        let (first_block, count) = (wanted.start, lease.pages());
-        let read =
-            Read { id: Some(label.key.into()), group: label.group, first_block, blocks: count };
-        let request = Request { id: 0, time_left_ms: 0, operation: Some(Operation::Read(read)) }
-            .encode_to_vec();
-        let open =
-            Open { end: Some(Bytes::new()), credit: Credit::Exactly(lease), ..Open::new(request) };
+        let count = lease.pages();
+        let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };
+        let request = Request { operation: Some(Operation::Read(read)), ..Request::default() };
+        let (end, credit) = (Some(Bytes::new()), Credit::Exactly(lease));
+        let open = Open { end, credit, ..Open::new(request.encode_to_vec()) };
         let stream = link.open(open).await.map_err(from_peer)?;
+        let head = stream.head().await.map_err(from_peer)?.unwrap_or_default();
 
         // The lease has paid for every block, so holding some does not keep the rest from coming.
         let mut blocks = Vec::new();
         while stream.recv_many(&mut blocks, count as usize).await.map_err(from_peer)? > 0 {}
-        if blocks.is_empty() || store::verify(&blocks, label.position, first_block).is_err() {
-            return Err(Error::new(ErrorKind::ChunkDamaged, "a source sent bad blocks"));
+        let position = Position { salt: chunk.salt, offset: chunk.origin };
+        match RowSums::decode(head) {
+            Ok(RowSums { sums })
+                if !blocks.is_empty() && store::verify(&blocks, position, first_block).is_ok() =>
+            {
+                Ok(Rows { blocks, sums })
+            }
+            _ => Err(Error::new(ErrorKind::ChunkDamaged, "a source sent bad blocks")),
         }
-        Ok(blocks)
     }
 }

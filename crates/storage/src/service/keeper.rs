@@ -1,7 +1,5 @@
 //! The requests that only the keeper may make, or a node that asks for a status on its behalf.
 
-use std::collections::BTreeMap;
-
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
@@ -35,11 +33,7 @@ impl StorageService {
                 send_result(stream, Found { held: self.store.find(&chunks) }).await
             }
             Operation::Fence(Fence { groups }) => {
-                let mut fences = BTreeMap::new();
-                for GroupEpoch { group, epoch } in groups {
-                    let fence = fences.entry(group).or_default();
-                    *fence = epoch.max(*fence);
-                }
+                let fences = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
                 Ok(self.store.fence(fences).await?)
             }
             Operation::Remove(Remove { group, ids }) => {

@@ -29,6 +29,8 @@ pub(super) struct Metrics {
     pub(super) received_bytes: Counter,
     pub(super) sent_bytes: Counter,
     pub(super) fetched_bytes: Counter,
+    pub(super) rebuilt_blocks: Counter,
+    pub(super) checked_parity: Counter,
 }
 
 struct Durations(Histogram);
@@ -57,6 +59,8 @@ impl Metrics {
             ("received_bytes", "Bytes received in appends", &metrics.received_bytes),
             ("sent_bytes", "Bytes sent in reads", &metrics.sent_bytes),
             ("fetched_bytes", "Bytes copied from other nodes", &metrics.fetched_bytes),
+            ("rebuilt_blocks", "Blocks computed from other pieces", &metrics.rebuilt_blocks),
+            ("checked_parity", "Pieces of parity checked against data", &metrics.checked_parity),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -114,7 +118,7 @@ impl Collector for Holdings {
         for (name, help, value) in [
             ("capacity_bytes", "The most disk that the node may use.", status.capacity_bytes),
             ("used_bytes", "Disk in use, with overheads and garbage.", status.used_bytes),
-            ("live_bytes", "The sizes of the good chunks.", status.live_bytes),
+            ("live_bytes", "The sizes of the good copies and pieces.", status.live_bytes),
             ("chunks", "Sealed chunks that are not known to be damaged.", status.chunks),
             ("open_chunks", "Chunks that are being written.", status.open_chunks),
             ("damaged_chunks", "Chunks that await repair.", status.damaged_chunks),

@@ -5,6 +5,7 @@ mod keeper;
 mod metrics;
 mod neighbours;
 mod pace;
+mod rebuild;
 mod threads;
 mod transfer;
 

@@ -3,10 +3,11 @@
 use std::time::Instant;
 
 use keelhaul_model::checksum::Position;
-use keelhaul_model::chunk::{Append, Read};
+use keelhaul_model::chunk::{Append, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
 use keelhaul_mux::{Account, Block, Page, Stream};
+use prost::Message;
 
 use super::{StorageService, cancelled};
 use crate::store::{Draft, Key, Label, block_count};
@@ -42,7 +43,7 @@ impl StorageService {
         let draft = Draft::by_writer(key);
         let position = Position { salt: append.salt, offset: append.origin };
         let seal = match append.seal {
-            Some(seal) => Some((Label::new(seal.chunk, seal.owner)?, seal.epoch)),
+            Some(seal) => Some((Label::new(seal.chunk, seal.owner, seal.piece)?, seal.epoch)),
             None => None,
         };
         if seal.as_ref().is_some_and(|(label, _)| label.key != key) {
@@ -56,6 +57,7 @@ impl StorageService {
         if let Some((label, epoch)) = &seal
             && (append.first_block, position) == (0, label.position)
             && !blocks.is_empty()
+            && label.piece.is_none()
             && let Some(mut staged) = self.store.stage(label.size)
         {
             while !blocks.is_empty() {
@@ -117,6 +119,11 @@ impl StorageService {
             Priority::Small => &stream.small_account(),
             Priority::Bulk | Priority::Background => stream.account(),
         };
+        if let Some(sums) =
+            self.store.row_sums(read.group, key, read.first_block..end, priority).await?
+        {
+            stream.send_head(RowSums { sums }.encode_to_vec().into());
+        }
         let mut next = read.first_block;
         while next < end {
             let pages = pages_to_send(stream, account, end - next).await?;

@@ -4,15 +4,19 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::{Buf, BufMut};
+use keelhaul_coding::CodedChunk;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::Position;
-use keelhaul_model::chunk::{Chunk, ChunkId, Owner, UploadId};
+use keelhaul_model::chunk::{Chunk, ChunkId, Owner, Piece, UploadId};
+use keelhaul_model::column::Column;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_NAME_BYTES};
 
 use super::Error;
+use super::index::Sealed;
+use super::piece::Role;
 
-/// A chunk of up to this size is stored whole in its record. The blocks of a larger one stay in
-/// the heap. So the format on disk depends on this size.
+/// A chunk of up to this size is stored whole in its record. The blocks of a larger one, and
+/// of any piece, stay in the heap. So the format on disk depends on this size.
 pub(crate) const SMALL_BYTES: u32 = keelhaul_model::limits::SMALL_BYTES as u32;
 
 pub(super) const MAX_BLOCKS: u32 = MAX_CHUNK_BYTES / BLOCK_SIZE as u32;
@@ -79,20 +83,36 @@ impl fmt::Debug for Key {
     }
 }
 
-/// All that a seal says about a chunk.
+/// All that a seal says about a copy of a chunk, or about a piece of it.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Label {
     pub(crate) key: Key,
+    /// The number of its column.
     pub(crate) group: u32,
+    /// These three are of the blocks that are kept here.
     pub(crate) size: u32,
     pub(crate) checksum: u64,
-    /// Of the first block.
     pub(crate) position: Position,
     pub(crate) owner: Owner,
+    pub(crate) piece: Option<PieceLabel>,
+}
+
+/// What a seal says besides, if its chunk is coded.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct PieceLabel {
+    role: Role,
+    chunk_size: u32,
+    chunk_checksum: u64,
+    pub(super) row_sums: Vec<u32>,
 }
 
 impl Label {
-    pub(crate) fn new(chunk: Option<Chunk>, owner: Option<Owner>) -> Result<Self, Error> {
+    /// There must be a `piece` if the chunk is coded, and only then.
+    pub(crate) fn new(
+        chunk: Option<Chunk>,
+        owner: Option<Owner>,
+        piece: Option<Piece>,
+    ) -> Result<Self, Error> {
         let chunk = chunk.ok_or(Error::Invalid("the chunk is missing"))?;
         let owner = owner.ok_or(Error::Invalid("the chunk's owner is missing"))?;
         if chunk.size > MAX_CHUNK_BYTES {
@@ -101,14 +121,40 @@ impl Label {
         if owner.name.len() > MAX_NAME_BYTES {
             return Err(Error::Invalid("the owner's name is too long"));
         }
+        if Column::from_number(chunk.group).position.is_some() {
+            return Err(Error::Invalid("there is no such group"));
+        }
+        let role = Role::new(chunk.scheme, piece.as_ref().map_or(0, |piece| piece.index));
+        let role = role.ok_or(Error::Invalid("there is no such scheme or piece"))?;
+        let (kept, piece) = match (CodedChunk::new(chunk), piece) {
+            (None, None) => (chunk, None),
+            (Some(coded), Some(Piece { checksum, row_sums, .. }))
+                if row_sums.len() == role.row_sums(chunk.size) =>
+            {
+                let (chunk_size, chunk_checksum) = (chunk.size, chunk.checksum);
+                let label = PieceLabel { role, chunk_size, chunk_checksum, row_sums };
+                (Chunk { checksum, ..coded.piece(role.index()) }, Some(label))
+            }
+            _ => return Err(Error::Invalid("the piece does not fit the chunk")),
+        };
         Ok(Self {
-            key: chunk.id.try_into()?,
-            group: chunk.group,
-            size: chunk.size,
-            checksum: chunk.checksum,
-            position: Position { salt: chunk.salt, offset: chunk.origin },
+            key: kept.id.try_into()?,
+            group: kept.group,
+            size: kept.size,
+            checksum: kept.checksum,
+            position: Position { salt: kept.salt, offset: kept.origin },
             owner,
+            piece,
         })
+    }
+
+    /// What the index will have of it, but for the place of its record.
+    pub(super) fn sealed(&self) -> Sealed {
+        let (size, checksum, role) = match &self.piece {
+            Some(piece) => (piece.chunk_size, piece.chunk_checksum, piece.role),
+            None => (self.size, self.checksum, Role::default()),
+        };
+        Sealed { key: self.key, size, checksum, role, ..Sealed::default() }
     }
 }
 

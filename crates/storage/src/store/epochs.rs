@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::column::Column;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 
@@ -74,7 +75,7 @@ impl Epochs {
         // The writer may have seen a newer map than this node has. From now on, an order to drop
         // the group that was given under an older one must not take this chunk with it.
         state.raise(group, epoch);
-        state.claims.insert(key, (group, epoch));
+        state.claims.insert(key, (placement_group(group), epoch));
         Ok(Claim { epochs: Arc::clone(self), key })
     }
 
@@ -90,6 +91,7 @@ impl Epochs {
 impl State {
     fn check(&self, group: u32, epoch: u64) -> Result<(), Error> {
         self.map_epoch.ok_or(Error::NoMap)?;
+        let group = placement_group(group);
         match self.known.get(&group) {
             Some(&known) if known > epoch => Err(Error::StaleEpoch { group, known }),
             _ => Ok(()),
@@ -97,9 +99,14 @@ impl State {
     }
 
     fn raise(&mut self, group: u32, epoch: u64) {
-        let known = self.known.entry(group).or_default();
+        let known = self.known.entry(placement_group(group)).or_default();
         *known = epoch.max(*known);
     }
+}
+
+/// The columns of a coded group share its epoch.
+pub(super) fn placement_group(column: u32) -> u32 {
+    Column::from_number(column).group
 }
 
 impl Drop for Claim {

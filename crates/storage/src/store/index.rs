@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use keelhaul_model::chunk::GroupDigest;
+use keelhaul_model::chunk::{Chunk, GroupDigest};
+use keelhaul_model::column::Column;
 
 use super::chunk::{Key, SMALL_BYTES};
 use super::files::{FileId, Kind};
+use super::piece::Role;
 use super::record;
 use super::segment::ENTRY_BYTES;
 use super::shelf::Shelf;
@@ -15,8 +17,10 @@ use super::shelf::Shelf;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Sealed {
     pub(super) key: Key,
+    /// These two are of the whole chunk, even if only a piece of it is here.
     pub(super) size: u32,
     pub(super) checksum: u64,
+    pub(super) role: Role,
     pub(super) segment: u32,
     /// Its place in the segment's table.
     pub(super) entry: u32,
@@ -28,7 +32,19 @@ const _: () = assert!(size_of::<Sealed>() == 48);
 
 impl Sealed {
     pub(super) fn is_small(&self) -> bool {
-        self.size <= SMALL_BYTES
+        self.size <= SMALL_BYTES && self.role.is_copy()
+    }
+
+    /// How many of the chunk's bytes, or of its parity, are here.
+    pub(super) fn stored_size(&self) -> u32 {
+        self.role.stored_size(self.size)
+    }
+
+    /// What the index knows of the chunk, given that it is in column `group`.
+    pub(super) fn chunk(&self, group: u32) -> Chunk {
+        let Self { key, size, checksum, role, .. } = *self;
+        let (group, scheme) = (Column::from_number(group).group, role.scheme().into());
+        Chunk { id: Some(key.into()), group, size, checksum, scheme, salt: 0, origin: 0 }
     }
 
     pub(super) fn file(&self) -> FileId {
@@ -82,6 +98,7 @@ struct Group {
 struct Tally {
     chunks: u64,
     bytes: u64,
+    stored_bytes: u64,
     fingerprints: u64,
 }
 
@@ -89,12 +106,14 @@ impl Tally {
     fn add(&mut self, sealed: &Sealed) {
         self.chunks += 1;
         self.bytes += u64::from(sealed.size);
+        self.stored_bytes += u64::from(sealed.stored_size());
         self.fingerprints = self.fingerprints.wrapping_add(sealed.fingerprint());
     }
 
     fn subtract(&mut self, sealed: &Sealed) {
         self.chunks -= 1;
         self.bytes -= u64::from(sealed.size);
+        self.stored_bytes -= u64::from(sealed.stored_size());
         self.fingerprints = self.fingerprints.wrapping_sub(sealed.fingerprint());
     }
 }
@@ -163,6 +182,17 @@ impl Index {
     /// The groups that have any chunk.
     pub(super) fn groups(&self) -> Vec<u32> {
         self.groups.keys().copied().collect()
+    }
+
+    /// The sizes of the good copies and pieces, added up.
+    pub(super) fn live_bytes(&self) -> u64 {
+        self.groups.values().map(|group| group.good.stored_bytes).sum()
+    }
+
+    /// When the uploads of a group's first and last chunks began.
+    pub(super) fn times(&self, group: u32) -> Option<(u64, u64)> {
+        let chunks = &self.groups.get(&group)?.chunks;
+        Some((chunks.after(None).next()?.key.started_ms(), chunks.last()?.key.started_ms()))
     }
 
     /// Sums up a group, leaving out the chunks whose uploads began within `skipped_ms`.

@@ -11,6 +11,8 @@
 //! The first two are [`segment`]s, whose tables are all that a restart needs to rebuild the
 //! [`index`]. A chunk is sealed exactly when a live entry for it is durable in one of them.
 //!
+//! A chunk may be a whole copy, or a [`piece`] of a coded one.
+//!
 //! The store's memory is bounded term by term: staged and gathered small chunks (32 + 8 MiB), the
 //! heap's write-behind buffer (12 MiB and a few part-filled runs), 16 bytes for each block of an
 //! open chunk, 48 for each sealed chunk, and a bit for each heap slot. One batch of each lane is
@@ -27,6 +29,7 @@ mod index;
 mod lane;
 mod metrics;
 mod open;
+mod piece;
 mod read;
 mod reclaim;
 mod record;

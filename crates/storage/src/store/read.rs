@@ -41,7 +41,7 @@ pub(crate) struct Filled {
 
 impl Store {
     pub(crate) fn size_of(&self, group: u32, key: Key) -> Result<u32, Error> {
-        Ok(self.core.index.read().get(group, key).ok_or(Error::Missing)?.size)
+        Ok(self.core.index.read().get(group, key).ok_or(Error::Missing)?.stored_size())
     }
 
     /// Reads a block into each buffer. The good blocks of a damaged chunk can still be read, as
@@ -100,9 +100,10 @@ impl Core {
         buffers: &mut [impl Buffer],
         reach: Reach,
     ) -> io::Result<Vec<Filled>> {
-        let end = first_block.saturating_add(buffers.len() as u32).min(block_count(sealed.size));
+        let size = sealed.stored_size();
+        let end = first_block.saturating_add(buffers.len() as u32).min(block_count(size));
         let numbers = first_block.min(end)..end;
-        let length = |number| block_length(sealed.size, number);
+        let length = |number| block_length(size, number);
         let file = self.files.reader(sealed.file(), reach)?;
         let offset = u64::from(sealed.offset);
 

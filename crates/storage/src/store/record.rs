@@ -1,7 +1,8 @@
 //! The bytes that describe one sealed chunk.
 //!
 //! ```text
-//! head    CRC u32 | table's CRC u32 | salt u64 | origin u64 | bucket id u64 | object name
+//! head    CRC u32 | table's CRC u32 | salt u64 | origin u64 | bucket id u64 |
+//!         in a piece of parity, each row's sum u32 | object name
 //! table   for each block: checksum u32, and in a large chunk its heap slot u64
 //! data    a small chunk's bytes
 //! ```
@@ -17,7 +18,7 @@ use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::{Position, crc32c};
 use keelhaul_model::chunk::Owner;
 
-use super::chunk::{self, Key, Label, SMALL_BYTES, block_count};
+use super::chunk::{self, Key, Label, block_count};
 use super::heap::Slot;
 use super::index::Sealed;
 
@@ -41,16 +42,17 @@ pub(super) struct Record {
 
 impl Record {
     pub(super) fn new(label: &Label, rows: impl Iterator<Item = Row>, data: Vec<u8>) -> Self {
-        let Label { key, group, size, checksum, position, ref owner } = *label;
-        let head_length = FIXED_HEAD_BYTES + owner.name.len();
-        let sealed =
-            Sealed { key, size, checksum, head_length: head_length as u16, ..Sealed::default() };
+        let Label { key, group, position, ref owner, .. } = *label;
+        let row_sums = label.piece.as_ref().map_or(&[][..], |piece| &piece.row_sums);
+        let head_length = FIXED_HEAD_BYTES + size_of_val(row_sums) + owner.name.len();
+        let sealed = Sealed { head_length: head_length as u16, ..label.sealed() };
 
         let mut bytes = Vec::with_capacity(data_start(&sealed));
         bytes.put_u64(0);
         bytes.put_u64(position.salt);
         bytes.put_u64(position.offset);
         bytes.put_u64(owner.bucket_id);
+        row_sums.iter().for_each(|&sum| bytes.put_u32(sum));
         bytes.put_slice(owner.name.as_bytes());
         for row in rows {
             bytes.put_u32(row.checksum);
@@ -72,6 +74,7 @@ pub(super) struct Head<'a> {
     table_crc: u32,
     pub(super) position: Position,
     bucket_id: u64,
+    row_sums: &'a [u8],
     name: &'a [u8],
 }
 
@@ -86,8 +89,13 @@ impl<'a> Head<'a> {
             table_crc: rest.get_u32(),
             position: Position { salt: rest.get_u64(), offset: rest.get_u64() },
             bucket_id: rest.get_u64(),
+            row_sums: rest.split_off(..size_of::<u32>() * sealed.role.row_sums(sealed.size))?,
             name: rest,
         })
+    }
+
+    pub(super) fn row_sums(&self) -> impl Iterator<Item = u32> + use<'a> {
+        self.row_sums.as_chunks().0.iter().map(|sum| u32::from_be_bytes(*sum))
     }
 
     pub(super) fn owner(&self) -> Owner {
@@ -124,11 +132,11 @@ pub(super) fn rows_span(sealed: &Sealed, blocks: Range<u32>) -> Range<usize> {
 }
 
 pub(super) fn data_start(sealed: &Sealed) -> usize {
-    rows_span(sealed, 0..block_count(sealed.size)).end
+    rows_span(sealed, 0..block_count(sealed.stored_size())).end
 }
 
 pub(super) fn length(sealed: &Sealed) -> usize {
-    data_start(sealed) + if sealed.size <= SMALL_BYTES { sealed.size as usize } else { 0 }
+    data_start(sealed) + if sealed.is_small() { sealed.size as usize } else { 0 }
 }
 
 fn row_length(sealed: &Sealed) -> usize {

@@ -61,12 +61,12 @@ impl Scrub {
         buffers: &mut [Box<[u8; BLOCK_SIZE]>],
     ) -> io::Result<Option<u32>> {
         let Some(&group) = self.groups.front() else { return Ok(None) };
-        let Some(Sealed { key, size, .. }) = core.index.read().page(group, self.after, 1).pop()
-        else {
+        let Some(next) = core.index.read().page(group, self.after, 1).pop() else {
             self.groups.pop_front();
             self.after = None;
             return Ok(Some(0));
         };
+        let (key, size) = (next.key, next.stored_size());
         let first = self.progress.take().filter(|&(of, _)| of == key).map_or(0, |(_, next)| next);
         let checked = core.with_chunk(group, key, |sealed| {
             let filled = core.read(sealed, first, buffers, Reach::PastCache)?;

@@ -4,7 +4,7 @@
 //! | entry 0 | entry 1 | entry 2 | ->          zeros          <- | record 2 | record 1 | record 0 |
 //!
 //! entry   id 20 | group u32 | size u32 | checksum u64 | offset u32 | head length u16 | type u16 |
-//!         synced u32 | spare u64 | CRC u32 | dead u32
+//!         synced u32 | scheme u8 | piece's index u8 | spare 6 | CRC u32 | dead u32
 //! ```
 //!
 //! Entries have fixed places and their own CRCs, which settles most of what is hard about a log:
@@ -29,6 +29,7 @@ use keelhaul_model::checksum::crc32c;
 use super::chunk::Key;
 use super::files::FileId;
 use super::index::{Sealed, SegmentUse};
+use super::piece::Role;
 use super::record::{self, Record};
 use super::salvage::Salvage;
 use super::{Core, Error};
@@ -227,6 +228,7 @@ impl Entry {
         rest.put_u16(self.sealed.head_length);
         rest.put_u16(self.kind);
         rest.put_u32(self.synced);
+        rest.put_slice(&self.sealed.role.to_bytes());
         let crc = entry_crc(&bytes, disk_id, self.sealed.segment, self.sealed.entry);
         bytes[CRC_AT..DEAD_AT].copy_from_slice(&crc.to_be_bytes());
         bytes
@@ -238,13 +240,14 @@ impl Entry {
         rest.copy_to_slice(&mut key.0);
         let (group, size, checksum) = (rest.get_u32(), rest.get_u32(), rest.get_u64());
         let (offset, head_length, kind) = (rest.get_u32(), rest.get_u16(), rest.get_u16());
-        let (synced, spare, crc) = (rest.get_u32(), rest.get_u64(), rest.get_u32());
+        let (synced, role) = (rest.get_u32(), Role::from_bytes([rest.get_u8(), rest.get_u8()])?);
+        let (spare, crc) = (rest.get_uint(6), rest.get_u32());
         // A scan may run into torn records. These checks, on top of the CRC, keep their bytes from
         // passing for an entry by chance.
         let is_valid = matches!(kind, TYPE_CHUNK | TYPE_CLOSING)
             && (spare == 0 && synced <= entry)
             && crc == entry_crc(bytes, disk_id, segment, entry);
-        let sealed = Sealed { key, size, checksum, segment, entry, offset, head_length };
+        let sealed = Sealed { key, size, checksum, role, segment, entry, offset, head_length };
         is_valid.then_some(Self { kind, group, sealed, synced })
     }
 }

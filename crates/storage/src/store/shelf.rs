@@ -27,6 +27,10 @@ impl Shelf {
         self.runs.is_empty()
     }
 
+    pub(super) fn last(&self) -> Option<&Sealed> {
+        self.runs.last()?.last()
+    }
+
     pub(super) fn get(&self, key: Key) -> Option<&Sealed> {
         let (run, Ok(place)) = self.find(key) else { return None };
         Some(&self.runs[run][place])

@@ -21,7 +21,8 @@ use crate::disk::{Disk, Mode, Reach};
 pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
-const FORMAT: u32 = 1;
+/// Format 2 adds pieces of coded chunks, whose entries a program that knows only 1 would discard.
+const FORMAT: u32 = 2;
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Superblock {
@@ -74,7 +75,9 @@ impl Superblock {
         if found.node_name != node_name {
             return Err(OpenError::OtherNode(found.node_name));
         }
-        if first != second
+        if format < FORMAT {
+            found.save(disk)?;
+        } else if first != second
             && let Err(error) = found.save(disk)
         {
             tracing::warn!(%error, "cannot mend the superblock's damaged half");
@@ -135,7 +138,7 @@ mod tests {
         let disk = SimulatedDisk::new(0);
         let file = disk.open(NAME, Mode::Create).unwrap();
         file.write_slice(&wrap(FORMAT + 1, b"who knows").repeat(2), 0).unwrap();
-        assert!(matches!(claim(&disk), Err(OpenError::NewerFormat(2))));
+        assert!(matches!(claim(&disk), Err(OpenError::NewerFormat(it)) if it == FORMAT + 1));
     }
 
     #[test]

@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_coding::chunk_salt;
 use keelhaul_model::chunk::{
     Chunk, Damage, GroupDigest, Health, Holding, InventoryPage, NodeStatus,
 };
 
 use super::chunk::Key;
+use super::epochs::placement_group;
 use super::files::FileId;
 use super::heap::Slot;
 use super::index::Sealed;
@@ -32,12 +34,12 @@ impl Store {
     /// The store's part of a node's status, but for the digests.
     pub(crate) fn status(&self) -> NodeStatus {
         let core = &self.core;
-        let (digests, damage): (Vec<_>, _) = {
+        let (digests, damage, live_bytes): (Vec<_>, _, _) = {
             let index = core.index.read();
             let digests = index.groups().into_iter().map(|group| index.digest(group, 0..0));
             let damaged = index.damaged().take(MAX_DAMAGE_LISTED);
             let damage = damaged.map(|(group, key)| Damage { group, id: Some(key.into()) });
-            (digests.collect(), damage.collect())
+            (digests.collect(), damage.collect(), index.live_bytes())
         };
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
         let health = if has_failed || self.upkeep_crew.is_stuck() {
@@ -53,7 +55,7 @@ impl Store {
             map_epoch: core.epochs.map_epoch().unwrap_or(0),
             capacity_bytes: core.space.limit(),
             used_bytes: core.space.used(),
-            live_bytes: digests.iter().map(|digest| digest.bytes).sum(),
+            live_bytes,
             chunks: digests.iter().map(|digest| digest.chunks).sum(),
             open_chunks: core.open.count() as u64,
             damaged_chunks: digests.iter().map(|digest| digest.damaged_chunks).sum(),
@@ -79,7 +81,7 @@ impl Store {
             numbers.extend(fences.keys());
             numbers.retain(|group| groups.is_empty() || groups.contains(group));
             let digest = |group| GroupDigest {
-                fence: fences.get(&group).copied().unwrap_or(0),
+                fence: fences.get(&placement_group(group)).copied().unwrap_or(0),
                 ..core.index.read().digest(group, skipped_ms.clone())
             };
             numbers.into_iter().map(digest).collect()
@@ -105,10 +107,10 @@ impl Store {
     ) -> InventoryPage {
         let index = self.core.index.read();
         let page = index.page(group, after, limit + 1);
-        let holding = |&Sealed { key, size, checksum, .. }: &Sealed| Holding {
-            chunk: Some(Chunk { id: Some(key.into()), group, size, checksum, ..Chunk::default() }),
+        let holding = |sealed: &Sealed| Holding {
+            chunk: Some(sealed.chunk(group)),
             owner: None,
-            damaged: index.is_damaged(group, key),
+            damaged: index.is_damaged(group, sealed.key),
         };
         InventoryPage {
             holdings: page.iter().take(limit).map(holding).collect(),
@@ -130,8 +132,16 @@ impl Store {
     }
 
     /// Durably refuses seals from before each group's epoch, and waits for those under way.
-    pub(crate) async fn fence(&self, fences: BTreeMap<u32, u64>) -> Result<(), Error> {
-        self.blocking(move |core| core.fence(&fences)).await
+    pub(crate) async fn fence(
+        &self,
+        fences: impl IntoIterator<Item = (u32, u64)>,
+    ) -> Result<(), Error> {
+        let mut by_group = BTreeMap::new();
+        for (column, epoch) in fences {
+            let fence = by_group.entry(placement_group(column)).or_default();
+            *fence = epoch.max(*fence);
+        }
+        self.blocking(move |core| core.fence(&by_group)).await
     }
 
     /// Durably records that this disk has served under a cluster map.
@@ -145,7 +155,7 @@ impl Store {
     /// Fences a group and deletes its chunks, for as long as `epoch` is its latest.
     pub(crate) async fn drop_group(&self, group: u32, epoch: u64) -> Result<(), Error> {
         self.core.epochs.check(group, epoch)?;
-        self.fence(BTreeMap::from([(group, epoch)])).await?;
+        self.fence([(group, epoch)]).await?;
         while self.blocking(move |core| core.drop_some(group, epoch)).await? {}
         Ok(())
     }
@@ -174,13 +184,15 @@ impl Core {
     }
 
     /// `None` if the chunk has just been removed.
-    fn holding(&self, group: u32, sealed: &Sealed) -> Result<Option<Holding>, Error> {
-        let Sealed { key, size, checksum, .. } = *sealed;
-        let mut chunk = Chunk { id: Some(key.into()), group, size, checksum, ..Chunk::default() };
+    pub(super) fn holding(&self, group: u32, sealed: &Sealed) -> Result<Option<Holding>, Error> {
+        let (key, mut chunk) = (sealed.key, sealed.chunk(group));
         let owner = self.with_chunk(group, key, |sealed| {
             let bytes = self.read_record(sealed, sealed.head_length.into())?;
             let head = Head::parse(sealed, &bytes).ok_or_else(mismatch)?;
             (chunk.salt, chunk.origin) = (head.position.salt, head.position.offset);
+            if !sealed.role.is_copy() {
+                chunk.salt = chunk_salt(chunk.salt, sealed.role.index());
+            }
             Ok(head.owner())
         })?;
         if matches!(owner, Err(Error::Missing)) {

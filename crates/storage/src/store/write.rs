@@ -127,7 +127,7 @@ impl Store {
         let slots = pieces.iter().map(|piece| piece.slot).collect();
         let held = HeldSlots { core: Arc::clone(&self.core), slots };
         let rows = pieces.iter().map(|&Piece { checksum, slot, .. }| Row { checksum, slot });
-        if label.size <= SMALL_BYTES {
+        if label.sealed().is_small() {
             // Copying it into its record is quicker than waiting for the heap to be synced.
             let (data, memory) = self.gather(label, &pieces, held).await?;
             let escort = Escort { _claim: claim, _memory: Some(memory), slots: None };
@@ -142,14 +142,22 @@ impl Store {
 
     /// Whether a good copy of the chunk is sealed here.
     pub(crate) fn holds(&self, label: &Label) -> Result<bool, Error> {
-        let index = self.core.index.read();
+        let (index, ours) = (self.core.index.read(), label.sealed());
         match index.get(label.group, label.key) {
             None => Ok(false),
-            Some(sealed) if (sealed.size, sealed.checksum) != (label.size, label.checksum) => {
+            Some(sealed)
+                if (sealed.size, sealed.checksum, sealed.role)
+                    != (ours.size, ours.checksum, ours.role) =>
+            {
                 Err(Error::Conflict)
             }
             Some(_) => Ok(!index.is_damaged(label.group, label.key)),
         }
+    }
+
+    /// Fails if a seal of this chunk at `epoch` would be refused for that.
+    pub(crate) fn check_epoch(&self, label: &Label, epoch: u64) -> Result<(), Error> {
+        self.claim(label, epoch).map(drop)
     }
 
     fn claim(&self, label: &Label, epoch: u64) -> Result<Claim, Error> {

@@ -177,7 +177,7 @@ impl Caller {
     ) -> Result<(), ErrorKind> {
         let Chunk { id, salt, origin, .. } = sample.chunk;
         let Holding { chunk, owner, .. } = sample.holding();
-        let seal = epoch.map(|epoch| Seal { chunk, owner, epoch });
+        let seal = epoch.map(|epoch| Seal { chunk, owner, epoch, piece: None });
         let append = Append { id, first_block: blocks.start, salt, origin, seal };
         let mut body = Vec::new();
         for (bytes, checksum) in blocks.map(|number| sample.block(number)) {

@@ -131,7 +131,15 @@ impl Sample {
         let owner = Owner { bucket_id: 9, name: format!("object number {number}.") };
         let key = Some(id).try_into().unwrap();
         Self {
-            label: Label { key, group: 0, size: size as u32, checksum: sum.0, position, owner },
+            label: Label {
+                key,
+                group: 0,
+                size: size as u32,
+                checksum: sum.0,
+                position,
+                owner,
+                piece: None,
+            },
             blocks,
         }
     }

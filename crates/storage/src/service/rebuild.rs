@@ -1,0 +1,169 @@
+//! Repair of a coded chunk's piece: copying it from a node that had its position, or else
+//! computing it from other pieces.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keelhaul_coding::{CELL_BLOCKS, CodedChunk};
+use keelhaul_model::checksum::ChunkSum;
+use keelhaul_model::chunk::{Fetch, Owner, Piece};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_mux::{Account, Lease};
+use keelhaul_replicas::{Recovery, Rows};
+
+use super::StorageService;
+use super::fetch::{STEP_OVERHEAD_BYTES, Source, Unfinished};
+use super::pace::Terms;
+use crate::store::{Draft, Error as StoreError, Label};
+
+/// How long the sources of some rows may all be silent before one more is asked.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The piece that is being made, and where others are.
+struct Rebuild<'a> {
+    service: &'a StorageService,
+    coded: CodedChunk,
+    index: usize,
+    /// Those that have the same piece.
+    leavers: Vec<&'a Source>,
+    /// The rest, with their indexes. Data comes first, since it needs no decoding.
+    others: Vec<(usize, &'a Source)>,
+    account: Account,
+}
+
+impl StorageService {
+    pub(super) async fn rebuild(
+        &self,
+        coded: CodedChunk,
+        owner: Option<Owner>,
+        fetch: &Fetch,
+        sources: &[Source],
+        terms: Terms,
+    ) -> Result<(), Error> {
+        let (geometry, index) = (coded.geometry(), index_at(&coded, fetch.position)?);
+        let label = |checksum, row_sums| {
+            let piece = Piece { index: index as u32, checksum, row_sums };
+            Label::new(Some(*coded.chunk()), owner.clone(), Some(piece))
+        };
+        let unsummed = label(0, vec![0; geometry.row_sums(index) as usize])?;
+        let draft = Draft::by_repair(unsummed.key);
+        let _unfinished = Unfinished(&self.store, draft);
+        if self.store.holds(&unsummed)? {
+            // The epoch must still be checked.
+            return Ok(self.store.check_epoch(&unsummed, fetch.epoch)?);
+        }
+
+        let positions = fetch.source_positions.iter().map(|&position| index_at(&coded, position));
+        let indexes: Vec<_> = positions.collect::<Result<_, _>>()?;
+        let mut rebuild = Rebuild::new(self, coded, index, indexes.into_iter().zip(sources));
+        let (mut next, mut sum, mut row_sums) = (0, ChunkSum::default(), Vec::new());
+        while next < geometry.piece_blocks(index) {
+            let rows = next..geometry.piece_blocks(index).min(next + CELL_BLOCKS);
+            let Rows { blocks, sums } = rebuild.step(rows, terms).await?;
+            blocks.iter().for_each(|block| sum.update(block.checksum()));
+            row_sums.extend(sums);
+            let count = blocks.len() as u32;
+            self.store.append(draft, unsummed.position, next, blocks, Priority::Background).await?;
+            next += count;
+        }
+        self.store.seal(draft, &label(sum.0, row_sums)?, fetch.epoch).await?;
+        self.metrics.fetched_bytes.inc_by(unsummed.size.into());
+        Ok(())
+    }
+
+    /// Computes some rows of one of this node's pieces of parity afresh, and counts the piece as
+    /// damaged if they differ. Its own checksums cannot show that it was computed wrongly.
+    pub(crate) async fn check_some_parity(&self) -> Result<(), Error> {
+        let Some((coded, index)) = self.store.sample_parity().await? else { return Ok(()) };
+        let (map, group) = (self.map.lock().clone(), coded.chunk().group);
+        let members =
+            map.groups.get(group as usize).into_iter().flat_map(|it| it.members_of(group));
+        let indexed = members.filter_map(|it| Some((coded.index_at(it.column.position?), it.node)));
+        let sources: Vec<_> = indexed.map(|(index, node)| (index, Source::new(node))).collect();
+        let sources = sources.iter().map(|(index, source)| (*index, source));
+        let rebuild = Rebuild::new(self, coded, index, sources);
+
+        // The last row is the one with short and absent blocks.
+        let rows = coded.geometry().rows();
+        for row in [rand::random_range(0..rows), rows - 1] {
+            let Rows { blocks, sums } = rebuild.recover(row..row + 1).await?;
+            let expected = (blocks[0].checksum(), sums[0]);
+            self.store.check_parity(&coded.piece(index), row, expected).await?;
+        }
+        self.metrics.checked_parity.inc();
+        Ok(())
+    }
+}
+
+impl<'a> Rebuild<'a> {
+    fn new(
+        service: &'a StorageService,
+        coded: CodedChunk,
+        index: usize,
+        sources: impl Iterator<Item = (usize, &'a Source)>,
+    ) -> Self {
+        let (same, mut others): (Vec<_>, Vec<_>) = sources.partition(|(it, _)| *it == index);
+        others.sort_by_key(|(index, _)| *index);
+        let leavers = same.into_iter().map(|(_, source)| source).collect();
+        let account = service.dialer.budget.account("repair").child();
+        Self { service, coded, index, leavers, others, account }
+    }
+
+    /// At least the first of `rows`. It is paced by the bytes that it reads.
+    async fn step(&mut self, rows: Range<u32>, terms: Terms) -> Result<Rows, Error> {
+        let cost = (rows.len() * BLOCK_SIZE) as u64 + STEP_OVERHEAD_BYTES;
+        let pace = &self.service.pace;
+        let mut is_damaged = false;
+        while let Some(&leaver) = self.leavers.last() {
+            pace.admit(cost, terms).await;
+            let lease = self.account.lease(rows.len() as u32).await;
+            match self.read(self.index, leaver, rows.start, lease).await {
+                Ok(rows) => return Ok(rows),
+                // Its other rows may be the only good ones.
+                Err(error) if error.kind == ErrorKind::ChunkDamaged => is_damaged = true,
+                Err(_) => _ = self.leavers.pop(),
+            }
+            if is_damaged {
+                break;
+            }
+        }
+        pace.admit(cost * self.coded.geometry().scheme.data() as u64, terms).await;
+        match self.recover(rows.clone()).await {
+            // Many pieces may be damaged within a cell, and yet each row have enough that are good.
+            Err(error)
+                if (is_damaged || error.kind == ErrorKind::ChunkDamaged) && rows.len() > 1 =>
+            {
+                Box::pin(self.step(rows.start..rows.start + 1, terms)).await
+            }
+            recovered => recovered.inspect(|rows| {
+                self.service.metrics.rebuilt_blocks.inc_by(rows.blocks.len() as u64);
+            }),
+        }
+    }
+
+    async fn recover(&self, rows: Range<u32>) -> Result<Rows, Error> {
+        let read = |index, source, lease| self.read(index, source, rows.start, lease);
+        let (coded, index) = (&self.coded, self.index);
+        let recovery = Recovery { coded, index, rows: rows.clone(), patience: PATIENCE };
+        recovery.run(&self.others, &self.account, read).await
+    }
+
+    async fn read(
+        &self,
+        index: usize,
+        source: &Source,
+        first_row: u32,
+        lease: Lease,
+    ) -> Result<Rows, Error> {
+        self.service.read_rows(source, &self.coded.piece(index), first_row, lease).await
+    }
+}
+
+fn index_at(coded: &CodedChunk, position: u32) -> Result<usize, StoreError> {
+    match u8::try_from(position) {
+        Ok(position) if usize::from(position) < coded.geometry().scheme.pieces() => {
+            Ok(coded.index_at(position))
+        }
+        _ => Err(StoreError::Invalid("the chunk's scheme has no such position")),
+    }
+}

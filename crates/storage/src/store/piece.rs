@@ -1,0 +1,154 @@
+//! What sets a piece of a coded chunk apart from a copy.
+//!
+//! A piece is appended, sealed and read as a chunk of its own size, and each [`Column`] is to the
+//! store a group of its own, but for its epoch. The index has the size and checksum of the whole
+//! chunk, so the members of a coded group have equal digests although their bytes differ.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use keelhaul_coding::{CodedChunk, Geometry};
+use keelhaul_model::chunk::{Chunk, Scheme};
+use keelhaul_model::column::Column;
+use keelhaul_model::{BLOCK_SIZE, Priority};
+use rand::seq::IteratorRandom;
+
+use super::chunk::Key;
+use super::index::Sealed;
+use super::read::mismatch;
+use super::record::{self, Head};
+use super::{Core, Error, Store};
+use crate::disk::Reach;
+
+/// How many pieces of a column a sample is drawn from.
+const SAMPLE_RUN: usize = 64;
+
+/// Which piece a record has, in two bytes. The default is a whole copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Role {
+    scheme: u8,
+    index: u8,
+}
+
+impl Role {
+    /// `None` unless this program knows the scheme, and that has such a piece.
+    pub(super) fn new(scheme: i32, index: u32) -> Option<Self> {
+        let pieces = Scheme::try_from(scheme).ok()?.pieces();
+        ((index as usize) < pieces).then_some(Self { scheme: scheme as u8, index: index as u8 })
+    }
+
+    pub(super) fn from_bytes([scheme, index]: [u8; 2]) -> Option<Self> {
+        Self::new(scheme.into(), index.into())
+    }
+
+    pub(super) fn to_bytes(self) -> [u8; 2] {
+        [self.scheme, self.index]
+    }
+
+    pub(super) fn scheme(self) -> Scheme {
+        Scheme::try_from(i32::from(self.scheme)).unwrap_or_default()
+    }
+
+    pub(super) fn index(self) -> usize {
+        self.index.into()
+    }
+
+    pub(super) fn is_copy(self) -> bool {
+        self == Self::default()
+    }
+
+    /// How many bytes it keeps of a chunk of `size`.
+    pub(super) fn stored_size(self, size: u32) -> u32 {
+        if self.is_copy() { size } else { self.geometry(size).piece_size(self.index()) }
+    }
+
+    /// How many row sums it keeps for a chunk of `size`.
+    pub(super) fn row_sums(self, size: u32) -> usize {
+        if self.is_copy() { 0 } else { self.geometry(size).row_sums(self.index()) as usize }
+    }
+
+    fn geometry(self, size: u32) -> Geometry {
+        Geometry { scheme: self.scheme(), size }
+    }
+}
+
+impl Store {
+    /// The sums of some rows, if what is kept under `key` is a piece of parity.
+    pub(crate) async fn row_sums(
+        &self,
+        group: u32,
+        key: Key,
+        rows: Range<u32>,
+        priority: Priority,
+    ) -> Result<Option<Vec<u32>>, Error> {
+        let has_sums = |sealed: Sealed| sealed.role.row_sums(sealed.size) > 0;
+        if Column::from_number(group).position.is_none()
+            || !self.core.index.read().get(group, key).is_some_and(has_sums)
+        {
+            return Ok(None);
+        }
+        let core = Arc::clone(&self.core);
+        let read = move |(): &mut (), reach| {
+            core.with_chunk(group, key, |sealed| core.row_sums(sealed, rows.clone(), reach))
+        };
+        self.readers.run(priority, 1, (), read).await?.1.map(Some)
+    }
+
+    /// One of the pieces of parity that are here, and its index. It is drawn at random, though not
+    /// evenly, and there may be none even if there are some.
+    pub(crate) async fn sample_parity(&self) -> Result<Option<(CodedChunk, usize)>, Error> {
+        self.blocking(|core| {
+            let Some((group, sealed)) = core.draw_parity() else { return Ok(None) };
+            let holding = core.holding(group, &sealed)?.filter(|holding| !holding.damaged);
+            let coded = holding.and_then(|holding| CodedChunk::new(holding.chunk?));
+            Ok(coded.map(|coded| (coded, sealed.role.index())))
+        })
+        .await
+    }
+
+    /// Counts a `piece` of parity as damaged, unless `row` has this checksum and this row sum.
+    pub(crate) async fn check_parity(
+        &self,
+        piece: &Chunk,
+        row: u32,
+        expected: (u32, u32),
+    ) -> Result<(), Error> {
+        let (group, key) = (piece.group, Key::try_from(piece.id)?);
+        self.blocking(move |core| {
+            core.with_chunk(group, key, |sealed| {
+                let filled =
+                    core.read(sealed, row, &mut [Box::new([0; BLOCK_SIZE])], Reach::Once)?;
+                let sums = core.row_sums(sealed, row..row + 1, Reach::Device)?;
+                let found = filled.iter().map(|block| block.checksum).zip(sums);
+                found.eq([expected]).then_some(()).ok_or_else(mismatch)
+            })?
+        })
+        .await
+    }
+}
+
+impl Core {
+    fn row_sums(
+        &self,
+        sealed: &Sealed,
+        rows: Range<u32>,
+        reach: Reach,
+    ) -> std::io::Result<Vec<u32>> {
+        let file = self.files.reader(sealed.file(), reach)?;
+        let bytes =
+            file.read_vec(sealed.offset.into(), record::rows_span(sealed, 0..0).start, reach)?;
+        let sums = Head::parse(sealed, &bytes).ok_or_else(mismatch)?.row_sums();
+        Ok(sums.skip(rows.start as usize).take(rows.len()).collect())
+    }
+
+    fn draw_parity(&self) -> Option<(u32, Sealed)> {
+        let (index, dice) = (self.index.read(), &mut rand::rng());
+        let is_coded = |group: &u32| Column::from_number(*group).position.is_some();
+        let group = index.groups().into_iter().filter(is_coded).choose(dice)?;
+        let (oldest, newest) = index.times(group)?;
+        let from_ms = rand::random_range(oldest..=newest);
+        let run = index.page(group, from_ms.checked_sub(1).map(Key::last_at), SAMPLE_RUN);
+        let sealed = run.into_iter().filter(|it| it.role.row_sums(it.size) > 0).choose(dice)?;
+        Some((group, sealed))
+    }
+}
