@@ -7,7 +7,7 @@ use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::Copy;
-use keelhaul_model::{Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::{Reader, Saved, Upload, Writer};
@@ -79,7 +79,8 @@ async fn rewrite(
     let mut reader = Reader::new(replicas, source, 0..sum.size, call.stream.account()).await?;
     reader.set_salt(salt);
     let upload = Upload { id, owner: write.owner(), salt };
-    let mut writer = Writer::new(replicas, upload, Saved::default());
+    let mut writer =
+        Writer::new(replicas, upload, Saved::default()).coding_bursts(call.stream.account());
     let mut checkpoints = Checkpoints::for_copy(call, write);
 
     let mut last = Vec::new();
@@ -88,6 +89,9 @@ async fn rewrite(
         if reader.is_done() {
             last = blocks;
         } else {
+            writer.announce(|| {
+                (sum.size - reader.position().offset).div_ceil(BLOCK_SIZE as u64) as u32
+            });
             writer.write(blocks)?;
         }
     }

@@ -16,7 +16,8 @@ use prost::Message;
 
 use crate::service::{Answer, Call, encode, gone};
 
-/// While one read is in flight, another is worth its request only for this many blocks.
+/// While one read is in flight, another is worth its request only for this many blocks, or for all
+/// that it could have: a small range may lie across two cells.
 const MIN_READ_AHEAD: u32 = 16;
 
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
@@ -144,8 +145,9 @@ impl<'a> Download<'a> {
     async fn forward(&mut self) -> Result<(), Error> {
         let mut may_read_ahead = true;
         loop {
-            let spoken_for = self.reader.promised() + MIN_READ_AHEAD - 1;
             may_read_ahead &= self.reader.can_fetch_ahead();
+            let least = self.reader.next_read_blocks().clamp(1, MIN_READ_AHEAD);
+            let spoken_for = self.reader.promised() + least - 1;
             let room = tokio::select! {
                 biased;
                 blocks = self.reader.next() => return self.send(blocks?),
@@ -155,7 +157,7 @@ impl<'a> Download<'a> {
                 self.drop_read_ahead();
                 return Ok(());
             }
-            may_read_ahead = self.reader.fetch_ahead(room + MIN_READ_AHEAD - 1);
+            may_read_ahead = self.reader.fetch_ahead(room + least - 1);
         }
     }
 

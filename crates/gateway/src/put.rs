@@ -9,6 +9,7 @@ use std::time::Duration;
 use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, now_ms};
 use keelhaul_mux::Block;
@@ -51,6 +52,9 @@ pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
 
     let upload = Upload { id, owner: write.owner(), salt };
     let mut writer = Writer::new(&call.replicas(*call.context), upload, saved);
+    if put.size.is_none_or(|size| size > SMALL_BYTES) {
+        writer = writer.coding_bursts(call.stream.account());
+    }
     let mut checkpoints = Checkpoints::new(call, &write);
     let mut intake =
         Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
@@ -160,6 +164,7 @@ impl Intake<'_> {
                     if self.has_ended().await? {
                         return end_mark(self.call, self.declared);
                     }
+                    writer.announce(|| stream.peer_wants());
                     writer.write(mem::take(&mut self.blocks))?;
                 }
             }

@@ -24,7 +24,7 @@ pub enum Defect {
     DirtyParity,
     /// `no-spare-piece`: a coded chunk counts as saved with just enough pieces to read it.
     NoSparePiece,
-    /// `any-position`: a keeper takes a node's pieces for those of whatever position it has now.
+    /// `any-position`: a node that returns at another position passes its old pieces off as new.
     AnyPosition,
 }
 

@@ -1,4 +1,4 @@
-//! Writing one chunk: whole, if all its blocks are at hand, or else piece by piece.
+//! Writing one chunk: whole, if all its blocks are at hand, or else as they come.
 
 use std::mem;
 use std::pin::Pin;
@@ -9,15 +9,19 @@ use std::task::Context;
 use std::time::Duration;
 
 use futures::future::join_all;
+use keelhaul_coding::{CodedChunk, stripe_blocks};
 use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Seal};
+use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Piece, Scheme, Seal};
+use keelhaul_model::cluster::Group;
+use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_turns::overloaded;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::coded::{Pieces, Stripe};
 use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
 use crate::quorum::Terms;
@@ -69,14 +73,15 @@ impl Destination {
         let (mut tries, Replicas { shared, caller }) = (0, &self.replicas);
         loop {
             let topology = self.replicas.topology();
-            let mut chunk = self.new_chunk(topology.choose_group()?, origin);
+            let mut chunk = self.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
             let nodes = topology.writers(group);
             if is_new_work && is_overloaded(&nodes, topology.quorum(), caller) {
                 return Err(overloaded("storage"));
             }
-            let append = self.append_request(&chunk, 0, Some(group.epoch));
+            let append =
+                append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
             let step = caller.for_step().with_priority(priority);
             let seals = nodes.into_iter().map(|node| {
                 let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
@@ -101,7 +106,7 @@ impl Destination {
         }
     }
 
-    fn new_chunk(&self, group: u32, origin: Position) -> Chunk {
+    fn new_chunk(&self, group: u32, scheme: Scheme, origin: Position) -> Chunk {
         let sequence = self.next_sequence.fetch_add(1, Relaxed);
         let id = Some(ChunkId { upload: Some(self.upload.id), sequence });
         Chunk {
@@ -111,20 +116,12 @@ impl Destination {
             checksum: 0,
             salt: origin.salt,
             origin: origin.offset,
-            scheme: 0,
+            scheme: scheme.into(),
         }
     }
 
-    /// An append at `first_block`. With the group's epoch, it also seals `chunk`.
-    fn append_request(&self, chunk: &Chunk, first_block: u32, epoch: Option<u64>) -> Operation {
-        let seal = |epoch| Seal {
-            chunk: Some(*chunk),
-            owner: Some(self.upload.owner.clone()),
-            epoch,
-            piece: None,
-        };
-        let Chunk { id, salt, origin, .. } = *chunk;
-        Operation::Append(Append { id, first_block, salt, origin, seal: epoch.map(seal) })
+    fn seal_request(&self, chunk: &Chunk, epoch: u64, piece: Option<Piece>) -> Seal {
+        Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch, piece }
     }
 }
 
@@ -142,6 +139,8 @@ pub(crate) struct OpenChunk {
     /// Every node that has been sent any of it.
     nodes: Vec<Arc<Node>>,
     copies: Copies,
+    /// Of a coded chunk, whose `nodes` are in order of position.
+    pieces: Option<Box<Pieces>>,
     /// Describes what has been appended so far.
     chunk: Chunk,
     /// The last blocks of that, which have not been sent. There are none unless an append is in
@@ -156,10 +155,33 @@ pub(crate) struct OpenChunk {
 impl OpenChunk {
     pub(crate) fn new(destination: Arc<Destination>, origin: Position) -> Result<Self, Error> {
         let topology = destination.replicas.topology();
-        let chunk = destination.new_chunk(topology.choose_group()?, origin);
+        let chunk = destination.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
         let nodes = topology.writers(topology.group(chunk.group)?);
-        Ok(Self {
-            copies: Copies::new(&nodes, topology.quorum()),
+        Ok(Self::on(destination, chunk, nodes, topology.quorum()))
+    }
+
+    /// A chunk that takes stripes. `None` if no coded group can take it.
+    pub(crate) fn coded(
+        destination: Arc<Destination>,
+        scheme: Scheme,
+        origin: Position,
+    ) -> Option<Self> {
+        let topology = destination.replicas.topology();
+        let chunk = destination.new_chunk(topology.choose_coded_group(scheme)?, scheme, origin);
+        let members = topology.group(chunk.group).ok()?.members.iter();
+        let nodes = members.map(|&id| topology.node(id).ok()).collect::<Option<_>>()?;
+        Some(Self::on(destination, chunk, nodes, coded_quorum(scheme)))
+    }
+
+    fn on(
+        destination: Arc<Destination>,
+        chunk: Chunk,
+        nodes: Vec<Arc<Node>>,
+        quorum: usize,
+    ) -> Self {
+        Self {
+            copies: Copies::new(&nodes, quorum),
+            pieces: chunk.scheme().is_coded().then(|| Box::new(Pieces::new(chunk.scheme()))),
             nodes,
             chunk,
             held: Vec::new(),
@@ -167,7 +189,11 @@ impl OpenChunk {
             cut_short: false,
             sealed: false,
             destination,
-        })
+        }
+    }
+
+    pub(crate) fn scheme(&self) -> Scheme {
+        self.chunk.scheme()
     }
 
     /// The offset in the body at which the chunk starts.
@@ -187,9 +213,12 @@ impl OpenChunk {
     /// Whether it is time to seal. A chunk that has lost a replica is sealed at once: its blocks
     /// are gone from memory, so losing another would fail the upload (P5.e).
     pub(crate) fn is_due(&self) -> bool {
+        // What it grows by. Nothing can follow less than that.
+        let step =
+            BLOCK_BYTES * if self.pieces.is_some() { stripe_blocks(self.scheme()) } else { 1 };
         self.cut_short
-            || self.chunk.size == MAX_CHUNK_BYTES
-            || !self.chunk.size.is_multiple_of(BLOCK_BYTES)
+            || self.chunk.size + step > MAX_CHUNK_BYTES
+            || !self.chunk.size.is_multiple_of(step)
             || self.copies.is_degraded()
     }
 
@@ -197,7 +226,25 @@ impl OpenChunk {
         self.cut_short = true;
     }
 
+    /// Adds a stripe to a coded chunk, and sends each node its cell.
+    pub(crate) fn append_stripe(&mut self, stripe: Stripe) {
+        let before = self.chunk.size;
+        grow(&mut self.chunk, &stripe.blocks);
+        let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
+        let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
+        let mut cells = pieces.add(&coded, stripe);
+        let Replicas { shared, caller } = &self.destination.replicas;
+        shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
+        self.copies.append(caller, cells.reservation, |node| {
+            let index = coded.index_at(position_of(&self.nodes, node));
+            let append = append_request(&coded.piece(index), cells.first_row, None);
+            (append, mem::take(&mut cells.blocks[index]))
+        });
+    }
+
+    /// Adds blocks to a chunk of copies.
     pub(crate) fn append(&mut self, blocks: Vec<Block>) {
+        assert!(self.pieces.is_none() || blocks.is_empty());
         grow(&mut self.chunk, &blocks);
         self.held.extend(blocks);
         if self.held.len() >= WORTH_AN_APPEND || self.copies.in_flight() == 0 {
@@ -211,8 +258,8 @@ impl OpenChunk {
             return;
         }
         let first_block = self.chunk.size.div_ceil(BLOCK_BYTES) - blocks.len() as u32;
-        let request = self.destination.append_request(&self.chunk, first_block, None);
-        self.copies.append(&self.destination.replicas.caller, &request, &blocks);
+        let append = |_| (append_request(&self.chunk, first_block, None), blocks.clone());
+        self.copies.append(&self.destination.replicas.caller, (), append);
     }
 
     /// Drives the appends. Returns whether that has made room for another.
@@ -235,21 +282,20 @@ impl OpenChunk {
         let lag = self.copies.lag(replicas.shared.config.replica_lag);
         let members = self.copies.close();
         let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
-        let end = self.chunk.size.div_ceil(BLOCK_BYTES);
         let (mut tries, began) = (0, Instant::now());
         loop {
             // The group may have changed since the chunk was opened.
             let topology = replicas.topology();
             let group = topology.group(self.chunk.group)?;
-            let request = self.destination.append_request(&self.chunk, end, Some(group.epoch));
-            let seals = members.iter().cloned().map(|(node, caught_up)| {
-                (
-                    node.clone(),
-                    seal_after(caught_up, node, replicas.caller.for_step(), request.clone()),
-                )
+            let seals = members.iter().cloned().filter_map(|(node, caught_up)| {
+                let (request, caller) =
+                    (self.seal_for(node.id, group)?, replicas.caller.for_step());
+                Some((node.clone(), seal_after(caught_up, node, caller, request)))
             });
-            let terms = Terms { group, quorum: topology.quorum(), late_patience };
-            match replicas.seal(terms, seals).await {
+            let quorum =
+                if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
+            let terms = Terms { group, quorum, late_patience };
+            match replicas.seal(terms, Vec::from_iter(seals).into_iter()).await {
                 Ok(()) => break,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {
                     tries += 1;
@@ -265,6 +311,39 @@ impl OpenChunk {
         self.sealed = true;
         Ok(self.chunk)
     }
+
+    /// The request that seals a node's copy or piece. There is none for a node that has lost the
+    /// position whose piece it was sent, even if it now has another.
+    fn seal_for(&self, node: u32, group: &Group) -> Option<Operation> {
+        let (kept, piece) = match CodedChunk::new(self.chunk).zip(self.pieces.as_ref()) {
+            None => (self.chunk, None),
+            Some((coded, pieces)) => {
+                let position = position_of(&self.nodes, node);
+                group.members.get(usize::from(position)).filter(|member| **member == node)?;
+                let index = coded.index_at(position);
+                (coded.piece(index), Some(pieces.describe(&coded, index)))
+            }
+        };
+        let seal = self.destination.seal_request(&self.chunk, group.epoch, piece);
+        Some(append_request(&kept, kept.size.div_ceil(BLOCK_BYTES), Some(seal)))
+    }
+}
+
+/// How many of a coded chunk's pieces must be synced: all but one, which leaves one to spare at
+/// least (P1.c).
+fn coded_quorum(scheme: Scheme) -> usize {
+    if Defect::NoSparePiece.is_planted() { scheme.data() } else { scheme.pieces() - 1 }
+}
+
+fn position_of(nodes: &[Arc<Node>], id: u32) -> u8 {
+    nodes.iter().position(|node| node.id == id).expect("a replica is one of the chunk's nodes")
+        as u8
+}
+
+/// An append to a copy or a piece, at `first_block`.
+fn append_request(kept: &Chunk, first_block: u32, seal: Option<Seal>) -> Operation {
+    let Chunk { id, salt, origin, .. } = *kept;
+    Operation::Append(Append { id, first_block, salt, origin, seal })
 }
 
 impl Drop for OpenChunk {

@@ -1,4 +1,5 @@
-//! The replicas of an open chunk, each with its own appends in flight.
+//! The replicas of an open chunk, each with its own appends in flight. For a coded chunk, a replica
+//! is the node of one piece.
 //!
 //! A replica that lags is not dropped on the spot. It makes the chunk due for sealing, and stays in
 //! the race until a quorum has sealed. So mistaking a hiccup for a failure never leaves the chunk
@@ -78,16 +79,25 @@ impl Copies {
         least.max(LAG_IN_WRITES * times().filter(has_quorum).min().unwrap_or_default())
     }
 
-    /// Starts the same append on every replica. They share the blocks' pages, each of which is
-    /// free once the last socket has taken it.
-    pub(crate) fn append(&mut self, caller: &Caller, append: &Operation, blocks: &[Block]) {
+    /// Starts an append on every replica: whichever `append_for` gives for its id. Copies share their
+    /// blocks' pages, each of which is free once the last socket has taken it. `guard` is kept until
+    /// all have ended.
+    pub(crate) fn append(
+        &mut self,
+        caller: &Caller,
+        guard: impl Clone + Send + 'static,
+        mut append_for: impl FnMut(u32) -> (Operation, Vec<Block>),
+    ) {
         if self.in_flight() == 0 {
             self.busy_since = Instant::now();
         }
         for Member { node, appends, .. } in &mut self.members {
             let (node, caller) = (node.clone(), caller.clone());
-            let (append, blocks) = (append.clone(), blocks.to_vec());
-            appends.push(Box::pin(async move { node.write(&caller, append, blocks).await }));
+            let ((append, blocks), guard) = (append_for(node.id), guard.clone());
+            appends.push(Box::pin(async move {
+                let _guard = guard;
+                node.write(&caller, append, blocks).await
+            }));
         }
     }
 

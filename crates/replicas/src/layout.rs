@@ -100,7 +100,7 @@ impl Seeker {
     /// The chunk that holds `offset`, and where it starts, if no manifest has to be read first.
     pub(crate) fn peek(&self, offset: u64) -> Option<(u64, Chunk)> {
         let (start, extent) = self.deepest_known(offset)?;
-        extent.chunk.filter(|_| extent.depth == 0).map(|chunk| (start, chunk))
+        chunk_of(&extent).ok().filter(|_| extent.depth == 0).map(|chunk| (start, chunk))
     }
 
     /// The chunk that holds `offset`, and where it starts.
@@ -183,7 +183,9 @@ fn parse_manifest(bytes: &[u8], of: &Extent) -> Result<Vec<Extent>, Error> {
 }
 
 fn chunk_of(extent: &Extent) -> Result<Chunk, Error> {
-    extent.chunk.ok_or_else(|| malformed("an extent names no chunk"))
+    let chunk = extent.chunk.ok_or_else(|| malformed("an extent names no chunk"))?;
+    let too_new = || Error::new(ErrorKind::Unsupported, "a chunk's scheme is too new");
+    Some(chunk).filter(Chunk::has_known_scheme).ok_or_else(too_new)
 }
 
 fn malformed(why: &str) -> Error {

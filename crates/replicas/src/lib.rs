@@ -1,6 +1,6 @@
 //! The client side of the storage nodes.
 //!
-//! A [`Writer`] turns a stream of blocks into replicated chunks as the blocks arrive, and a
+//! A [`Writer`] turns a stream of blocks into chunks, copied or coded, as they arrive, and a
 //! [`Reader`] turns a layout back into verified blocks. Both ride through a dead, slow or damaged
 //! replica. Neither keeps anything open on a storage link while it waits for its own caller:
 //! every request is a bounded append or read that runs to its end by itself.
@@ -48,6 +48,7 @@ pub use reader::Reader;
 pub use waits::Waits;
 pub use writer::{Saved, Upload, Writer};
 
+use coded::StripePool;
 use hedge::Hedging;
 use link::Linker;
 use metrics::Metrics;
@@ -141,6 +142,7 @@ struct Shared {
     /// For writing a chunk again, to another group.
     rewrites: RetryBudget,
     errands: Arc<Semaphore>,
+    stripes: Arc<StripePool>,
     metrics: Metrics,
 }
 
@@ -153,7 +155,7 @@ impl Replicas {
         maps: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> Self {
-        let room = Room::new(&budget);
+        let (room, stripes) = (Room::new(&budget), StripePool::new(&budget));
         let dialer = Dialer { tls, budget, config: link::mux_config() };
         let linker = Arc::new(Linker { dialer, room, close_after: config.link_idle });
         let topology = Topology::new(maps.borrow().clone(), None, &linker);
@@ -167,6 +169,7 @@ impl Replicas {
             bulk_hedging: Hedging::new(MIN_BULK_HEDGE_DELAY),
             rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
             errands: Arc::new(Semaphore::new(MAX_ERRANDS)),
+            stripes,
             metrics: Metrics::default(),
         });
         Self { shared, caller: Caller::default() }
@@ -221,6 +224,10 @@ impl Replicas {
             *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.shared.linker));
         }
         known.clone()
+    }
+
+    fn hedging(&self, priority: Priority) -> &Hedging {
+        if priority.is_small() { &self.shared.small_hedging } else { &self.shared.bulk_hedging }
     }
 
     /// Waits for a map that is newer than `epoch`, but not for long.

@@ -1,4 +1,4 @@
-//! Counts of what went wrong with replicas. In a healthy cluster they barely move.
+//! How much is coded, and counts of what went wrong. In a healthy cluster those barely move.
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
@@ -11,6 +11,10 @@ pub(crate) struct Metrics {
     pub(crate) rewrites: Counter,
     pub(crate) hedges: Counter,
     pub(crate) failed_reads: Counter,
+    pub(crate) decoded_reads: Counter,
+    pub(crate) coded_bytes: Counter,
+    pub(crate) stalled_stripes: Counter,
+    pub(crate) uncoded_bursts: Counter,
 }
 
 impl Metrics {
@@ -26,6 +30,18 @@ impl Metrics {
             ("chunk_rewrites", "Small chunks written again in another group", &self.rewrites),
             ("hedged_reads", "Reads sent to another replica because one was slow", &self.hedges),
             ("failed_replica_reads", "Reads that one replica could not serve", &self.failed_reads),
+            ("decoded_reads", "Reads that were computed from other pieces", &self.decoded_reads),
+            ("coded_bytes", "Uploaded bytes that were erasure-coded", &self.coded_bytes),
+            (
+                "stalled_stripes",
+                "Stripes that a client did not fill in time",
+                &self.stalled_stripes,
+            ),
+            (
+                "uncoded_bursts",
+                "Bursts kept as copies, for want of memory or nodes",
+                &self.uncoded_bursts,
+            ),
         ];
         for (name, help, counter) in counters {
             registry.register(name, help, counter.clone());

@@ -1,21 +1,25 @@
 //! One bounded read of a chunk, from whichever replica gives good blocks first.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Chunk, Read};
+use keelhaul_model::chunk::{Chunk, Read, RowSums};
+use keelhaul_model::column::Column;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block, Credit, Lease, Open};
 use keelhaul_turns::RequestContext;
+use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::node::{Node, Timer};
-use crate::{Caller, REQUEST_TIMEOUT, Replicas, for_client};
+use crate::{Caller, REQUEST_TIMEOUT, Replicas, Rows, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]
@@ -48,12 +52,19 @@ impl Replicas {
         lease: Lease,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
-        let several = lease.pages() > 1;
-        match self.race(wanted, lease, account).await {
+        if let Some(coded) = CodedChunk::new(*wanted.chunk) {
+            return Box::pin(self.read_coded(coded, wanted, lease, account))
+                .await
+                .map_err(for_client);
+        }
+        let (nodes, several) = (self.topology().readers(wanted.chunk)?, lease.pages() > 1);
+        match self.race(wanted, &nodes, lease, account).await {
             // The copies may be damaged in different places, and each block still good on one.
             Err(error) if error.kind == ErrorKind::ChunkDamaged && several => {
-                Box::pin(async { self.race(wanted, account.child().lease(1).await, account).await })
-                    .await
+                Box::pin(async {
+                    self.race(wanted, &nodes, account.child().lease(1).await, account).await
+                })
+                .await
             }
             result => result,
         }
@@ -71,20 +82,19 @@ impl Replicas {
         let node = self.topology().node(node)?;
         let caller = &self.caller.clone().with_priority(Priority::Background);
         let read = Wanted { chunk, first_block, caller }.read(&node, lease);
-        timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())?
+        Ok(timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())??.blocks)
     }
 
     /// Asks the replicas in turn: the next one as soon as one fails, or takes unusually long.
-    async fn race(
+    pub(crate) async fn race(
         &self,
         wanted: Wanted<'_>,
+        nodes: &[Arc<Node>],
         lease: Lease,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
-        let nodes = self.topology().readers(wanted.chunk)?;
         let context = &wanted.caller.context;
-        let is_small = context.priority.is_small();
-        let hedging = if is_small { &self.shared.small_hedging } else { &self.shared.bulk_hedging };
+        let hedging = self.hedging(context.priority);
         let pages = lease.pages();
         let mut lease = Some(lease);
         let (mut untried, mut attempts) = (nodes.iter(), FuturesUnordered::new());
@@ -150,12 +160,12 @@ impl Wanted<'_> {
             Err(pages) => Box::pin(async { account.child().lease(pages).await }).await,
         };
         let started = Instant::now();
-        let result = self.read(node, lease).await;
+        let result = self.read(node, lease).await.map(|rows| rows.blocks);
         (node, started.elapsed(), result)
     }
 
     /// The node gets credit for the whole answer at once, so it never waits for our client.
-    async fn read(self, node: &Node, lease: Lease) -> Result<Vec<Block>, Error> {
+    pub(crate) async fn read(self, node: &Node, lease: Lease) -> Result<Rows, Error> {
         let Self { chunk, first_block, caller } = self;
         let remaining = chunk.size.div_ceil(BLOCK_SIZE as u32).saturating_sub(first_block);
         let count = lease.pages().min(remaining).min(MAX_TRANSFER_BLOCKS);
@@ -186,7 +196,13 @@ impl Wanted<'_> {
                 format!("{} sent bad blocks", node.name),
             ));
         }
-        Ok(blocks)
+        let mut sums = Vec::new();
+        if Column::from_number(chunk.group).position.is_some()
+            && let Ok(Some(head)) = stream.head().await
+        {
+            sums = RowSums::decode(head).unwrap_or_default().sums;
+        }
+        Ok(Rows { blocks, sums })
     }
 
     /// Whether each block has the size and the bytes that belong at its place (P4.f, P4.g).

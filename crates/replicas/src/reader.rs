@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
+use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Chunk, Extent, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
@@ -20,8 +21,9 @@ use crate::read::Wanted;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
-/// Enough reads in flight to hide a storage node's latency from one fast stream.
-const MAX_READS: usize = 4;
+/// Enough reads in flight to hide storage nodes' latency from one fast stream, even if each is of
+/// one cell. Those go to different nodes.
+const MAX_READS: usize = 8;
 
 /// Fetches an object's blocks from storage nodes, and hands them over verified and in order.
 ///
@@ -68,7 +70,8 @@ impl Reader {
             let (start, chunk) = seeker.seek(range.start, replicas, account).await?;
             position.offset -= (range.start - start) % BLOCK_BYTES;
             position.salt = chunk.salt;
-            let context = &replicas.caller.context;
+            let (context, (chunk, _)) =
+                (&replicas.caller.context, piece_at(&chunk, range.start - start));
             let is_overloaded = |node: &Arc<Node>| node.small_reads.is_overloaded(context);
             if context.priority.is_small()
                 && replicas.topology().readers(&chunk).is_ok_and(|it| it.iter().all(is_overloaded))
@@ -120,12 +123,18 @@ impl Reader {
         self.asked_to < self.end && self.reads.len() < MAX_READS
     }
 
+    /// The most blocks that [`fetch_ahead`](Self::fetch_ahead) could ask for in one read.
+    pub fn next_read_blocks(&self) -> u32 {
+        let next = self.seeker.peek(self.asked_to).filter(|_| self.asked_to < self.end);
+        next.map_or(0, |(start, chunk)| self.blocks_left(start, &chunk))
+    }
+
     /// Starts to read up to `max_blocks`, waiting for memory if it must. Call it only when there
     /// is more to read and nothing is promised. Cancel-safe.
     pub async fn fetch(&mut self, max_blocks: u32) -> Result<(), Error> {
         let (start, chunk) = self.seeker.seek(self.asked_to, &self.replicas, &self.account).await?;
         let blocks = self.blocks_left(start, &chunk).min(max_blocks);
-        let permit = match self.queue(&chunk) {
+        let permit = match self.queue(start, &chunk) {
             Some(queue) => Some(queue.acquire(self.replicas.caller.context.tenant).await),
             None => None,
         };
@@ -146,7 +155,7 @@ impl Reader {
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
             && let Ok(permit) =
-                self.queue(&chunk).map(|queue| queue.try_acquire().ok_or(())).transpose()
+                self.queue(start, &chunk).map(|queue| queue.try_acquire().ok_or(())).transpose()
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {
@@ -189,15 +198,17 @@ impl Reader {
     /// The most blocks that one read can usefully ask of `chunk`, which begins at `start`.
     fn blocks_left(&self, start: u64, chunk: &Chunk) -> u32 {
         let end = self.end.min(start + u64::from(chunk.size));
-        ((end - self.asked_to).div_ceil(BLOCK_BYTES) as u32).min(MAX_TRANSFER_BLOCKS)
+        let (_, side_by_side) = piece_at(chunk, self.asked_to - start);
+        ((end - self.asked_to).div_ceil(BLOCK_BYTES) as u32).min(side_by_side)
     }
 
     /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
-    fn queue(&self, chunk: &Chunk) -> Option<FairQueue> {
+    fn queue(&self, start: u64, chunk: &Chunk) -> Option<FairQueue> {
         if self.replicas.caller.context.priority.is_small() {
             return None;
         }
-        Some(self.replicas.topology().readers(chunk).ok()?.first()?.bulk_reads.clone())
+        let (stored, _) = piece_at(chunk, self.asked_to - start);
+        Some(self.replicas.topology().readers(&stored).ok()?.first()?.bulk_reads.clone())
     }
 
     fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, permit: Option<Permit>) {
@@ -216,4 +227,12 @@ impl Reader {
             Ok(Fetched { blocks, count, stored_at })
         }));
     }
+}
+
+/// The copy or the piece that has the byte at `offset` of `chunk`, and the most blocks that one read
+/// can take from there.
+fn piece_at(chunk: &Chunk, offset: u64) -> (Chunk, u32) {
+    let Some(coded) = CodedChunk::new(*chunk) else { return (*chunk, MAX_TRANSFER_BLOCKS) };
+    let place = coded.geometry().locate((offset / BLOCK_BYTES) as u32);
+    (coded.piece(place.index), place.run)
 }

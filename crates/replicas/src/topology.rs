@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keelhaul_model::chunk::Chunk;
+use keelhaul_model::chunk::{Chunk, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::column::Column;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Health;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use crate::link::Linker;
@@ -16,10 +17,16 @@ use crate::node::{Node, Standing};
 /// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
 /// are unhealthy once in four billion times.
 const MAX_DRAWS: usize = 32;
+/// One node in ten that is down leaves one coded group in ten healthy.
+const MAX_CODED_DRAWS: usize = 128;
 
 pub(crate) struct Topology {
     pub(crate) map: Arc<ClusterMap>,
     nodes: FxHashMap<u32, Arc<Node>>,
+    /// The numbers of the groups of copies.
+    copied: Vec<u32>,
+    /// Those of the groups that have the map's scheme, and each member in a domain of its own.
+    coded: Vec<u32>,
 }
 
 impl Topology {
@@ -34,7 +41,22 @@ impl Topology {
             node.reported_down.store(entry.down, Relaxed);
             nodes.insert(entry.id, node);
         }
-        Self { map, nodes }
+        let domains: FxHashMap<_, _> =
+            map.storage_nodes.iter().map(|it| (it.id, &it.domain)).collect();
+        let is_spread = |group: &Group| {
+            let apart: FxHashSet<_> =
+                group.members.iter().filter_map(|it| domains.get(it)).collect();
+            apart.len() == group.scheme().pieces() && apart.len() == group.members.len()
+        };
+        let (mut copied, mut coded) = (Vec::new(), Vec::new());
+        for (group, number) in map.groups.iter().zip(0..) {
+            if group.scheme == Scheme::Copies as i32 {
+                copied.push(number);
+            } else if group.scheme == map.scheme && is_spread(group) {
+                coded.push(number);
+            }
+        }
+        Self { map, nodes, copied, coded }
     }
 
     pub(crate) fn node(&self, id: u32) -> Result<Arc<Node>, Error> {
@@ -49,22 +71,35 @@ impl Topology {
         self.map.write_quorum.max(1) as usize
     }
 
-    /// Picks the group for a new chunk: the less loaded of two healthy ones, drawn at random.
+    /// Picks the group for a new chunk of copies.
+    pub(crate) fn choose_group(&self) -> Result<u32, Error> {
+        let best = self.choose_among(&self.copied, MAX_DRAWS);
+        Ok(best.ok_or_else(|| not_in_map("a placement group".to_owned()))?.1)
+    }
+
+    /// Picks the group for a new coded chunk, if there is one with no member down. A chunk that
+    /// began a piece short would fail with the next node, and copies can be written instead.
+    pub(crate) fn choose_coded_group(&self, scheme: Scheme) -> Option<u32> {
+        let (cost, number) = self.choose_among(&self.coded, MAX_CODED_DRAWS)?;
+        (scheme == self.map.scheme() && cost.down == 0).then_some(number)
+    }
+
+    /// The less loaded of two healthy groups, drawn at random.
     ///
     /// Chance keeps the spread even and keeps gateways from herding; the comparison steers writes
     /// away from a node as soon as they start to queue there.
-    pub(crate) fn choose_group(&self) -> Result<u32, Error> {
-        if self.map.groups.is_empty() {
-            return Err(not_in_map("a placement group".to_owned()));
+    fn choose_among(&self, groups: &[u32], max_draws: usize) -> Option<(Cost, u32)> {
+        if groups.is_empty() {
+            return None;
         }
         let now = Instant::now();
         let draw = || {
-            let number = rand::random_range(0..self.map.groups.len());
-            (Cost::of(self.nodes(&self.map.groups[number].members), now), number as u32)
+            let number = groups[rand::random_range(0..groups.len())];
+            (Cost::of(self.nodes(&self.map.groups[number as usize].members), now), number)
         };
         let mut best = draw();
         let mut healthy = usize::from(best.0.is_healthy());
-        for _ in 1..MAX_DRAWS {
+        for _ in 1..max_draws {
             let next = draw();
             healthy += usize::from(next.0.is_healthy());
             if next.0 < best.0 {
@@ -74,7 +109,7 @@ impl Topology {
                 break;
             }
         }
-        Ok(best.1)
+        Some(best)
     }
 
     /// The members of `group` to write to. Those that are down are left to repair, unless the
@@ -99,16 +134,23 @@ impl Topology {
         error
     }
 
-    /// The nodes that may hold `chunk`, in the order in which to ask them.
+    /// The nodes that may hold a copy or a piece, in the order in which to ask them.
     ///
     /// Every gateway prefers the same one, so that a chunk fills one page cache and not three. But
     /// a node passes on what is beyond its share of the load, whether it is popular or slow.
     pub(crate) fn readers(&self, chunk: &Chunk) -> Result<Vec<Arc<Node>>, Error> {
-        let group = self.group(chunk.group)?;
+        let (column, now) = (Column::from_number(chunk.group), Instant::now());
+        let group = self.group(column.group)?;
+        if column.position.is_some() {
+            let holders = group.holders_of(column.group).filter(|holder| holder.column == column);
+            let mut nodes: Vec<_> =
+                holders.filter_map(|it| self.nodes.get(&it.node).cloned()).collect();
+            nodes.sort_by_cached_key(|node| node.read_standing(now));
+            return Ok(nodes);
+        }
         let mut nodes: Vec<_> = self.nodes(&group.members).cloned().collect();
         let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
         nodes.rotate_left(first as usize);
-        let now = Instant::now();
         let is_good = |node: &Arc<Node>| node.read_standing(now) == Standing::Good;
         let good_members = nodes.iter().filter(|node| is_good(node)).count();
         nodes.extend(self.nodes(&group.leavers).cloned());

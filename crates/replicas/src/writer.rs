@@ -9,9 +9,10 @@ use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Chunk, Layout, Owner, UploadId};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{Error, ErrorKind, Priority};
-use keelhaul_mux::Block;
+use keelhaul_mux::{Account, Block};
 
 use crate::chunk::{Destination, OpenChunk};
+use crate::coded::{Batch, Striper};
 use crate::{Replicas, for_client, layout};
 
 /// One attempt to write a body.
@@ -34,30 +35,59 @@ pub struct Saved {
     pub layout: Layout,
 }
 
-/// Forwards a body's blocks to storage nodes, without collecting them first.
+/// Forwards a body's blocks to storage nodes, without collecting more than a stripe of them first.
 ///
 /// It has no task of its own. Its owner waits for [`progress`](Self::progress) beside whatever
 /// else it waits for, calls [`write`](Self::write) when there is [`room`](Self::room), and ends
 /// with [`finish`](Self::finish). One chunk is filled while the one before it syncs.
 pub struct Writer {
     destination: Arc<Destination>,
-    /// Of all that has been written, durable or not.
+    /// How many bytes have been written.
+    size: u64,
+    /// Of those that are in chunks, durable or not.
     sum: BodySum,
     saved: Saved,
     open: Option<OpenChunk>,
     sealing: Option<BoxFuture<'static, Result<Saved, Error>>>,
+    coding: Option<Box<Coding>>,
+}
+
+/// What stands between the body and its chunks, if some of them may be coded.
+struct Coding {
+    striper: Striper,
+    /// It waits for a chunk of its kind that has room.
+    next: Option<Batch>,
 }
 
 impl Writer {
     /// A writer that goes on after `saved`, which is empty unless the upload is being resumed.
     pub fn new(replicas: &Replicas, upload: Upload, saved: Saved) -> Self {
         let destination = Arc::new(Destination::new(replicas.clone(), upload));
-        Self { destination, sum: saved.sum, saved, open: None, sealing: None }
+        let (size, sum) = (saved.sum.size, saved.sum);
+        Self { destination, size, sum, saved, open: None, sealing: None, coding: None }
+    }
+
+    /// Has blocks that come fast enough erasure-coded, if the cluster can do that. The memory for it
+    /// is charged to the parent of `account`.
+    #[must_use]
+    pub fn coding_bursts(mut self, account: &Account) -> Self {
+        if self.destination.replicas.stripe_bytes() > 0 {
+            self.coding =
+                Some(Box::new(Coding { striper: Striper::new(account.clone()), next: None }));
+        }
+        self
+    }
+
+    /// Notes that the body's sender has so many more blocks ready, which may make a burst.
+    pub fn announce(&mut self, blocks: impl FnOnce() -> u32) {
+        if let Some(coding) = &mut self.coding {
+            coding.striper.announce(blocks());
+        }
     }
 
     /// Where the next block belongs.
     pub fn position(&self) -> Position {
-        Position { salt: self.destination.upload.salt, offset: self.sum.size }
+        Position { salt: self.destination.upload.salt, offset: self.size }
     }
 
     /// How much of the body is durable.
@@ -67,25 +97,30 @@ impl Writer {
 
     /// How many blocks may be written now. It is 0 while storage is behind.
     pub fn room(&self) -> u32 {
-        self.open.as_ref().map_or(MAX_TRANSFER_BLOCKS, OpenChunk::room)
+        match self.coding.as_deref() {
+            None => self.room_in_chunk(),
+            Some(Coding { next: Some(_), .. }) => 0,
+            Some(Coding { striper, .. }) => striper.room(self.room_in_chunk()),
+        }
     }
 
     /// Sends on the next blocks: at most as many as there was room for after the last write.
     /// The caller has verified them, and only the last may be short.
     pub fn write(&mut self, blocks: Vec<Block>) -> Result<(), Error> {
-        let origin = self.position();
-        blocks.iter().for_each(|block| self.sum.update(block));
-        let open = match &mut self.open {
-            Some(open) => open,
-            none => none.insert(OpenChunk::new(self.destination.clone(), origin)?),
-        };
-        open.append(blocks);
+        self.size += blocks.iter().map(|block| block.len() as u64).sum::<u64>();
+        match &mut self.coding {
+            Some(coding) => coding.striper.push(blocks),
+            None => self.append_copies(blocks)?,
+        }
         Ok(())
     }
 
-    /// Makes the first `size` bytes durable soon, without waiting for their chunk to fill.
+    /// Makes the first `size` bytes durable soon, without waiting for their chunk to fill. It must
+    /// be called again after each `progress`, until they are.
     pub fn flush(&mut self, size: u64) {
-        if let Some(open) = self.open.as_mut().filter(|open| open.origin() < size) {
+        if let Some(coding) = self.coding.as_mut().filter(|_| self.sum.size < size) {
+            coding.striper.flush();
+        } else if let Some(open) = self.open.as_mut().filter(|open| open.origin() < size) {
             open.cut_short();
         }
     }
@@ -102,8 +137,15 @@ impl Writer {
 
     /// Writes the `last` blocks, if any, and makes the whole body durable, provided that it comes
     /// to `expected`.
-    pub async fn finish(mut self, last: Vec<Block>, expected: BodySum) -> Result<Layout, Error> {
-        let origin = self.position();
+    pub async fn finish(
+        mut self,
+        mut last: Vec<Block>,
+        expected: BodySum,
+    ) -> Result<Layout, Error> {
+        if self.coding.is_some() {
+            last = Box::pin(self.drain(last)).await?;
+        }
+        let origin = self.chunks_end();
         last.iter().for_each(|block| self.sum.update(block));
         compare(self.sum, expected)?;
         let earlier = async {
@@ -135,6 +177,89 @@ impl Writer {
         Ok(layout)
     }
 
+    /// Puts the rest of the body into chunks. It gives back blocks that are best written whole.
+    async fn drain(&mut self, last: Vec<Block>) -> Result<Vec<Block>, Error> {
+        self.write(last)?;
+        while let Some(Coding { striper, next }) = self.coding.as_deref_mut()
+            && !(striper.is_empty() && next.is_none())
+        {
+            let starts_chunk = self.open.is_none() && next.is_none();
+            if let Some(blocks) = starts_chunk.then(|| striper.take_if_small()).flatten() {
+                return Ok(blocks);
+            }
+            striper.flush();
+            self.progress().await?;
+        }
+        Ok(Vec::new())
+    }
+
+    /// Where the blocks that are in chunks end.
+    fn chunks_end(&self) -> Position {
+        Position { offset: self.sum.size, ..self.position() }
+    }
+
+    fn room_in_chunk(&self) -> u32 {
+        self.open.as_ref().map_or(MAX_TRANSFER_BLOCKS, OpenChunk::room)
+    }
+
+    fn append_copies(&mut self, blocks: Vec<Block>) -> Result<(), Error> {
+        let origin = self.chunks_end();
+        blocks.iter().for_each(|block| self.sum.update(block));
+        let open = match &mut self.open {
+            Some(open) => open,
+            none => none.insert(OpenChunk::new(self.destination.clone(), origin)?),
+        };
+        open.append(blocks);
+        Ok(())
+    }
+
+    /// Adds as much of `batch` to a chunk as there is room for, and gives back the rest.
+    fn place(&mut self, batch: Batch) -> Result<Option<Batch>, Error> {
+        if let Some(open) = self.open.as_mut().filter(|open| open.scheme() != batch.scheme()) {
+            open.cut_short();
+        }
+        match (batch, self.room_in_chunk() as usize) {
+            (batch, 0) => Ok(Some(batch)),
+            (Batch::Copies(mut blocks), room) => {
+                let rest = blocks.split_off(room.min(blocks.len()));
+                self.append_copies(blocks)?;
+                Ok((!rest.is_empty()).then_some(Batch::Copies(rest)))
+            }
+            (Batch::Stripe(stripe), _) => {
+                if self.open.is_none() {
+                    self.open = OpenChunk::coded(
+                        self.destination.clone(),
+                        stripe.scheme,
+                        self.chunks_end(),
+                    );
+                }
+                let Some(open) = &mut self.open else {
+                    return self.place(Batch::Copies(stripe.blocks));
+                };
+                stripe.blocks.iter().for_each(|block| self.sum.update(block));
+                open.append_stripe(*stripe);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Moves a batch from the striper to a chunk, if both are ready. Returns whether that, or the
+    /// striper's own progress, has changed anything.
+    fn drive_coding(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
+        let before = (self.sum.size, self.room());
+        let open = (self.open.as_ref().map(OpenChunk::scheme), self.room_in_chunk() > 0);
+        let Some(Coding { striper, next }) = self.coding.as_deref_mut() else { return Ok(false) };
+        let batch = match next.take() {
+            Some(batch) => Poll::Ready(batch),
+            None => striper.poll_next(&self.destination.replicas, open, context),
+        };
+        if let Poll::Ready(batch) = batch {
+            let rest = self.place(batch)?;
+            self.coding.iter_mut().zip(rest).for_each(|(coding, rest)| coding.next = Some(rest));
+        }
+        Ok(before != (self.sum.size, self.room()))
+    }
+
     /// Returns whether anything has changed.
     fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
         let mut progressed = false;
@@ -147,6 +272,9 @@ impl Writer {
         }
         if let Some(open) = &mut self.open {
             progressed |= open.drive(context)?;
+        }
+        if self.coding.is_some() {
+            progressed |= self.drive_coding(context)?;
         }
         if self.sealing.is_none()
             && let Some(open) = self.open.take_if(|open| open.is_due())

@@ -54,7 +54,10 @@ pub(crate) async fn scrub(store: &Store, config: &Config) {
 
 /// Returns only if scrubbing is off. See [`StorageService::check_some_parity`].
 pub(crate) async fn check_parity(service: &StorageService, config: &Config) {
-    while config.scrub_rate.0 > 0 {
+    if config.scrub_rate.0 == 0 {
+        return;
+    }
+    loop {
         sleep(config.scrub_pause.0.clamp(*PARITY_PAUSE.start(), *PARITY_PAUSE.end())).await;
         if let Err(error) = service.check_some_parity().await {
             tracing::debug!(%error, "a piece of parity was not found to be right");

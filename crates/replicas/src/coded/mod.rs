@@ -1,5 +1,12 @@
 //! Chunks that are kept as pieces. `keelhaul-coding` has their format.
 
+mod pool;
+mod read;
 mod rows;
+mod stripe;
+mod striper;
 
+pub(crate) use pool::StripePool;
 pub use rows::{Recovery, Rows};
+pub(crate) use stripe::{Pieces, Stripe};
+pub(crate) use striper::{Batch, Striper};

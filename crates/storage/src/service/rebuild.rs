@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use keelhaul_coding::{CELL_BLOCKS, CodedChunk};
 use keelhaul_model::checksum::ChunkSum;
-use keelhaul_model::chunk::{Fetch, Owner, Piece};
+use keelhaul_model::chunk::{Chunk, Fetch, Owner, Piece};
+use keelhaul_model::defect::Defect;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
-use keelhaul_mux::{Account, Lease};
+use keelhaul_mux::{Account, Block, Lease};
 use keelhaul_replicas::{Recovery, Rows};
 
 use super::StorageService;
@@ -113,6 +114,11 @@ impl<'a> Rebuild<'a> {
     async fn step(&mut self, rows: Range<u32>, terms: Terms) -> Result<Rows, Error> {
         let cost = (rows.len() * BLOCK_SIZE) as u64 + STEP_OVERHEAD_BYTES;
         let pace = &self.service.pace;
+        if Defect::AnyPosition.is_planted()
+            && let Some(rows) = self.old_rows(rows.clone()).await
+        {
+            return Ok(rows);
+        }
         let mut is_damaged = false;
         while let Some(&leaver) = self.leavers.last() {
             pace.admit(cost, terms).await;
@@ -139,6 +145,22 @@ impl<'a> Rebuild<'a> {
                 self.service.metrics.rebuilt_blocks.inc_by(rows.blocks.len() as u64);
             }),
         }
+    }
+
+    /// For the planted defect: rows of another piece that this node has, as if they were this one's.
+    async fn old_rows(&self, rows: Range<u32>) -> Option<Rows> {
+        let whole_in = |index| Chunk { size: self.coded.chunk().size, ..self.coded.piece(index) };
+        let is_here = |index| self.service.store.find(&[whole_in(index)]) == [true];
+        let &(old, source) = self.others.iter().find(|(index, _)| is_here(*index))?;
+        let lease = self.account.lease(rows.len() as u32).await;
+        let blocks = self.read(old, source, rows.start, lease).await.ok()?.blocks.into_iter();
+        let rebind = |(block, row): (Block, _)| {
+            let checksum = self.coded.binding(self.index, row).checksum(&block);
+            block.with_checksum(checksum)
+        };
+        let blocks: Vec<_> = blocks.zip(rows).map(rebind).collect();
+        let sums = vec![0; blocks.len().min(self.coded.geometry().row_sums(self.index) as usize)];
+        Some(Rows { blocks, sums })
     }
 
     async fn recover(&self, rows: Range<u32>) -> Result<Rows, Error> {

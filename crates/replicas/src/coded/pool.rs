@@ -1,0 +1,124 @@
+//! The memory for stripes: a capped part of the budget, which tenants share.
+//!
+//! A stripe's pages, for data and for parity, are taken all at once, so that stripes cannot each
+//! hold a part of what they need and wait for one another (P5.g). Whether an upload should wait for
+//! them depends on who has them. Stripes that wait for disks are worth waiting for, since going on
+//! as copies would double the disks' work. Stripes that wait for their clients are not (P5).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_coding::CELL_BLOCKS;
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::chunk::Scheme;
+use keelhaul_mux::{Account, Budget, Lease};
+use keelhaul_turns::{FairQueue, Permit, RequestContext, Tenant};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+/// Stripes may have this fraction of the budget.
+const BUDGET_DIVISOR: u64 = 4;
+
+/// How long a stripe that has its permit waits for its tenant's other stripes to free pages.
+const PAGES_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(crate) struct StripePool {
+    /// In pages, like the permits of `queue`.
+    capacity: u32,
+    queue: FairQueue,
+    /// The pages of the stripes that are late in being filled.
+    late_pages: watch::Sender<u32>,
+    /// How many stripes each tenant has.
+    stripes: Mutex<FxHashMap<Tenant, u32>>,
+    freed: Notify,
+}
+
+/// A stripe's place in the pool. It is kept until storage nodes have taken the stripe.
+pub(crate) struct Reservation {
+    pool: Arc<StripePool>,
+    tenant: Tenant,
+    pages: u32,
+    is_late: bool,
+    _permit: Permit,
+}
+
+impl StripePool {
+    pub(crate) fn new(budget: &Budget) -> Arc<Self> {
+        let pages = budget.usage().limit / BUDGET_DIVISOR / BLOCK_SIZE as u64;
+        let capacity = u32::try_from(pages).unwrap_or(u32::MAX).max(1);
+        let (late_pages, stripes, freed) = Default::default();
+        Arc::new(Self { capacity, queue: FairQueue::new(capacity), late_pages, stripes, freed })
+    }
+
+    /// The memory for one stripe, or `None` if it is better to go on without.
+    pub(super) async fn reserve(
+        self: Arc<Self>,
+        scheme: Scheme,
+        context: RequestContext,
+        account: Account,
+    ) -> Option<(Reservation, Lease)> {
+        let (pages, tenant) = (scheme.pieces() as u32 * CELL_BLOCKS, context.tenant);
+        let mut late_pages = self.late_pages.subscribe();
+        let reserve = async {
+            let permit = self.queue.acquire_weighted(tenant, pages).await;
+            let lease =
+                timeout(PAGES_PATIENCE, self.lease(pages, tenant, &account)).await.ok()??;
+            *self.stripes.lock().entry(tenant).or_default() += 1;
+            let pool = self.clone();
+            Some((Reservation { pool, tenant, pages, is_late: false, _permit: permit }, lease))
+        };
+        tokio::select! {
+            biased;
+            reserved = reserve => reserved,
+            _ = late_pages.wait_for(|&pages| self.is_stalled(pages)) => None,
+        }
+    }
+
+    /// The pages come from the surplus, within the shares of the connection and of its tenant.
+    async fn lease(&self, pages: u32, tenant: Tenant, account: &Account) -> Option<Lease> {
+        loop {
+            let freed = self.freed.notified();
+            let lease = account.try_lease_units(pages, 1);
+            if lease.is_some() || !self.stripes.lock().contains_key(&tenant) {
+                return lease;
+            }
+            freed.await;
+        }
+    }
+
+    fn is_stalled(&self, late_pages: u32) -> bool {
+        late_pages > self.capacity / 2
+    }
+}
+
+impl Reservation {
+    /// Says whether the stripe has been waiting for its client for long.
+    pub(super) fn set_late(&mut self, is_late: bool) {
+        if std::mem::replace(&mut self.is_late, is_late) == is_late {
+            return;
+        }
+        self.pool.late_pages.send_if_modified(|pages| {
+            *pages = if is_late { *pages + self.pages } else { *pages - self.pages };
+            self.pool.is_stalled(*pages)
+        });
+    }
+
+    pub(super) fn is_late(&self) -> bool {
+        self.is_late
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set_late(false);
+        let mut stripes = self.pool.stripes.lock();
+        match stripes.get_mut(&self.tenant) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = stripes.remove(&self.tenant),
+        }
+        drop(stripes);
+        self.pool.freed.notify_waiters();
+    }
+}

@@ -1,0 +1,148 @@
+//! One bounded read of a coded chunk: from the piece that has the blocks, or else decoded from
+//! the others.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::{Either, select};
+use keelhaul_coding::{CodedChunk, Place};
+use keelhaul_model::checksum::Position;
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_mux::{Account, Block, Lease};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Recovery;
+use crate::node::{Node, Standing};
+use crate::read::Wanted;
+use crate::{Caller, REQUEST_TIMEOUT, Replicas};
+
+/// Some blocks of one cell.
+#[derive(Clone, Copy)]
+struct CellRead<'a> {
+    replicas: &'a Replicas,
+    caller: &'a Caller,
+    account: &'a Account,
+    coded: &'a CodedChunk,
+    place: Place,
+}
+
+impl Replicas {
+    /// As [`read`](Self::read), but it stops at the end of the first block's cell.
+    pub(crate) async fn read_coded(
+        &self,
+        coded: CodedChunk,
+        Wanted { chunk, first_block, caller }: Wanted<'_>,
+        mut lease: Lease,
+        account: &Account,
+    ) -> Result<Vec<Block>, Error> {
+        let place = coded.geometry().locate(first_block);
+        let read = CellRead { replicas: self, caller, account, coded: &coded, place };
+        drop(lease.split(lease.pages().saturating_sub(place.run)));
+        let blocks = match read.first_try(lease).await {
+            Err(error) if !caller.context.is_expired() && error.kind != ErrorKind::TimedOut => {
+                Box::pin(read.last_try()).await?
+            }
+            result => result?,
+        };
+        let origin = Position { salt: chunk.salt, offset: chunk.origin };
+        let rebind = |(block, nth): (Block, u32)| {
+            let in_chunk = origin.advance(u64::from(first_block + nth) * BLOCK_SIZE as u64);
+            let in_piece = coded.binding(place.index, place.row + nth);
+            let checksum = in_piece.rebind(block.checksum(), in_chunk);
+            block.with_checksum(checksum)
+        };
+        Ok(blocks.into_iter().zip(0..).map(rebind).collect())
+    }
+}
+
+impl CellRead<'_> {
+    /// A node that is down or slow is not asked, if enough others are neither.
+    async fn first_try(self, lease: Lease) -> Result<Vec<Block>, Error> {
+        let (piece, now) = (self.coded.piece(self.place.index), Instant::now());
+        let is_good = |node: &Arc<Node>| node.read_standing(now) == Standing::Good;
+        let mut holders = self.replicas.topology().readers(&piece)?;
+        if !holders.iter().all(is_good)
+            && self.sources()?.iter().filter(|(_, node)| is_good(node)).count() >= self.needed()
+        {
+            holders.retain(is_good);
+        }
+        self.race(&holders, lease).await
+    }
+
+    /// One block, from any node at all. Many pieces may be damaged within a cell, and yet each row
+    /// have enough that are good.
+    async fn last_try(self) -> Result<Vec<Block>, Error> {
+        let holders = self.replicas.topology().readers(&self.coded.piece(self.place.index))?;
+        self.race(&holders, self.account.child().lease(1).await).await
+    }
+
+    /// Asks `holders`, and decodes the blocks as soon as they have failed or take unusually long.
+    async fn race(self, holders: &[Arc<Node>], lease: Lease) -> Result<Vec<Block>, Error> {
+        let (piece, count) = (self.coded.piece(self.place.index), lease.pages());
+        let Some(first) = holders.first() else {
+            drop(lease);
+            return Box::pin(self.decode(count)).await;
+        };
+        let wanted = Wanted { chunk: &piece, first_block: self.place.row, caller: self.caller };
+        let mut direct = pin!(self.replicas.race(wanted, holders, lease, self.account));
+        let hedging = self.replicas.hedging(self.caller.context.priority);
+        let mut result = timeout(hedging.delay(), &mut direct).await;
+        // Decoding is a read of so many nodes.
+        if result.is_err() && !(0..self.needed()).all(|_| hedging.permits()) {
+            result = timeout(hedging.further_delay(), &mut direct).await;
+        }
+        match result {
+            Ok(Ok(blocks)) => return Ok(blocks),
+            Ok(Err(error)) if self.caller.context.is_expired() => return Err(error),
+            Ok(Err(_)) => return Box::pin(self.decode(count)).await,
+            Err(_) => self.replicas.shared.metrics.hedges.inc(),
+        };
+        match select(direct, Box::pin(self.decode(count))).await {
+            Either::Left((Ok(blocks), _)) => Ok(blocks),
+            Either::Left((Err(_), decoding)) => decoding.await,
+            Either::Right((Ok(blocks), _)) => {
+                first.reads.was_late(Instant::now());
+                Ok(blocks)
+            }
+            Either::Right((Err(_), direct)) => direct.await,
+        }
+    }
+
+    /// At least one block, and at most `count`.
+    async fn decode(self, count: u32) -> Result<Vec<Block>, Error> {
+        let Self { replicas, caller, account, coded, place: Place { index, row, .. } } = self;
+        let sources = self.sources()?;
+        let sources: Vec<_> = sources.iter().map(|(index, node)| (*index, &**node)).collect();
+        let read = async |index, node, lease| {
+            let wanted = Wanted { chunk: &coded.piece(index), first_block: row, caller };
+            let rows = wanted.read(node, lease).await;
+            rows.inspect_err(|_| _ = replicas.shared.metrics.failed_reads.inc())
+        };
+        let patience = replicas.hedging(caller.context.priority).delay();
+        let recovery = Recovery { coded, index, rows: row..row + count, patience };
+        let deadline = caller.context.step_deadline(REQUEST_TIMEOUT);
+        let rows = timeout_at(deadline, recovery.run(&sources, account, read)).await;
+        let rows =
+            rows.unwrap_or_else(|_| Err(Error::new(ErrorKind::TimedOut, "waiting for pieces")));
+        // Pieces may have moved.
+        let rows = rows.inspect_err(|_| replicas.shared.map_doubted.notify_one())?;
+        replicas.shared.metrics.decoded_reads.inc();
+        Ok(rows.blocks)
+    }
+
+    /// The nodes that may have the other pieces, with their indexes, the most promising first.
+    fn sources(self) -> Result<Vec<(usize, Arc<Node>)>, Error> {
+        let (topology, number) = (self.replicas.topology(), self.coded.chunk().group);
+        let holders = topology.group(number)?.holders_of(number).filter_map(|holder| {
+            Some((self.coded.index_at(holder.column.position?), topology.node(holder.node).ok()?))
+        });
+        let mut sources: Vec<_> = holders.filter(|(index, _)| *index != self.place.index).collect();
+        let now = Instant::now();
+        sources.sort_by_cached_key(|(index, node)| (node.read_standing(now), *index));
+        Ok(sources)
+    }
+
+    fn needed(self) -> usize {
+        self.coded.geometry().scheme.data()
+    }
+}

@@ -1,0 +1,253 @@
+//! Decides which of an upload's blocks are coded, and collects those into stripes (O-92, O-93).
+//!
+//! ```text
+//!              a burst           memory          full
+//!   Copying ------------> Waiting ------> Filling ----> Between
+//!    ^  | no chunk is open  ^ |              |             | another block: Waiting again
+//!    |  +--> Probing -------+ | no memory    | stalled
+//!    +----------+-------------+--------------+
+//! ```
+//!
+//! Every state but the first and the last ends by itself, so no block waits for its client for long
+//! (P5.g), and an upload that has stopped holds none.
+
+use std::mem;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use keelhaul_coding::CELL_BLOCKS;
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::chunk::Scheme;
+use keelhaul_model::limits::{MAX_TRANSFER_BLOCKS, SMALL_BYTES};
+use keelhaul_mux::{Account, Block};
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::Stripe;
+use crate::Replicas;
+
+/// A burst is so many blocks within so long.
+const BURST_BLOCKS: u32 = CELL_BLOCKS;
+const BURST_TIME: Duration = Duration::from_millis(100);
+
+/// After this long a stripe that is not full counts as late, and others stop waiting for its memory.
+const LATE_AFTER: Duration = Duration::from_millis(250);
+/// After this long it goes as it is.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+/// For how long bursts are ignored after a stripe came to nothing. It doubles each time, or a
+/// client whose bursts are too small would get a chunk for each.
+const FIRST_BACKOFF: Duration = Duration::from_secs(2);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
+
+/// No more than this is worth a coded chunk of its own.
+const SMALL_BLOCKS: usize = SMALL_BYTES as usize / BLOCK_SIZE;
+
+/// The next blocks of a body, and how they are to be kept.
+pub(crate) enum Batch {
+    Copies(Vec<Block>),
+    Stripe(Box<Stripe>),
+}
+
+impl Batch {
+    pub(crate) fn scheme(&self) -> Scheme {
+        match self {
+            Self::Copies(_) => Scheme::Copies,
+            Self::Stripe(stripe) => stripe.scheme,
+        }
+    }
+}
+
+pub(crate) struct Striper {
+    account: Account,
+    /// Blocks that are in no stripe or batch yet. They still count against their stream's window.
+    held: Vec<Block>,
+    state: State,
+    /// When the latest blocks began to come, and how many have since.
+    recent: (Instant, u32),
+    /// How many more the sender says that it has ready.
+    announced: u32,
+    /// No more blocks may come until those that are here are durable.
+    is_flushing: bool,
+    ignore_bursts_until: Instant,
+    backoff: Duration,
+}
+
+enum State {
+    Copying,
+    /// The first blocks of a chunk are held, to see whether they begin a burst.
+    Probing(Pin<Box<Sleep>>),
+    Waiting(BoxFuture<'static, Option<Box<Stripe>>>),
+    Filling(Box<Stripe>, Pin<Box<Sleep>>),
+    Between,
+}
+
+impl Striper {
+    /// Stripes are charged to the parent of `account`.
+    pub(crate) fn new(account: Account) -> Self {
+        let now = Instant::now();
+        Self {
+            account,
+            held: Vec::new(),
+            state: State::Copying,
+            recent: (now, 0),
+            announced: 0,
+            is_flushing: false,
+            ignore_bursts_until: now,
+            backoff: FIRST_BACKOFF,
+        }
+    }
+
+    /// How many blocks it takes now, if the chunk that they may go to has room for so many.
+    pub(crate) fn room(&self, in_chunk: u32) -> u32 {
+        match &self.state {
+            _ if self.is_flushing => 0,
+            State::Filling(stripe, _) => (stripe.room() as u32).min(MAX_TRANSFER_BLOCKS),
+            State::Probing(_) => in_chunk,
+            State::Copying | State::Between if self.held.is_empty() => in_chunk,
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn push(&mut self, blocks: Vec<Block>) {
+        let now = Instant::now();
+        if now - self.recent.0 > BURST_TIME {
+            self.recent = (now, 0);
+        }
+        self.recent.1 = self.recent.1.saturating_add(blocks.len() as u32);
+        self.is_flushing |= blocks.last().is_some_and(|last| last.len() < BLOCK_SIZE);
+        self.held.extend(blocks);
+        if let State::Filling(stripe, _) = &mut self.state {
+            stripe.fill_from(&mut self.held);
+        }
+    }
+
+    pub(crate) fn announce(&mut self, blocks: u32) {
+        self.announced = blocks;
+    }
+
+    /// Has what is here go on without waiting for more.
+    pub(crate) fn flush(&mut self) {
+        self.is_flushing = !self.is_empty();
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.held.is_empty() && !matches!(self.state, State::Filling(..))
+    }
+
+    /// Gives back all its blocks, if they are too few to code and in no stripe yet.
+    pub(crate) fn take_if_small(&mut self) -> Option<Vec<Block>> {
+        let is_small = self.held.len() <= SMALL_BLOCKS && !matches!(self.state, State::Filling(..));
+        is_small.then(|| mem::take(&mut self.held))
+    }
+
+    /// The next batch. `open` is the scheme of the upload's open chunk, if there is one. Unless that
+    /// `has_room`, no stripe is begun, since it would only hold the pool's memory.
+    pub(crate) fn poll_next(
+        &mut self,
+        replicas: &Replicas,
+        (open, has_room): (Option<Scheme>, bool),
+        context: &mut Context<'_>,
+    ) -> Poll<Batch> {
+        let is_coding = open.is_some_and(Scheme::is_coded);
+        loop {
+            let is_burst = self.recent.1.saturating_add(self.announced) >= BURST_BLOCKS;
+            let is_little = self.is_flushing && !is_coding && self.held.len() <= SMALL_BLOCKS;
+            match &mut self.state {
+                State::Filling(..) => return self.poll_filling(replicas, is_coding, context),
+                State::Waiting(stripe) => match ready!(stripe.poll_unpin(context)) {
+                    Some(mut stripe) => {
+                        stripe.fill_from(&mut self.held);
+                        self.state = State::Filling(stripe, Box::pin(sleep(LATE_AFTER)));
+                    }
+                    None => {
+                        replicas.shared.metrics.uncoded_bursts.inc();
+                        self.back_off();
+                    }
+                },
+                State::Probing(_) if is_burst || self.is_flushing => self.state = State::Copying,
+                State::Probing(timer) => {
+                    ready!(timer.poll_unpin(context));
+                    self.state = State::Copying;
+                    return self.copies();
+                }
+                _ if self.held.is_empty() || !has_room => return Poll::Pending,
+                _ if is_little || Instant::now() < self.ignore_bursts_until => {
+                    return self.copies();
+                }
+                State::Between => self.state = State::Waiting(self.reserve(replicas, open)),
+                State::Copying if is_burst || self.held.len() > SMALL_BLOCKS => {
+                    self.state = State::Between;
+                }
+                State::Copying if open.is_some() || self.is_flushing => return self.copies(),
+                State::Copying => self.state = State::Probing(Box::pin(sleep(BURST_TIME))),
+            }
+        }
+    }
+
+    fn reserve(
+        &self,
+        replicas: &Replicas,
+        open: Option<Scheme>,
+    ) -> BoxFuture<'static, Option<Box<Stripe>>> {
+        let topology = replicas.topology();
+        let scheme = topology.map.scheme();
+        let has_group = open == Some(scheme) || topology.choose_coded_group(scheme).is_some();
+        let (pool, context) = (replicas.shared.stripes.clone(), replicas.caller.context);
+        let reserving = pool.reserve(scheme, context, self.account.clone());
+        Box::pin(async move {
+            let (reservation, lease) =
+                (scheme.is_coded() && has_group).then_some(reserving)?.await?;
+            Some(Box::new(Stripe { scheme, blocks: Vec::new(), lease, reservation }))
+        })
+    }
+
+    fn poll_filling(
+        &mut self,
+        replicas: &Replicas,
+        is_coding: bool,
+        context: &mut Context<'_>,
+    ) -> Poll<Batch> {
+        let State::Filling(stripe, timer) = &mut self.state else { return Poll::Pending };
+        let is_stalled = stripe.room() > 0 && !self.is_flushing;
+        if is_stalled && !stripe.reservation.is_late() {
+            ready!(timer.poll_unpin(context));
+            stripe.reservation.set_late(true);
+            timer.as_mut().reset(Instant::now() + (STALLED_AFTER - LATE_AFTER));
+        }
+        if is_stalled {
+            ready!(timer.poll_unpin(context));
+        }
+        let State::Filling(mut stripe, _) = mem::replace(&mut self.state, State::Between) else {
+            return Poll::Pending;
+        };
+        stripe.reservation.set_late(false);
+        self.is_flushing &= !self.held.is_empty();
+        if !is_stalled {
+            self.backoff = FIRST_BACKOFF;
+        } else {
+            replicas.shared.metrics.stalled_stripes.inc();
+            self.state = State::Copying;
+            if stripe.blocks.len() < stripe.room() {
+                self.back_off();
+            }
+        }
+        Poll::Ready(match is_coding || stripe.blocks.len() > SMALL_BLOCKS {
+            true => Batch::Stripe(stripe),
+            false => Batch::Copies(stripe.blocks),
+        })
+    }
+
+    fn copies(&mut self) -> Poll<Batch> {
+        self.is_flushing = false;
+        Poll::Ready(Batch::Copies(mem::take(&mut self.held)))
+    }
+
+    fn back_off(&mut self) {
+        self.state = State::Copying;
+        self.ignore_bursts_until = Instant::now() + self.backoff;
+        self.backoff = (2 * self.backoff).min(LONGEST_BACKOFF);
+    }
+}
