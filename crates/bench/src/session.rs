@@ -63,6 +63,7 @@ impl Session {
                 places: workload.connections_per_client,
                 streams: workload.streams_of(number, |_| true),
                 slow_downloads: workload.streams_of(number, |c| c.is_slow() && c.op != Op::Put),
+                pipes: workload.streams_of(number, |class| class.unknown_length),
             })
         };
         let clients: Vec<_> = part.share(workload.clients).map(client).collect::<Result<_, _>>()?;

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use crate::download::Downloads;
 use crate::pool::Pool;
 use crate::retry::{Limits, Retry, SharedBudget};
-use crate::{Config, Error, Key, Observer, Result};
+use crate::{Config, Error, Key, Observer, Result, memory};
 
 /// A handle to a pool of connections to one cluster.
 ///
@@ -72,6 +72,8 @@ impl Builder {
             let reason = format!("`memory` must be at least {} MiB, one a connection", least >> 20);
             return Err(Error::new(ErrorKind::Invalid, reason));
         }
+
+        memory::limit_slow_uploads(&budget);
 
         let mut tasks = JoinSet::new();
         let pool = Pool::start(&config, budget.clone(), observer.clone(), &mut tasks)?;

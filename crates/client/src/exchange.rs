@@ -58,7 +58,7 @@ impl Exchange {
 
     pub(crate) fn send(&mut self, blocks: Vec<Block>) -> Result<(), Fault> {
         self.count_sent(&blocks);
-        Ok(self.stream.gather(blocks)?)
+        Ok(self.stream.send_all(blocks)?)
     }
 
     pub(crate) fn count_sent(&mut self, blocks: &[Block]) {

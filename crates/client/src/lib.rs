@@ -21,6 +21,13 @@
 //! # Ok(()) }
 //! ```
 //!
+//! # Slow streams
+//!
+//! A slow upload leaves a stripe at a time (1 or 1.5 MiB), so that the cluster can erasure-code it,
+//! and a slow download is fetched about as much at a time. So allow about 1 MiB of
+//! [`memory`](Config::memory) for each slow stream. With less they move in smaller steps, which
+//! cost the cluster more. Slow uploads stop at half of it.
+//!
 //! # What it does when things fail
 //!
 //! - When a gateway dies or goes silent, its work moves to another. A download goes on from its
@@ -37,6 +44,7 @@ mod download;
 mod error;
 mod exchange;
 mod key;
+mod memory;
 mod multipart;
 mod observer;
 mod operation;

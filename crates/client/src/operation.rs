@@ -141,7 +141,7 @@ impl Operation {
 
     /// Waits for something that may rightly take any time, so that only a deadline cuts it short.
     pub(crate) async fn wait_patiently<T, E: Into<Fault>>(
-        &mut self,
+        &self,
         what: &'static str,
         future: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Fault> {
@@ -149,7 +149,6 @@ impl Operation {
             Some(deadline) => timeout_at(deadline, future).await.map_err(|_| timed_out(what))?,
             None => future.await,
         };
-        self.retry.restart_clock();
         result.map_err(Into::into)
     }
 

@@ -103,17 +103,6 @@ impl Stream {
         self.shared.with(|state| blocks.into_iter().try_for_each(|b| state.send(self.id, b)))
     }
 
-    /// Queues blocks that may wait up to about a second for others to travel with. They go at once
-    /// with anything else that is sent, and on [`flushed`](Self::flushed) or [`push`](Self::push).
-    pub fn gather(&self, blocks: Vec<Block>) -> Result<(), Error> {
-        self.shared.with(|state| state.gather(self.id, blocks))
-    }
-
-    /// Sends what has been gathered. Call it before waiting for memory, which that holds.
-    pub fn push(&self) {
-        self.shared.with(|state| state.send_gathered(self.id));
-    }
-
     /// Waits until more blocks could leave soon, and says how many: the lesser of the peer's
     /// credit and this stream's part of the socket, less `promised` blocks that the caller is
     /// already fetching. If credit is what is missing, the peer is asked for it.

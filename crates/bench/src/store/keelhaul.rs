@@ -9,6 +9,7 @@ use std::time::Instant;
 use futures::future::BoxFuture;
 use keelhaul_client as client;
 use keelhaul_client::{AttemptOutcome, Client, ErrorKind, ObjectInfo, Observer, Pages, Source};
+use keelhaul_model::limits::SMALL_BYTES;
 use tokio::sync::watch;
 
 use super::{Condition, Entry, Failure, Object, Page, Request, Shape};
@@ -18,6 +19,9 @@ use crate::content::WRITE_ATTRIBUTE;
 use crate::history::{Attempt, Outcome, Trace};
 use crate::meter::StreamGauge;
 
+/// What a pipe needs to be sent a stripe at a time.
+const MEMORY_FOR_A_PIPE: u64 = 1 << 20;
+
 pub(super) struct Connection {
     /// Pinned to one place in its pool.
     client: Client,
@@ -26,12 +30,14 @@ pub(super) struct Connection {
     welcomed: watch::Receiver<Instant>,
     /// For paced and stalled downloads, in bytes.
     read_ahead: u64,
+    /// Whether a body of unknown length is a pipe, which the library must keep until it is saved.
+    has_pipes: bool,
 }
 
 /// The connections of one client.
 pub(super) fn connect(
     config: &client::Config,
-    &Shape { number, places, slow_downloads, .. }: &Shape,
+    &Shape { number, places, slow_downloads, pipes, .. }: &Shape,
     bucket: &Arc<str>,
     gauge: &Arc<StreamGauge>,
 ) -> Result<impl Iterator<Item = Connection>, Error> {
@@ -39,7 +45,11 @@ pub(super) fn connect(
     let config = client::Config { label, connections: places as usize, ..config.clone() };
     // Slow downloads share a quarter of the memory. If they took what they liked, small ones would
     // be short of credit, and the library would close stalled streams that the workload wants open.
-    let read_ahead = config.memory / 4 / u64::from((places * slow_downloads).max(1));
+    // Beyond a first window, the library itself takes only what can be spared.
+    let share = config.memory / 4 / u64::from((places * slow_downloads).max(1));
+    let read_ahead = if share >= SMALL_BYTES { u64::MAX } else { share };
+    // A process that stands for hundreds of machines has far less memory than they would.
+    let has_pipes = config.memory >= u64::from(places * pipes) * MEMORY_FOR_A_PIPE;
     let (welcomes, receivers): (_, Vec<_>) =
         (0..places).map(|_| watch::channel(Instant::now())).unzip();
     let watcher = Watcher { gauge: gauge.clone(), welcomes, trace: None };
@@ -50,6 +60,7 @@ pub(super) fn connect(
         gauge: gauge.clone(),
         welcomed,
         read_ahead,
+        has_pipes,
     }))
 }
 
@@ -97,7 +108,8 @@ impl Connection {
             ..Default::default()
         };
         options.metadata.attributes.insert(WRITE_ATTRIBUTE, write);
-        let result = self.view(request).put(&self.bucket, request.name, Body(body), options).await;
+        let source = Body { is_pipe: self.has_pipes && body.unknown_length, producer: body };
+        let result = self.view(request).put(&self.bucket, request.name, source, options).await;
         let written = result.map_err(|error| body.halted.take().unwrap_or_else(|| error.into()))?;
         Ok(Object {
             version: Some(written.version),
@@ -164,23 +176,26 @@ impl Connection {
     }
 }
 
-struct Body<'a, 'b>(&'a mut Producer<'b>);
+struct Body<'a, 'b> {
+    producer: &'a mut Producer<'b>,
+    is_pipe: bool,
+}
 
 impl Source for Body<'_, '_> {
     fn size(&self) -> Option<u64> {
-        (!self.0.unknown_length).then(|| self.0.length())
+        (!self.producer.unknown_length).then(|| self.producer.length())
     }
 
     fn is_replayable(&self) -> bool {
-        true
+        !self.is_pipe
     }
 
     async fn ready(&mut self, offset: u64) -> io::Result<u64> {
-        self.0.ready(offset).await.map_err(io::Error::other)
+        self.producer.ready(offset).await.map_err(io::Error::other)
     }
 
     async fn fill(&mut self, offset: u64, mut pages: Pages) -> io::Result<Pages> {
-        self.0.fill(offset, pages.slices());
+        self.producer.fill(offset, pages.slices());
         Ok(pages)
     }
 }

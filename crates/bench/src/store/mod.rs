@@ -128,6 +128,8 @@ pub(crate) struct Shape {
     pub places: u32,
     pub streams: u32,
     pub slow_downloads: u32,
+    /// Uploads of unknown length.
+    pub pipes: u32,
 }
 
 /// One of a workload's clients.

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bad_input;
+mod bursts;
 mod commands;
 mod guides;
 mod memory;

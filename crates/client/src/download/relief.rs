@@ -12,12 +12,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::exchange::Exchange;
+use crate::memory::{LOOK_EVERY, shortage};
 
-/// The time between looks, while memory is short.
-const SWEEP_EVERY: Duration = Duration::from_millis(100);
-
-/// So many unread blocks are worth taking back as soon as their reader pauses.
-const MANY_BLOCKS: u32 = 64;
+/// So many unread blocks, more than a slow reader is given, are worth taking back as soon as their
+/// reader pauses.
+const MANY_BLOCKS: u32 = 80;
 
 /// For fewer, it must have stopped for this long, or a reader that is only slow would be made to
 /// fetch every block twice.
@@ -52,13 +51,9 @@ impl Downloads {
     /// Runs for as long as the client does.
     pub(crate) async fn relieve(self: Arc<Self>, budget: Budget) {
         loop {
-            budget.pressure().await;
-            // A fast stream that has reached its own share is refused too, with memory to spare.
-            let usage = budget.usage();
-            if usage.overhead + usage.granted + usage.held >= usage.limit / 4 {
-                self.sweep();
-            }
-            sleep(SWEEP_EVERY).await;
+            shortage(&budget).await;
+            self.sweep();
+            sleep(LOOK_EVERY).await;
         }
     }
 
@@ -80,7 +75,7 @@ impl Moored {
             return None;
         }
         let idle = now - *self.unread_since.get_or_insert(now);
-        let patience = if unread >= MANY_BLOCKS { SWEEP_EVERY } else { STALLED_AFTER };
+        let patience = if unread >= MANY_BLOCKS { LOOK_EVERY } else { STALLED_AFTER };
         self.exchange.take_if(|_| idle >= patience)
     }
 }

@@ -17,6 +17,7 @@ use super::Link;
 use super::credentials::Credentials;
 use super::gateways::{Address, Gateways};
 use crate::error::Fault;
+use crate::upload::StripeSize;
 use crate::{Config, Error, Result};
 
 /// The name in every gateway's certificate.
@@ -34,6 +35,7 @@ pub(super) struct Directory {
     names: Vec<String>,
     pub(super) discover: bool,
     pub(super) credentials: Credentials,
+    pub(super) stripe_size: StripeSize,
     budget: Budget,
     label: String,
 }
@@ -56,6 +58,7 @@ impl Directory {
             names,
             discover: config.discover,
             credentials: Credentials::new(config)?,
+            stripe_size: StripeSize::default(),
             budget,
             label: config.label.clone(),
         })
@@ -101,6 +104,7 @@ impl Directory {
         match welcomed {
             Ok((connection, welcome)) => {
                 gateways.answered(&address);
+                self.stripe_size.hear(welcome.stripe_bytes);
                 if self.discover {
                     gateways.learn(&address, welcome.gateways.clone());
                 }

@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use self::dial::Directory;
 use self::gateways::Address;
+use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
 /// New work keeps off a connection that has been silent for this long, if it has a choice.
@@ -118,6 +119,10 @@ impl Pool {
             tasks.spawn(place::keep_connected(pool.clone(), place));
         }
         Ok(pool)
+    }
+
+    pub(crate) fn stripe_size(&self) -> &StripeSize {
+        &self.directory.stripe_size
     }
 
     pub(crate) fn size(&self) -> usize {

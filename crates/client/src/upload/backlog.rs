@@ -1,4 +1,4 @@
-//! What an upload has sent from a source that cannot be read again, until a checkpoint covers it.
+//! What an upload has read from a source that cannot be read again, until a checkpoint covers it.
 
 use std::collections::VecDeque;
 
@@ -39,8 +39,16 @@ impl Backlog {
         self.blocks.is_empty()
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.end - self.start
+    }
+
+    pub(super) fn end(&self) -> u64 {
+        self.end
+    }
+
     pub(super) fn is_full(&self) -> bool {
-        self.end - self.start >= MAX_BYTES
+        self.bytes() >= MAX_BYTES
     }
 
     pub(super) fn push(&mut self, block: Block) {
@@ -68,38 +76,46 @@ impl Backlog {
         offset >= self.start
     }
 
-    /// The size to ask a checkpoint for, if one is due now that `sent` bytes have gone out.
-    pub(super) fn due(&mut self, sent: u64) -> Option<u64> {
-        let size = self.asked.max(self.start) + self.stride;
+    /// The size to ask a checkpoint for, if one is due now that `sent` bytes have gone out. It is
+    /// where a stripe ends, since a checkpoint anywhere else cuts a stripe short (O-93).
+    pub(super) fn due(&mut self, sent: u64, stripe_bytes: u64) -> Option<u64> {
+        let size = self.covered() + (self.stride / stripe_bytes).max(1) * stripe_bytes;
         if sent < size {
             return None;
         }
         // It got this far without running short, so there may be more memory than there was.
-        self.stride = (self.stride + self.stride / 8).next_multiple_of(BLOCK).min(MAX_STRIDE);
-        self.ask(size)
+        self.stride = (self.stride + self.stride / 8).min(MAX_STRIDE);
+        self.ask_for(size)
     }
 
     /// The size to ask a checkpoint for, now that no more memory is to be had.
-    pub(super) fn ran_short(&mut self) -> Option<u64> {
-        self.stride =
-            ((self.end - self.start) / 2).next_multiple_of(BLOCK).clamp(BLOCK, MAX_STRIDE);
+    pub(super) fn ran_short(&mut self, sent: u64) -> Option<u64> {
+        self.stride = (self.bytes() / 2).clamp(BLOCK, MAX_STRIDE);
         // A checkpoint that is on its way will free some. A second would only make small chunks.
-        if self.asked > self.start { None } else { self.ask_for_all() }
+        if self.asked > self.start { None } else { self.ask_for(sent) }
+    }
+
+    /// Whether a checkpoint of `sent` bytes would free any block.
+    pub(super) fn holds_before(&self, sent: u64) -> bool {
+        self.start < sent
     }
 
     /// Whether it holds blocks that no checkpoint has been asked for.
     pub(super) fn has_unasked(&self) -> bool {
-        self.end > self.asked.max(self.start)
+        self.end > self.covered()
     }
 
-    /// The size to ask a checkpoint for, to be rid of every block.
-    pub(super) fn ask_for_all(&mut self) -> Option<u64> {
-        if self.has_unasked() { self.ask(self.end) } else { None }
+    /// `size`, unless a checkpoint that covers it has been asked for already.
+    pub(super) fn ask_for(&mut self, size: u64) -> Option<u64> {
+        (size > self.covered()).then(|| {
+            self.asked = size;
+            size
+        })
     }
 
-    fn ask(&mut self, size: u64) -> Option<u64> {
-        self.asked = size;
-        Some(size)
+    /// How much is covered by a checkpoint, or soon will be.
+    fn covered(&self) -> u64 {
+        self.asked.max(self.start)
     }
 }
 
@@ -133,23 +149,30 @@ mod tests {
     async fn after_running_short_it_asks_when_half_full() {
         let mut backlog = Backlog::new();
         push_blocks(&mut backlog, 100).await;
-        assert_eq!(backlog.due(100 * BLOCK), None);
-        assert_eq!(backlog.ran_short(), Some(100 * BLOCK));
-        assert_eq!(backlog.ran_short(), None);
+        assert_eq!(backlog.due(100 * BLOCK, BLOCK), None);
+        assert_eq!(backlog.ran_short(100 * BLOCK), Some(100 * BLOCK));
+        assert_eq!(backlog.ran_short(100 * BLOCK), None);
 
         backlog.release(100 * BLOCK);
         push_blocks(&mut backlog, 49).await;
-        assert_eq!(backlog.due(149 * BLOCK), None);
+        assert_eq!(backlog.due(149 * BLOCK, BLOCK), None);
         push_blocks(&mut backlog, 1).await;
-        assert_eq!(backlog.due(150 * BLOCK), Some(150 * BLOCK));
+        assert_eq!(backlog.due(150 * BLOCK, BLOCK), Some(150 * BLOCK));
+    }
+
+    #[test]
+    fn o_91_it_asks_where_a_stripe_ends() {
+        let (mut backlog, stripe) = (Backlog::new(), 96 * BLOCK);
+        assert_eq!(backlog.due(20 * stripe, stripe), None);
+        assert_eq!(backlog.due(22 * stripe, stripe), Some(21 * stripe));
     }
 
     #[tokio::test]
     async fn a_new_attempt_asks_again() {
         let mut backlog = Backlog::new();
         push_blocks(&mut backlog, 4).await;
-        assert_eq!(backlog.ran_short(), Some(4 * BLOCK));
+        assert_eq!(backlog.ran_short(4 * BLOCK), Some(4 * BLOCK));
         assert!(backlog.rewind(0));
-        assert_eq!(backlog.ran_short(), Some(4 * BLOCK));
+        assert_eq!(backlog.ran_short(4 * BLOCK), Some(4 * BLOCK));
     }
 }

@@ -1,11 +1,13 @@
 //! Uploads: the attempts of one put, and what they carry over from one to the next.
 
 mod backlog;
+mod burst;
 mod handle;
 mod reader;
 mod send;
 mod tally;
 
+use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,13 +20,14 @@ use prost::Message;
 use tokio::time::{Instant, timeout_at};
 
 use self::backlog::Backlog;
+pub(crate) use self::burst::StripeSize;
 pub use self::handle::Upload;
 use self::reader::Reader;
 use self::send::Sender;
 use self::tally::{Differs, Tally};
 use crate::error::Fault;
 use crate::operation::{Opening, Operation};
-use crate::{Client, Condition, Error, PutOptions, Result, Source, Written};
+use crate::{Client, Condition, Error, PutOptions, Result, Source, Written, memory};
 
 /// A small body leaves with its request, and so takes one round trip.
 const OPENING_BLOCKS: u32 = (SMALL_BYTES / BLOCK_SIZE as u64) as u32;
@@ -80,14 +83,14 @@ impl Client {
                 })
             };
             let opening = if resume { Ok(Opening::default()) } else { body.open(salt, size).await };
-            let opening =
+            let mut opening =
                 opening.map_err(|stop| operation.give_up(stop.into_fault().into_error()))?;
-            let has_ended = opening.end.is_some();
+            // Blocks that are not the whole body begin its first stripe.
+            let first_blocks = opening.end.is_none().then(|| mem::take(&mut opening.body));
 
             let mut exchange = operation.open(request, opening).await?;
-            let mut sender =
-                Sender { operation: &mut operation, body: &mut body, exchange: &mut exchange };
-            let fault = match sender.run(resume, has_ended).await {
+            let sender = Sender::new(&mut operation, &mut body, &mut exchange);
+            let fault = match sender.run(resume, first_blocks).await {
                 Ok(written) => {
                     exchange.set_version(Some(written.version));
                     operation.succeed(exchange);
@@ -147,6 +150,8 @@ struct Body<S> {
     /// There is one if the source cannot be read again.
     backlog: Option<Backlog>,
     account: Account,
+    /// It stands in place of `account` while the source is slow.
+    slow_account: Option<Account>,
     checkpoint: Checkpoint,
 }
 
@@ -161,17 +166,16 @@ enum Checkpoint {
 
 impl<S: Source> Body<S> {
     fn new(source: S, client: &Client, resume: bool) -> Self {
-        // A backlog needs far more than a stream's share, or its checkpoints would be tiny. As a
-        // tenant of their own, pipes can have that, yet never all that the other streams need.
         let account = match source.is_replayable() {
             true => client.shared.uploads.child(),
-            false => client.budget().account("pipes"),
+            false => memory::pipe_account(client.budget()),
         };
         Self {
             backlog: (!source.is_replayable()).then(Backlog::new),
             reader: Reader::new(source),
             tally: Tally::default(),
             account,
+            slow_account: None,
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
         }
     }
@@ -197,7 +201,7 @@ impl<S: Source> Body<S> {
         Ok(())
     }
 
-    /// Starts from the beginning, and gathers what can leave with the request.
+    /// Starts from the beginning, and reads the body if it is small enough to leave with the request.
     async fn open(&mut self, salt: u64, size: Option<u64>) -> Result<Opening, Stop> {
         self.rewind(salt, BodySum::default())?;
         let mut opening = Opening::default();
@@ -246,7 +250,11 @@ impl<S: Source> Body<S> {
     fn try_lease(&self, ready: u64, max_blocks: u32) -> Option<Lease> {
         let pages = self.reader.pages_needed(ready, max_blocks);
         let may_grow = pages > 0 && !self.backlog.as_ref().is_some_and(Backlog::is_full);
-        may_grow.then(|| self.account.try_lease(pages)).flatten()
+        may_grow.then(|| self.account().try_lease(pages)).flatten()
+    }
+
+    fn account(&self) -> &Account {
+        self.slow_account.as_ref().unwrap_or(&self.account)
     }
 
     /// The next blocks from the source, which has `ready` bytes. It must not be cancelled.

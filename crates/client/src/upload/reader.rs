@@ -50,6 +50,16 @@ impl<S: Source> Reader<S> {
         Err(Error::new(ErrorKind::SizeMismatch, problem))
     }
 
+    /// Where the next `ready` bytes end.
+    pub(super) fn offset_after(&self, ready: u64) -> u64 {
+        self.offset.saturating_add(ready)
+    }
+
+    /// Whether `offset` is the body's declared end.
+    pub(super) fn ends_at(&self, offset: u64) -> bool {
+        self.source.size() == Some(offset)
+    }
+
     /// Whether `ready` more bytes would fill a block.
     pub(super) fn fills_block(&self, ready: u64) -> bool {
         ready >= (BLOCK_SIZE - self.partial_len()) as u64

@@ -1,21 +1,24 @@
 //! One attempt of an upload, from its open stream to its answer.
 
-use std::future::pending;
+use std::mem;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::object::{CheckpointWanted, Progress, PutStart};
-use keelhaul_mux::{Block, Budget, Lease, Stream};
+use keelhaul_mux::{Block, Lease, Stream};
 use prost::Message;
+use tokio::time::{Instant, sleep};
 
 use super::backlog::Backlog;
+use super::burst::{Burst, StripeSize};
 use super::{Body, Checkpoint, Stop};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::Operation;
-use crate::{Source, Written};
+use crate::{Client, Source, Written, memory};
 
 /// The most blocks to read from the source at once.
 const BATCH_BLOCKS: u32 = 64;
@@ -24,20 +27,54 @@ const BATCH_BLOCKS: u32 = 64;
 /// so a fast upload starts with a full window.
 const BLOCKS_AHEAD: u32 = 16;
 
+/// A source that has given nothing for this long gives up its memory if that is short. One that is
+/// flowing pauses all the time, and must not ask for a checkpoint at each pause.
+const IDLE_AFTER: Duration = Duration::from_millis(500);
+
+/// After this long, it is no longer worth waiting for the rest of its stripe. It is longer than the
+/// gaps between a live encoder's fragments.
+const STOPPED_AFTER: Duration = Duration::from_secs(15);
+
+/// An upload is slow if it waits this long for its source to give one stripe. It is short, since
+/// what the upload has read until then does not count against the limit on slow ones.
+const SLOW_AFTER: Duration = Duration::from_millis(100);
+
+/// A slow pipe keeps what it has sent only while it could have so many times as much again. If it
+/// waited until it ran short, others would run short too, in the middle of their stripes.
+const SPARE_FOR_BACKLOG: u64 = 8;
+
 pub(super) struct Sender<'a, S> {
-    pub(super) operation: &'a mut Operation,
-    pub(super) body: &'a mut Body<S>,
-    pub(super) exchange: &'a mut Exchange,
+    operation: &'a mut Operation,
+    body: &'a mut Body<S>,
+    exchange: &'a mut Exchange,
+    burst: Burst,
+    /// For the source, since the last whole stripe.
+    waited: Duration,
 }
 
-impl<S: Source> Sender<'_, S> {
-    /// `has_ended` says that the whole body left with the request.
-    pub(super) async fn run(&mut self, resume: bool, has_ended: bool) -> Result<Written, Stop> {
+impl<'a, S: Source> Sender<'a, S> {
+    pub(super) fn new(
+        operation: &'a mut Operation,
+        body: &'a mut Body<S>,
+        exchange: &'a mut Exchange,
+    ) -> Self {
+        Self { operation, body, exchange, burst: Burst::new(0), waited: Duration::ZERO }
+    }
+
+    /// `first_blocks` have been read and not sent. `None` says that the whole body left with the
+    /// request.
+    pub(super) async fn run(
+        mut self,
+        resume: bool,
+        first_blocks: Option<Vec<Block>>,
+    ) -> Result<Written, Stop> {
         if resume {
             // Boxed, so that the many uploads that never resume do not carry room for it.
             Box::pin(self.resume()).await?;
+            self.burst = Burst::new(self.body.tally.sent.size);
         }
-        if !has_ended {
+        if let Some(blocks) = first_blocks {
+            self.burst.add(blocks);
             self.send_body().await?;
             self.operation.wait("credit", self.exchange.stream.flushed()).await?;
             self.exchange.end(self.body.trailer()?);
@@ -80,47 +117,104 @@ impl<S: Source> Sender<'_, S> {
         while self.body.has_replay() {
             let room = self.room().await?;
             let blocks = self.body.replay(room)?;
-            self.send(blocks)?;
+            self.gather(blocks, self.body.backlog.as_ref().map_or(0, Backlog::end))?;
         }
         loop {
+            let asked_at = Instant::now();
             let ready = self.ready().await?;
+            self.note_wait(asked_at.elapsed());
+            let at_hand = self.body.reader.offset_after(ready);
             // The source comes first, so an upload that is stalled asks for no credit or memory.
             let room = if self.body.reader.fills_block(ready) { self.room().await? } else { 1 };
             let lease = self.lease(ready, room).await?;
             let furthest = self.body.tally.furthest.size;
             let blocks = self.body.read(ready, lease).await?;
-            self.send(blocks)?;
+            self.gather(blocks, at_hand)?;
             if self.body.tally.furthest.size > furthest {
                 self.operation.retry.forget_failures();
             }
             if ready == 0 {
-                return Ok(());
+                return Ok(self.flush()?);
             }
         }
     }
 
-    fn send(&mut self, blocks: Vec<Block>) -> Result<(), Fault> {
-        self.exchange.send(blocks)?;
-        let sent = self.body.tally.sent.size;
-        ask(&self.exchange.stream, self.body.backlog.as_mut().and_then(|b| b.due(sent)));
+    fn note_wait(&mut self, waited: Duration) {
+        self.waited += waited;
+        if self.waited >= SLOW_AFTER && self.body.slow_account.is_none() {
+            let budget = self.operation.client.budget();
+            self.body.slow_account = Some(memory::slow_upload_account(budget));
+        }
+    }
+
+    /// Sends as much as makes whole stripes, now that the source has the body up to `at_hand`.
+    fn gather(&mut self, blocks: Vec<Block>, at_hand: u64) -> Result<(), Fault> {
+        self.burst.add(blocks);
+        if self.body.reader.ends_at(at_hand) {
+            return self.flush();
+        }
+        let stripe_bytes = self.operation.client.pool().stripe_size().bytes();
+        let stripes = self.burst.take_stripes(at_hand, stripe_bytes);
+        if stripes.is_empty() {
+            return Ok(());
+        }
+        self.exchange.send(stripes)?;
+        let Body { backlog, slow_account, .. } = &mut *self.body;
+        if mem::take(&mut self.waited) < SLOW_AFTER {
+            *slow_account = None;
+        }
+        let Some(backlog) = backlog else { return Ok(()) };
+        let wanted_pages = SPARE_FOR_BACKLOG * backlog.bytes() / BLOCK_SIZE as u64;
+        let size = match slow_account.as_ref().is_some_and(|it| it.available() < wanted_pages) {
+            true => backlog.ask_for(self.burst.sent()),
+            false => backlog.due(self.burst.sent(), stripe_bytes),
+        };
+        ask(&self.exchange.stream, size);
         Ok(())
     }
 
-    /// Waits for the source, however long it takes.
+    /// Sends what there is.
+    fn flush(&mut self) -> Result<(), Fault> {
+        if self.burst.is_empty() { Ok(()) } else { self.exchange.send(self.burst.take_all()) }
+    }
+
+    /// Waits for the source, however long it takes. Meanwhile an upload that is idle does not sit on
+    /// memory that others need.
     async fn ready(&mut self) -> Result<u64, Fault> {
-        let budget = self.operation.client.budget().clone();
-        let Body { reader, backlog, checkpoint, .. } = &mut *self.body;
-        let mut listener = Listener { stream: &self.exchange.stream, backlog, checkpoint };
-        let ready = listener.during(reader.ready(), Some(&budget));
-        self.operation.wait_patiently("the source", ready).await
+        loop {
+            let Body { reader, backlog, checkpoint, .. } = &mut *self.body;
+            let is_gathering = !self.burst.is_empty();
+            let holds_memory = is_gathering || backlog.as_ref().is_some_and(Backlog::has_unasked);
+            let client = &self.operation.client;
+            let ready = async {
+                tokio::select! {
+                    biased;
+                    ready = reader.ready() => ready.map(Wake::Ready),
+                    // Lazily boxed, since a fast source never gets this far.
+                    wake = async { Box::pin(idle(client, is_gathering)).await }, if holds_memory => Ok(wake),
+                }
+            };
+            let mut listener = Listener::new(client, self.exchange, backlog, checkpoint);
+            let wake = self.operation.wait_patiently("the source", listener.during(ready)).await;
+            self.operation.retry.restart_clock();
+            match wake? {
+                Wake::Ready(ready) => return Ok(ready),
+                Wake::Stopped => self.flush()?,
+                Wake::ShortOfMemory => {
+                    self.flush()?;
+                    let backlog = self.body.backlog.as_mut();
+                    ask(&self.exchange.stream, backlog.and_then(|it| it.ask_for(it.end())));
+                }
+            }
+        }
     }
 
     /// Waits until more blocks could leave soon, and says how many to read.
     async fn room(&mut self) -> Result<u32, Fault> {
-        let stream = &self.exchange.stream;
         let Body { backlog, checkpoint, .. } = &mut *self.body;
-        let mut listener = Listener { stream, backlog, checkpoint };
-        let room = listener.during(stream.ready(BLOCKS_AHEAD), None);
+        let mut listener =
+            Listener::new(&self.operation.client, self.exchange, backlog, checkpoint);
+        let room = listener.during(self.exchange.stream.ready(BLOCKS_AHEAD));
         let room = self.operation.wait("credit", room).await?.min(BATCH_BLOCKS);
         self.operation.retry.restart_clock();
         Ok(room)
@@ -128,25 +222,29 @@ impl<S: Source> Sender<'_, S> {
 
     /// Waits until some of the `ready` bytes can be read, into `max_blocks` blocks at most.
     async fn lease(&mut self, ready: u64, max_blocks: u32) -> Result<Option<Lease>, Fault> {
-        let stream = &self.exchange.stream;
         loop {
             let lease = self.body.try_lease(ready, max_blocks);
             if lease.is_some() || ready == 0 || self.body.reader.has_room() {
                 return Ok(lease);
             }
-            stream.push();
-            let Body { reader, backlog, checkpoint, account, .. } = &mut *self.body;
+            // A stripe is cut short only if nothing else that this upload holds can be freed.
+            if !self.body.backlog.as_ref().is_some_and(|it| it.holds_before(self.burst.sent())) {
+                self.flush()?;
+            }
+            let (client, stream) = (&self.operation.client, &self.exchange.stream);
+            let account = self.body.account().clone();
+            let Body { reader, backlog, checkpoint, .. } = &mut *self.body;
             let Some(held) = backlog.as_mut().filter(|backlog| !backlog.is_empty()) else {
                 let pages = reader.pages_needed(ready, max_blocks);
                 let lease = async { Ok::<_, Fault>(Some(account.lease(pages).await)) };
-                let mut listener = Listener { stream, backlog, checkpoint };
-                return self.operation.wait("memory", listener.during(lease, None)).await;
+                let mut listener = Listener::new(client, self.exchange, backlog, checkpoint);
+                return self.operation.wait("memory", listener.during(lease)).await;
             };
             // Waiting for memory while holding the backlog could deadlock. A checkpoint needs
             // no memory of ours, so waiting for one cannot.
-            ask(stream, held.ran_short());
+            ask(stream, held.ran_short(self.burst.sent()));
             let note = self.operation.wait("a checkpoint", stream.note()).await;
-            Listener { stream, backlog, checkpoint }.hear(note)?;
+            Listener::new(client, self.exchange, backlog, checkpoint).hear(note)?;
             self.operation.retry.restart_clock();
         }
     }
@@ -154,51 +252,68 @@ impl<S: Source> Sender<'_, S> {
 
 const EARLY_ANSWER: Fault = Fault::Garbled("the gateway answered before the body had ended");
 
+/// Why an upload has stopped waiting for its source.
+enum Wake {
+    /// The source has so many bytes.
+    Ready(u64),
+    Stopped,
+    ShortOfMemory,
+}
+
+/// Resolves when an upload whose source gives nothing should let go of what it holds.
+async fn idle(client: &Client, is_gathering: bool) -> Wake {
+    sleep(IDLE_AFTER).await;
+    tokio::select! {
+        () = memory::shortage(client.budget()) => Wake::ShortOfMemory,
+        () = sleep(STOPPED_AFTER - IDLE_AFTER), if is_gathering => Wake::Stopped,
+    }
+}
+
 /// Keeps an ear on the gateway while the upload waits for something else.
 struct Listener<'a> {
     stream: &'a Stream,
+    stripe_size: &'a StripeSize,
     backlog: &'a mut Option<Backlog>,
     checkpoint: &'a mut Checkpoint,
 }
 
-impl Listener<'_> {
-    /// Runs `future` until it completes or the stream ends. If `budget` runs short meanwhile, it
-    /// asks for a checkpoint, so that an idle pipe does not sit on memory that others need.
+impl<'a> Listener<'a> {
+    fn new(
+        client: &'a Client,
+        exchange: &'a Exchange,
+        backlog: &'a mut Option<Backlog>,
+        checkpoint: &'a mut Checkpoint,
+    ) -> Self {
+        Self {
+            stream: &exchange.stream,
+            stripe_size: client.pool().stripe_size(),
+            backlog,
+            checkpoint,
+        }
+    }
+
+    /// Runs `future` until it completes or the stream ends.
     async fn during<T, E: Into<Fault>>(
         &mut self,
         future: impl Future<Output = Result<T, E>>,
-        budget: Option<&Budget>,
     ) -> Result<T, Fault> {
         let mut future = pin!(future);
         loop {
-            let holds_memory = self.backlog.as_ref().is_some_and(Backlog::has_unasked);
-            let pressure = async {
-                match budget.filter(|_| holds_memory) {
-                    Some(budget) => Box::pin(idle_under_pressure(budget)).await,
-                    None => pending().await,
-                }
-            };
             tokio::select! {
                 biased;
                 note = self.stream.note() => self.hear(note.map_err(Fault::from))?,
                 result = &mut future => return result.map_err(Into::into),
-                () = pressure => ask(self.stream, self.backlog.as_mut().and_then(Backlog::ask_for_all)),
             }
         }
     }
 
     fn hear(&mut self, note: Result<Bytes, Fault>) -> Result<(), Fault> {
         let saved = Progress::decode(note?)?;
+        self.stripe_size.hear(saved.stripe_bytes);
         *self.checkpoint = Checkpoint::Expected;
         self.backlog.iter_mut().for_each(|backlog| backlog.release(saved.size));
         Ok(())
     }
-}
-
-/// A pipe that is flowing pauses all the time, and must not ask for a checkpoint at each pause.
-async fn idle_under_pressure(budget: &Budget) {
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-    budget.pressure().await;
 }
 
 /// Asks for a checkpoint at `size`, if there is one.

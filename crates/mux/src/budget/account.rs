@@ -141,6 +141,11 @@ impl Account {
         (pages > 0).then(|| parent.count(pages))
     }
 
+    /// How many more pages of the surplus it could take now.
+    pub fn available(&self) -> u64 {
+        self.share(self.budget().surplus() / PAGE_BYTES)
+    }
+
     /// A lease of no pages.
     pub fn empty_lease(&self) -> Lease {
         Lease { account: self.clone(), pages: 0 }

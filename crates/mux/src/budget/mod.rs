@@ -244,6 +244,11 @@ impl Budget {
         Usage { limit: self.0.limit, overhead, granted: used - overhead - held, held, waiting }
     }
 
+    /// How many bytes are free for whatever only makes things faster.
+    pub(crate) fn surplus(&self) -> u64 {
+        self.room(Purpose::Surplus)
+    }
+
     pub(crate) fn has_waiters(&self) -> bool {
         self.0.waiting.load(SeqCst) > 0
     }

@@ -4,7 +4,6 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use keelhaul_wire::{Code, StreamId};
-use tokio::time::Instant;
 
 use super::entry::{Entry, Interest};
 use super::window::Window;
@@ -204,7 +203,6 @@ impl State {
         id: StreamId,
         cx: &mut Context<'_>,
     ) -> Poll<Result<(), Error>> {
-        self.send_gathered(id);
         let queued = self.wire.queued(id);
         let entry = self.entry(id);
         match &entry.ending {
@@ -224,28 +222,11 @@ impl State {
 
     pub(crate) fn send(&mut self, id: StreamId, block: Block) -> Result<(), Error> {
         self.entry(id).check_open()?;
-        self.send_gathered(id);
         if !block.is_empty() && !self.wire.send(id, block.checksum(), block) {
             return Err(Error::Finished);
         }
         self.wake_driver();
         Ok(())
-    }
-
-    pub(crate) fn gather(&mut self, id: StreamId, blocks: Vec<Block>) -> Result<(), Error> {
-        let entry = self.entry(id);
-        entry.check_open()?;
-        if entry.gathered.add(blocks, Instant::now()) {
-            self.send_gathered(id);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn send_gathered(&mut self, id: StreamId) {
-        for block in self.entry(id).gathered.take().into_iter().filter(|block| !block.is_empty()) {
-            self.wire.send(id, block.checksum(), block);
-            self.wake_driver();
-        }
     }
 
     /// Has the stream's credit come from `small`, if it has had none yet.
@@ -273,13 +254,11 @@ impl State {
     }
 
     pub(crate) fn send_note(&mut self, id: StreamId, note: Bytes) {
-        self.send_gathered(id);
         self.wire.send_note(id, note);
         self.wake_driver();
     }
 
     pub(crate) fn end(&mut self, id: StreamId, trailer: Bytes) {
-        self.send_gathered(id);
         self.wire.end(id, trailer);
         self.wake_driver();
     }
@@ -298,9 +277,6 @@ impl State {
     }
 
     pub(crate) fn close(&mut self, id: StreamId, code: Code, payload: Bytes) {
-        if code == Code::OK {
-            self.send_gathered(id);
-        }
         let Some(entry) = self.streams.get_mut(&id) else { return };
         let was_open = entry.ending.is_none();
         if entry.unread() > 0 {

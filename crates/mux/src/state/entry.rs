@@ -4,7 +4,6 @@ use std::task::Waker;
 
 use bytes::Bytes;
 
-use super::gather::Gathered;
 use super::window::Window;
 use crate::budget::Charge;
 use crate::{Error, Label};
@@ -40,7 +39,6 @@ pub(super) struct Entry {
     pub(super) is_reserved: bool,
     pub(super) label: Option<Label>,
 
-    pub(super) gathered: Gathered,
     /// Writers are woken when no more than this many blocks are queued.
     pub(super) low_water: u32,
     waiters: Vec<(Interest, Waker)>,
@@ -64,7 +62,6 @@ impl Entry {
             was_opened_whole: false,
             is_reserved: false,
             label: None,
-            gathered: Gathered::default(),
             low_water: 0,
             waiters: Vec::new(),
             holders,
@@ -98,7 +95,6 @@ impl Entry {
     /// Ends the stream, unless it has ended. Blocks that have arrived stay if `keep_unread`.
     pub(super) fn end(&mut self, ending: Error, keep_unread: bool, wakes: &mut Vec<Waker>) {
         self.ending.get_or_insert(ending);
-        self.gathered.take();
         if !keep_unread {
             (self.window, self.trailer) = (None, None);
         }

@@ -6,7 +6,6 @@
 mod admission;
 mod calls;
 mod entry;
-mod gather;
 mod liveness;
 mod look;
 mod turn;
@@ -29,10 +28,16 @@ use self::admission::{Allowance, Slots};
 use self::entry::Entry;
 use self::liveness::Liveness;
 use self::window::Bounds;
-use crate::budget::{Account, Block, Budget, Class, Ticket};
+use crate::budget::{Account, Block, Budget, Class, PAGE_BYTES, Ticket};
 use crate::{Config, Error, Loss};
 
 type Wire = keelhaul_wire::Connection<Block>;
+
+/// The most that a slow download fetches ahead of its reader, in blocks.
+const SLOW_WINDOW: u64 = 72;
+
+/// It is given only while so many times as much is free, since it makes the download no faster.
+const SPARE_FOR_SLOW_WINDOW: u64 = 48;
 
 /// A connection's state, and the few things about it that need no lock.
 #[derive(Debug)]
@@ -322,7 +327,10 @@ impl State {
         let millis = self.liveness.round_trip.map_or(0, |time| time.as_millis().min(1000) as u32);
         let local = if self.is_client() { 256 } else { 128 };
         let largest = (local + 24 * millis).min(self.config.max_window).max(1);
-        Bounds { first: self.config.first_window.clamp(1, largest), largest }
+        let first = self.config.first_window.clamp(1, largest);
+        let spare = self.account.budget().surplus() / PAGE_BYTES / SPARE_FOR_SLOW_WINDOW;
+        let slow = (spare.min(SLOW_WINDOW) as u32).clamp(first, largest);
+        Bounds { first, largest, slow: self.is_client().then_some(slow) }
     }
 
     fn ping(&mut self, now: Instant) {

@@ -162,7 +162,7 @@ impl State {
         }
     }
 
-    /// Takes back credit that is lying idle, and sends blocks that have been gathered for long.
+    /// Takes back credit that is lying idle.
     fn sweep(&mut self, now: Instant) {
         let budget = self.account.budget();
         let refused = mem::replace(&mut self.refusals, budget.refusals()) != self.refusals;
@@ -172,14 +172,11 @@ impl State {
             (false, false) => Shortage::None,
         };
         let was_pinging = self.wire.is_pinging();
-        let mut overdue = Vec::new();
         for (&id, entry) in &mut self.streams {
-            overdue.extend(entry.gathered.is_overdue(now, shortage).then_some(id));
             if entry.window.as_mut().is_some_and(|window| window.sweep(shortage.patience())) {
                 self.wire.reclaim(id);
             }
         }
-        overdue.into_iter().for_each(|id| self.send_gathered(id));
         if let Role::Server { slots, allowance } = &mut self.role {
             slots.sweep();
             allowance.sweep(&mut self.wire, shortage);

@@ -12,16 +12,23 @@ use crate::budget::{Account, Block, Buffer, Lease};
 /// trip does not need twice the memory.
 const LARGEST_STEP: u32 = 32;
 
+/// A reader is slow once it has taken so many sweeps over one step. The first may come at once.
+const SLOW_AFTER_SWEEPS: u8 = 2;
+
 /// The sizes between which a connection's windows move.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Bounds {
     pub(super) first: u32,
     pub(super) largest: u32,
+    /// For a reader that is slow, if such a reader is to be given its credit in large steps. Each
+    /// step of a download costs a read from storage, whose fixed cost is that of about 150 KiB.
+    pub(super) slow: Option<u32>,
 }
 
 impl Bounds {
     fn within(self, limit: u32) -> Self {
-        Self { first: self.first.min(limit), largest: self.largest.min(limit) }
+        let slow = self.slow.map(|slow| slow.min(limit));
+        Self { first: self.first.min(limit), largest: self.largest.min(limit), slow }
     }
 }
 
@@ -42,6 +49,10 @@ pub(super) struct Window {
     /// What has happened since `size` last had a chance to change.
     round: Round,
     idle: Idle,
+    /// For how many sweeps running there have been blocks to read, with no need for more credit.
+    unhurried_sweeps: u8,
+    /// The reader is slow, so the window is renewed only when it is nearly empty.
+    is_slow: bool,
 }
 
 #[derive(Debug, Default)]
@@ -71,8 +82,9 @@ impl Idle {
 impl Window {
     /// A window of `size` that follows demand, of which `credit` has been granted.
     pub(super) fn following(credit: Lease, size: u32) -> Self {
-        let (unread, round, idle) = Default::default();
-        Self { credit, unread, renews: true, size, limit: u32::MAX, wanted: 0, round, idle }
+        let (unread, round, idle, unhurried_sweeps, is_slow) = Default::default();
+        let (renews, limit, wanted) = (true, u32::MAX, 0);
+        Self { credit, unread, renews, size, limit, wanted, round, idle, unhurried_sweeps, is_slow }
     }
 
     /// Never larger than `limit`. At zero, every block is asked for by a reader that is waiting.
@@ -118,6 +130,7 @@ impl Window {
     pub(super) fn reader_waits(&mut self) {
         // Everyone waits for the first block; that says nothing about the window.
         self.round.reader_waited |= self.round.blocks > 0;
+        (self.unhurried_sweeps, self.is_slow) = (0, false);
     }
 
     /// Takes what credit is due from the surplus, and returns how much that was.
@@ -126,14 +139,17 @@ impl Window {
             return 0;
         }
         let bounds = bounds.within(self.limit);
-        self.resize(bounds);
+        match bounds.slow.filter(|_| self.is_slow || self.unhurried_sweeps >= SLOW_AFTER_SWEEPS) {
+            Some(size) => (self.size, self.is_slow, self.round) = (size, true, Round::default()),
+            None => self.resize(bounds),
+        }
         if self.credit.pages() == 0 {
             // The peer asks once for each grant, so a request made before a take-back still stands,
             // whether the credit came back or was spent in the meantime.
             self.size = self.size.max(self.wanted.min(bounds.first));
         }
         let room = self.size.saturating_sub(self.account().held());
-        if room == 0 || (room < step(self.size) && !self.is_stuck()) {
+        if room == 0 || (room < self.step(self.size) && !self.is_stuck()) {
             return 0;
         }
         self.account().try_lease(room).map_or(0, |lease| self.add(lease))
@@ -142,12 +158,12 @@ impl Window {
     pub(super) fn add(&mut self, lease: Lease) -> u32 {
         let pages = lease.pages();
         self.credit.merge(lease);
-        self.wanted = 0;
+        (self.wanted, self.unhurried_sweeps) = (0, 0);
         pages
     }
 
     /// Once for each window's worth of blocks: doubles if the window alone was the limit, and
-    /// shrinks if the reader was.
+    /// moves towards the size for a slow reader if the reader was.
     fn resize(&mut self, bounds: Bounds) {
         if self.size == 0 || self.round.blocks < self.size {
             return;
@@ -157,16 +173,24 @@ impl Window {
         let round = std::mem::take(&mut self.round);
         if round.sender_waited && round.reader_waited && draining {
             self.size = (self.size * 2).min(bounds.largest);
-        } else if !round.reader_waited && self.size > bounds.first {
-            self.size = (self.size - self.size / 4).max(bounds.first);
+        } else if !round.reader_waited && self.size >= bounds.first {
+            self.size = (self.size - self.size / 4).max(bounds.slow.unwrap_or(bounds.first));
         }
     }
 
     /// When the account holds fewer pages than this, it is worth renewing.
     pub(super) fn alarm(&self) -> Option<u32> {
         let held = self.account().held();
-        let step = if self.is_stuck() { 1 } else { step(held) };
+        let step = if self.is_stuck() { 1 } else { self.step(held) };
         (self.renews && (self.size > 0 || self.limit == 0) && held > 0).then(|| held + 1 - step)
+    }
+
+    /// How much of a window of `size` must be free before it is renewed.
+    fn step(&self, size: u32) -> u32 {
+        match self.is_slow {
+            true => size.saturating_sub(self.size.div_ceil(9)).max(1),
+            false => (size / 2).clamp(1, LARGEST_STEP),
+        }
     }
 
     /// Whether both ends are waiting for credit, so that even one page is worth granting.
@@ -181,9 +205,13 @@ impl Window {
 
     /// Returns whether to take the credit back, after it has been idle for `patience` sweeps.
     pub(super) fn sweep(&mut self, patience: u8) -> bool {
+        if !self.unread.is_empty() {
+            self.unhurried_sweeps = self.unhurried_sweeps.saturating_add(1);
+        }
         let idle = self.renews && self.idle.sweep(self.credit.pages()) >= patience;
         if idle {
             (self.size, self.idle, self.round) = Default::default();
+            (self.unhurried_sweeps, self.is_slow) = (0, false);
         }
         idle
     }
@@ -198,8 +226,4 @@ impl Window {
         self.renews = false;
         drop(self.credit.split(u32::MAX));
     }
-}
-
-fn step(size: u32) -> u32 {
-    (size / 2).clamp(1, LARGEST_STEP)
 }

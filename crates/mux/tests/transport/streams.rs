@@ -152,20 +152,3 @@ async fn small_requests_get_memory_when_bulk_has_taken_all_that_it_may() {
     server.expect_small_body();
     assert_eq!(&*within(server.recv()).await.unwrap().unwrap(), b"thumbnail");
 }
-
-#[tokio::test]
-async fn gathered_blocks_leave_together_in_order_and_without_being_pushed() {
-    let (peer, connection, budget) = pair().await;
-    let client = connection.open(Open::new("put")).await.unwrap();
-    let (_, server) = peer.accept().await;
-    let blocks = [block(&budget, b"one").await, block(&budget, b"two").await];
-    blocks.into_iter().for_each(|block| client.gather(vec![block]).unwrap());
-    assert_eq!(client.queued(), 0);
-
-    for expected in ["one", "two"] {
-        assert_eq!(&*within(server.recv()).await.unwrap().unwrap(), expected.as_bytes());
-    }
-    client.gather(vec![block(&budget, b"last").await]).unwrap();
-    client.end("".into());
-    assert_eq!(&*within(server.recv()).await.unwrap().unwrap(), b"last");
-}
