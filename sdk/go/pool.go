@@ -50,6 +50,7 @@ type pool struct {
 	memory      *budget.Budget
 	life        context.Context // ends when the client is closed
 	close       context.CancelFunc
+	stripe      stripeSize
 	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
 
 	mu          sync.Mutex
@@ -199,6 +200,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		return
 	}
 	g.failures = 0
+	p.stripe.hear(welcome.StripeBytes)
 	p.clockOffset.Store(int64(welcome.TimeMs) - time.Now().UnixMilli())
 	if !p.config.NoDiscovery {
 		p.learn(welcome.Gateways)

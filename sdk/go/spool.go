@@ -1,8 +1,10 @@
 package keelhaul
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelhaul/sdk/go/internal/budget"
@@ -14,11 +16,25 @@ import (
 const (
 	// maxUnsent is how many blocks a Writer may get ahead of the network.
 	maxUnsent = 64
-	// A slow writer's blocks wait until there are gatherBlocks of them, or the oldest has waited for
-	// gatherTime (O-19).
-	gatherBlocks = 8
-	gatherTime   = 1200 * time.Millisecond
+	// defaultStripe is the size of a burst for a cluster that codes nothing, and maxStripe the
+	// largest that a gateway is believed in.
+	defaultStripe = 1 << 20
+	maxStripe     = 8 << 20
+	// stoppedAfter is how long a writer may give nothing before the rest of its stripe is no longer
+	// waited for. It is longer than the gaps between a live encoder's fragments.
+	stoppedAfter = 15 * time.Second
 )
+
+// stripeSize is the size of the cluster's stripes, as a gateway last gave it (O-90).
+type stripeSize struct{ heard atomic.Uint32 }
+
+func (s *stripeSize) hear(bytes uint32) {
+	if bytes > 0 && bytes <= maxStripe && bytes%blockSize == 0 {
+		s.heard.Store(bytes)
+	}
+}
+
+func (s *stripeSize) bytes() uint64 { return uint64(cmp.Or(s.heard.Load(), defaultStripe)) }
 
 type spooled struct {
 	page    *budget.Page
@@ -27,10 +43,12 @@ type spooled struct {
 	pushed  time.Time
 }
 
-// spool is the source behind a Writer. It keeps each block until a checkpoint covers it (O-27).
+// spool is the source behind a Writer. It holds blocks back until they make a stripe, so that the
+// gateway can code them (O-91), and keeps each until a checkpoint covers it (O-27).
 // The caller's goroutine calls push and end, and the upload's goroutine all that takes an upload.
 type spool struct {
 	memory   *budget.Budget
+	stripe   *stripeSize
 	toUpload chan struct{}
 	toCaller chan struct{}
 	total    checksum.Prefix // of all that was pushed; the caller's
@@ -39,14 +57,15 @@ type spool struct {
 	forgotten checksum.Prefix // the body before blocks
 	blocks    []spooled       // all but a short last one are charged to the budget
 	taken     int             // how many of them this attempt has had
+	cleared   uint64          // the body may be sent up to here, and the next stripe begins here
 	ended     bool
 	discarded bool
 	short     bool   // memory is wanted back
 	asked     uint64 // the checkpoint that this attempt has asked for
 }
 
-func newSpool(memory *budget.Budget) *spool {
-	s := &spool{memory: memory, toUpload: make(chan struct{}, 1), toCaller: make(chan struct{}, 1)}
+func newSpool(memory *budget.Budget, stripe *stripeSize) *spool {
+	s := &spool{memory: memory, stripe: stripe, toUpload: make(chan struct{}, 1), toCaller: make(chan struct{}, 1)}
 	memory.Join(s)
 	return s
 }
@@ -64,6 +83,7 @@ func (s *spool) push(page *budget.Page, done <-chan struct{}) bool {
 		return false
 	}
 	s.blocks = append(s.blocks, spooled{page, blockSize, s.total, time.Now()})
+	s.clearStripes()
 	signal(s.toUpload)
 	return true
 }
@@ -73,8 +93,12 @@ func (s *spool) reserve(done <-chan struct{}) bool {
 	for {
 		s.mu.Lock()
 		held := len(s.blocks)
-		if held > 0 && held-s.taken < maxUnsent {
-			if s.memory.Take(1, held) == 1 {
+		if held > 0 && s.cleared < s.position().Size+maxUnsent*blockSize {
+			counted := held
+			if s.mayGather() {
+				counted = 0
+			}
+			if s.memory.Take(1, counted) == 1 {
 				s.mu.Unlock()
 				return true
 			}
@@ -93,6 +117,12 @@ func (s *spool) reserve(done <-chan struct{}) bool {
 	}
 }
 
+// mayGather reports whether all that the spool holds is part of one stripe, and there is room for
+// that to go beyond its share.
+func (s *spool) mayGather() bool {
+	return s.cleared <= s.forgotten.Size && s.memory.HasRoomForStripes()
+}
+
 // end adds the last bytes, which are less than a block.
 func (s *spool) end(page *budget.Page, length int) {
 	s.mu.Lock()
@@ -101,7 +131,7 @@ func (s *spool) end(page *budget.Page, length int) {
 		s.total = s.total.Add(page[:length])
 		s.blocks = append(s.blocks, spooled{page, length, s.total, time.Now()})
 	}
-	s.ended = true
+	s.ended, s.cleared = true, s.total.Size
 	signal(s.toUpload)
 }
 
@@ -109,7 +139,7 @@ func (s *spool) end(page *budget.Page, length int) {
 func (s *spool) Shed() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.blocks) > 0 && (time.Since(s.blocks[len(s.blocks)-1].pushed) >= stalledAfter || len(s.blocks) > s.memory.Share()) {
+	if len(s.blocks) > 0 && !s.mayGather() && (s.idleFor() >= stalledAfter || len(s.blocks) > s.memory.Share()) {
 		s.short = true
 		signal(s.toUpload)
 	}
@@ -168,6 +198,10 @@ func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 	switch {
 	case s.position() == saved:
 		s.forget(saved.Size)
+		if !s.ended {
+			s.cleared = saved.Size
+			s.clearStripes()
+		}
 		return nil
 	case s.forgotten.Size == 0:
 		return errOtherBytes
@@ -184,38 +218,57 @@ func (s *spool) next(u *upload) (piece, error) {
 			return piece{}, err
 		}
 		s.forget(saved)
+		var stopped <-chan time.Time
+		if patience := s.flushIfDue(); patience > 0 {
+			stopped = time.After(patience)
+		}
 		if s.short && !s.ended && len(s.blocks) > 0 && s.asked <= s.forgotten.Size {
-			s.asked = s.blocks[len(s.blocks)-1].through.Size
+			s.asked = s.cleared
 			u.stream.SendNote(encode(&pb.CheckpointWanted{Size: s.asked}))
 		}
-		var gathered <-chan time.Time
-		if s.ended {
+		if s.ended || s.position().Size < s.cleared {
 			return s.take(), nil
-		} else if s.taken < len(s.blocks) {
-			delay := s.holdBack()
-			if delay <= 0 {
-				return s.take(), nil
-			}
-			gathered = time.After(delay)
 		}
 		var overdue <-chan time.Time
 		if s.asked > s.forgotten.Size {
 			overdue = time.After(u.client.config.Timeout)
 		}
-		if err := s.wait(u, gathered, overdue); err != nil {
+		if err := s.wait(u, stopped, overdue); err != nil {
 			return piece{}, err
 		}
 	}
 }
 
-// holdBack says how much longer the unsent blocks should wait for company. They do not wait while
-// their memory is wanted, since only a checkpoint that covers them frees it.
-func (s *spool) holdBack() time.Duration {
-	if len(s.blocks)-s.taken >= gatherBlocks || s.short || s.asked > s.position().Size {
+// clearStripes lets as many blocks go as make whole stripes.
+func (s *spool) clearStripes() {
+	if stripe := s.stripe.bytes(); s.size() > s.cleared {
+		s.cleared += (s.size() - s.cleared) / stripe * stripe
+	}
+}
+
+// flushIfDue lets part of a stripe go if the caller has stopped, or if memory is wanted and the
+// spool has nothing else to free. Otherwise it says how long that part may still wait.
+func (s *spool) flushIfDue() (patience time.Duration) {
+	if s.size() <= s.cleared {
 		return 0
 	}
-	return gatherTime - time.Since(s.blocks[s.taken].pushed)
+	if patience = stoppedAfter - s.idleFor(); patience > 0 && !(s.short && s.cleared <= s.forgotten.Size) {
+		return patience
+	}
+	s.cleared = s.size()
+	return 0
 }
+
+// size is how much of the body the caller has pushed.
+func (s *spool) size() uint64 {
+	if len(s.blocks) == 0 {
+		return s.forgotten.Size
+	}
+	return s.blocks[len(s.blocks)-1].through.Size
+}
+
+// idleFor is the time since the last block was pushed. There must be one.
+func (s *spool) idleFor() time.Duration { return time.Since(s.blocks[len(s.blocks)-1].pushed) }
 
 // position describes the body up to the next block to be taken.
 func (s *spool) position() checksum.Prefix {
@@ -227,11 +280,11 @@ func (s *spool) position() checksum.Prefix {
 
 func (s *spool) take() piece {
 	next := piece{offset: s.position().Size}
-	for ; s.taken < len(s.blocks) && len(next.blocks) < mux.SmallBody; s.taken++ {
+	for ; s.position().Size < s.cleared && len(next.blocks) < mux.SmallBody; s.taken++ {
 		block := s.blocks[s.taken]
 		next.blocks = append(next.blocks, block.page[:block.length])
 	}
-	next.through, next.more = s.position(), uint64(len(s.blocks)-s.taken)
+	next.through, next.more = s.position(), blocksIn(s.cleared-s.position().Size)
 	next.last = s.ended && next.more == 0
 	signal(s.toCaller)
 	return next
@@ -252,7 +305,7 @@ func (s *spool) forget(size uint64) {
 }
 
 // wait sleeps, without the lock, until there is news from the caller, the gateway or a timer.
-func (s *spool) wait(u *upload, gathered, overdue <-chan time.Time) error {
+func (s *spool) wait(u *upload, stopped, overdue <-chan time.Time) error {
 	s.mu.Unlock()
 	defer s.mu.Lock()
 	if overdue == nil {
@@ -265,7 +318,7 @@ func (s *spool) wait(u *upload, gathered, overdue <-chan time.Time) error {
 	select {
 	case <-s.toUpload:
 		return nil
-	case <-gathered:
+	case <-stopped:
 		return nil
 	case <-changed:
 		_, err := u.stream.Poll()

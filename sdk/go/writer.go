@@ -35,7 +35,7 @@ func (c *Client) Create(ctx context.Context, bucket, name string, options *PutOp
 func newWriter(upload *upload) *Writer {
 	ctx, cancel := context.WithCancelCause(upload.ctx)
 	upload.ctx = ctx
-	w := &Writer{spool: newSpool(upload.client.memory), cancel: cancel, done: make(chan struct{})}
+	w := &Writer{spool: newSpool(upload.client.memory, &upload.client.pool.stripe), cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(w.done)
 		defer cancel(nil)

@@ -122,6 +122,21 @@ func (b *Budget) Share() int {
 	return b.share()
 }
 
+// HasRoomForStripes reports whether uploads may hold more than their shares to gather a stripe each.
+// That stops short of the surplus, so that other transfers always have some.
+func (b *Budget) HasRoomForStripes() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used < b.limit/8*5
+}
+
+// Spare is how many more pages can be taken before anyone is held to a share.
+func (b *Budget) Spare() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(0, b.limit/2-b.used)
+}
+
 // Usage returns how many pages are in use, and the most that ever were.
 func (b *Budget) Usage() (used, peak int) {
 	b.mu.Lock()

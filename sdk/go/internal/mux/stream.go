@@ -15,6 +15,15 @@ import (
 // maxWindow is the most that one download reads ahead, in blocks: 8 MiB.
 const maxWindow = 512
 
+// A reader is slow if it takes slowAfter over one grant. Each grant costs the cluster a read, so a
+// slow reader gets few and large ones: its window is up to slowWindow blocks, as long as
+// spareForSlowWindow times as much memory is spare, and is renewed only when it is nearly empty.
+const (
+	slowAfter          = 250 * time.Millisecond
+	slowWindow         = 72
+	spareForSlowWindow = 16
+)
+
 // ErrUnexpected means that the gateway answered OK where the operation needs something first.
 var ErrUnexpected = errors.New("the gateway answered too early")
 
@@ -75,6 +84,9 @@ type Stream struct {
 	held               int          // pages: credit, due or given, the inbox, and lent
 	window, sinceGrown int
 	grantDue           uint64
+	firstWindow        int
+	grantedAt          time.Time
+	slow               bool
 	wanted             bool // the gateway has more than it was first offered credit for
 
 	reclaimable              bool // no block has come since the last call of Reclaim
@@ -86,7 +98,7 @@ type Stream struct {
 // come from the stream's methods.
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
-		conn: c, request: o.Request, patience: o.Patience, window: o.Window, outbox: o.Body, trailer: o.Trailer,
+		conn: c, request: o.Request, patience: o.Patience, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
 		small: o.Small, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
@@ -196,6 +208,7 @@ func (s *Stream) Recv() (Block, error) {
 	if len(s.inbox) == 0 && s.sinceGrown >= s.window { // the reader keeps up (T-24)
 		s.window, s.sinceGrown = min(4*s.window, maxWindow), 0
 	}
+	s.slow = len(s.inbox) > 0 && (s.slow || time.Since(s.grantedAt) >= slowAfter)
 	s.topUp()
 	for len(s.inbox) == 0 && !s.ended {
 		if s.starving() {
@@ -250,7 +263,12 @@ func (s *Stream) abort(err error) {
 
 // topUp grants credit for as much of the window as the budget can back.
 func (s *Stream) topUp() {
-	if room := s.window - s.held; s.wanted && !s.ended && room > s.window/4 {
+	step := s.window / 4
+	if s.slow {
+		s.window = max(s.firstWindow, min(slowWindow, s.conn.memory.Spare()/spareForSlowWindow))
+		step, s.sinceGrown = s.window-s.window/8-1, 0
+	}
+	if room := s.window - s.held; s.wanted && !s.ended && room > step {
 		s.grant(s.conn.memory.Take(room, s.held))
 	}
 }
@@ -271,6 +289,7 @@ func (s *Stream) waitForPage() {
 func (s *Stream) grant(pages int) {
 	if pages > 0 {
 		s.held += pages
+		s.grantedAt = time.Now()
 		s.grantDue += uint64(pages)
 		s.schedule()
 	}
