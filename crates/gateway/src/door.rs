@@ -30,7 +30,7 @@ pub(crate) struct Door {
 impl Door {
     pub(crate) fn new() -> Self {
         let threads = Handle::current().metrics().num_workers() as u32;
-        Self { queue: FairQueue::new(PERMITS_PER_THREAD * threads), latest: Mutex::default() }
+        Self { queue: FairQueue::new([PERMITS_PER_THREAD * threads]), latest: Mutex::default() }
     }
 
     /// Returns when a request that came at `now` may start, or refuses it (O-75, O-76).
@@ -39,7 +39,7 @@ impl Door {
             if self.queue.is_overloaded(request) {
                 return Err(overloaded("the gateway"));
             }
-            let _permit = self.queue.acquire(request.tenant).await;
+            let _permit = self.queue.acquire(request, 1).await;
             one_round().await;
         }
         if request.is_expired() { Err(overloaded("the gateway")) } else { Ok(()) }

@@ -57,7 +57,7 @@ pub(crate) struct WorkingMemory {
 impl WorkingMemory {
     /// Room for so many bytes at once, or for one request if that needs more.
     pub(crate) fn new(bytes: u64) -> Self {
-        Self { queue: FairQueue::new(kibibytes(bytes)), limited: Mutex::default() }
+        Self { queue: FairQueue::new([kibibytes(bytes)]), limited: Mutex::default() }
     }
 
     /// Refuses a new request whose tenant has a standing queue here (O-76).
@@ -77,7 +77,7 @@ impl WorkingMemory {
         let take = async {
             let mut permits = Vec::new();
             for queue in self.tenants_queue(call).iter().chain([&self.queue]) {
-                permits.push(queue.acquire_weighted(call.context.tenant, kibibytes(bytes)).await);
+                permits.push(queue.acquire(call.context, kibibytes(bytes)).await);
             }
             (call.gateway.node.budget().charge(bytes).await, permits)
         };
@@ -95,7 +95,7 @@ impl WorkingMemory {
         let limit = map.tenant_limits.iter().find(|it| it.tenant == *tenant)?.memory_bytes?;
         let mut limited = self.limited.lock();
         if limited.get(tenant).is_none_or(|(_, known)| *known != limit) {
-            limited.insert(tenant.clone(), (FairQueue::new(kibibytes(limit / 16).max(1)), limit));
+            limited.insert(tenant.clone(), (FairQueue::new([kibibytes(limit / 16).max(1)]), limit));
         }
         limited.get(tenant).map(|(queue, _)| queue.clone())
     }

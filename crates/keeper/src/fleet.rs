@@ -178,7 +178,8 @@ impl Fleet {
         // Whether a node is up is judged by its status, so nothing may delay that.
         let is_status = matches!(operation, Operation::Status(_));
         let priority = if is_status { Priority::Small } else { Priority::Background };
-        let request = Request { id: rand::random(), time_left_ms: 0, operation: Some(operation) };
+        let request =
+            Request { id: rand::random(), tenant: 0, time_left_ms: 0, operation: Some(operation) };
         let request = Bytes::from(request.encode_to_vec());
         let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
         let stream = self.replicas.open(node, priority, open).await?;

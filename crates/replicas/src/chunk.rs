@@ -77,12 +77,12 @@ impl Destination {
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
             let nodes = topology.writers(group);
-            if is_new_work && is_overloaded(&nodes, topology.quorum(), caller) {
+            let step = caller.for_step().with_priority(priority);
+            if is_new_work && is_overloaded(&nodes, topology.quorum(), &step) {
                 return Err(overloaded("storage"));
             }
             let append =
                 append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
-            let step = caller.for_step().with_priority(priority);
             let seals = nodes.into_iter().map(|node| {
                 let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
                 (node.clone(), async move { node.write(&step, append, blocks).await })
@@ -128,7 +128,7 @@ impl Destination {
 /// Whether a small write would have to wait in a standing queue to reach its quorum. One slow node
 /// does not make it so, since the others are enough (P5.e).
 fn is_overloaded(nodes: &[Arc<Node>], quorum: usize, caller: &Caller) -> bool {
-    let overloaded = nodes.iter().filter(|node| node.small_writes.is_overloaded(&caller.context));
+    let overloaded = nodes.iter().filter(|node| node.write_queue.is_overloaded(&caller.context));
     overloaded.count() > nodes.len().saturating_sub(quorum)
 }
 

@@ -127,7 +127,8 @@ impl Caller {
     /// What a node is sent. It says how much time is left now, so it is made after any queue.
     fn request(&self, operation: Operation) -> Bytes {
         let (id, time_left_ms) = (self.context.id, self.context.time_left_ms());
-        Request { id, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
+        let tenant = self.context.tenant.0;
+        Request { id, tenant, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
     }
 }
 

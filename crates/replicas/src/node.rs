@@ -11,7 +11,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Block, Cooldown, Credit, Health, Latency, Open, Stream};
-use keelhaul_turns::{FairQueue, RequestContext};
+use keelhaul_turns::FairQueue;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -69,14 +69,12 @@ pub(crate) struct Node {
     small_link: Arc<Link>,
     bulk_link: Arc<Link>,
     writes_in_flight: AtomicU32,
-    /// For the bulk reads that will ask this node first. They wait before they take memory.
-    pub(crate) bulk_reads: FairQueue,
-    /// For each attempt at a small read, which can thus be hedged while it waits.
-    pub(crate) small_reads: FairQueue,
-    pub(crate) small_writes: FairQueue,
-    bulk_writes: FairQueue,
+    /// A bulk read waits here before it takes memory, and only for the node that it will ask first.
+    /// A small read waits in each attempt, and can thus be hedged meanwhile.
+    pub(crate) read_queue: FairQueue,
+    pub(crate) write_queue: FairQueue,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
-    bulk_seals: FairQueue,
+    seal_queue: FairQueue,
     bulk_write_latency: Mutex<Latency<16>>,
 }
 
@@ -95,11 +93,9 @@ impl Node {
             small_link: link(false),
             bulk_link: link(true),
             writes_in_flight: AtomicU32::new(0),
-            bulk_reads: FairQueue::new(BULK_READ_PERMITS),
-            small_reads: FairQueue::new(SMALL_READ_PERMITS),
-            small_writes: FairQueue::new(WRITE_PERMITS),
-            bulk_writes: FairQueue::new(WRITE_PERMITS),
-            bulk_seals: FairQueue::new(WRITE_PERMITS),
+            read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
+            write_queue: FairQueue::new([WRITE_PERMITS; 2]),
+            seal_queue: FairQueue::new([WRITE_PERMITS]),
             bulk_write_latency: Mutex::default(),
         }
     }
@@ -183,18 +179,15 @@ impl Node {
             }
         }
 
-        let RequestContext { tenant, priority, .. } = caller.context;
+        let priority = caller.context.priority;
         let _call = caller.waits.call(self.id);
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
         let started = Instant::now();
         let weight = 1 + body.len() as u32 / BLOCKS_PER_PERMIT;
-        let queue = match priority {
-            Priority::Small => &self.small_writes,
-            _ if body.is_empty() => &self.bulk_seals,
-            _ => &self.bulk_writes,
-        };
-        let _permit = queue.acquire_weighted(tenant, weight).await;
+        let is_bulk_seal = body.is_empty() && !priority.is_small();
+        let queue = if is_bulk_seal { &self.seal_queue } else { &self.write_queue };
+        let _permit = queue.acquire(&caller.context, weight).await;
         if caller.context.is_expired() {
             return Err(Error::new(ErrorKind::TimedOut, format!("in the queue for {}", self.name)));
         }

@@ -14,7 +14,6 @@ use keelhaul_model::column::Column;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block, Credit, Lease, Open};
-use keelhaul_turns::RequestContext;
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -173,11 +172,11 @@ impl Wanted<'_> {
             return Err(Error::new(ErrorKind::Internal, "a read of no blocks"));
         }
         let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };
-        let RequestContext { tenant, priority, .. } = caller.context;
+        let priority = caller.context.priority;
         let _watched = (caller.waits.call(node.id), Timer::start(&node.reads));
         let step = caller.for_step();
         let _permit = match priority {
-            Priority::Small => Some(node.small_reads.acquire(tenant).await),
+            Priority::Small => Some(node.read_queue.acquire(&caller.context, 1).await),
             _ => None,
         };
         let open = Open {

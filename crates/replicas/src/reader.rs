@@ -72,7 +72,7 @@ impl Reader {
             position.salt = chunk.salt;
             let (context, (chunk, _)) =
                 (&replicas.caller.context, piece_at(&chunk, range.start - start));
-            let is_overloaded = |node: &Arc<Node>| node.small_reads.is_overloaded(context);
+            let is_overloaded = |node: &Arc<Node>| node.read_queue.is_overloaded(context);
             if context.priority.is_small()
                 && replicas.topology().readers(&chunk).is_ok_and(|it| it.iter().all(is_overloaded))
             {
@@ -135,7 +135,7 @@ impl Reader {
         let (start, chunk) = self.seeker.seek(self.asked_to, &self.replicas, &self.account).await?;
         let blocks = self.blocks_left(start, &chunk).min(max_blocks);
         let permit = match self.queue(start, &chunk) {
-            Some(queue) => Some(queue.acquire(self.replicas.caller.context.tenant).await),
+            Some(queue) => Some(queue.acquire(&self.replicas.caller.context, 1).await),
             None => None,
         };
         match self.account.lease(blocks).now_or_never() {
@@ -152,10 +152,13 @@ impl Reader {
 
     /// Starts to read up to `max_blocks` more, if there is memory to spare. Returns whether it did.
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
+        let context = &self.replicas.caller.context;
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
-            && let Ok(permit) =
-                self.queue(start, &chunk).map(|queue| queue.try_acquire().ok_or(())).transpose()
+            && let Ok(permit) = self
+                .queue(start, &chunk)
+                .map(|queue| queue.try_acquire(context, 1).ok_or(()))
+                .transpose()
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {
@@ -208,7 +211,7 @@ impl Reader {
             return None;
         }
         let (stored, _) = piece_at(chunk, self.asked_to - start);
-        Some(self.replicas.topology().readers(&stored).ok()?.first()?.bulk_reads.clone())
+        Some(self.replicas.topology().readers(&stored).ok()?.first()?.read_queue.clone())
     }
 
     fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, permit: Option<Permit>) {

@@ -1,25 +1,26 @@
 //! What every step of a request needs to know about it.
 
-use std::hash::{BuildHasher, RandomState};
-use std::sync::LazyLock;
 use std::time::Duration;
 
+use keelhaul_model::checksum::BodySum;
 use keelhaul_model::{Priority, time_left};
 use tokio::time::Instant;
 
 /// Whom some work is for. The default is the process itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tenant(u64);
+pub struct Tenant(pub u64);
 
 impl Tenant {
-    /// The tenant with this name.
+    /// The tenant with this name. It is the same in every process, so that a storage node can share
+    /// its disk among tenants whichever gateways they come through.
     pub fn named(name: &str) -> Self {
-        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        Self(HASHER.hash_one(name))
+        let mut sum = BodySum::default();
+        sum.update(name.as_bytes());
+        Self(sum.checksum)
     }
 }
 
-/// One request, as the catalog's client and the links to storage see it. The default stands for
+/// One request, as each resource that it uses sees it. The default stands for
 /// the process's own work.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestContext {
@@ -35,6 +36,10 @@ pub struct RequestContext {
 }
 
 impl RequestContext {
+    /// The process's own upkeep, which gives way to requests.
+    pub const BACKGROUND: Self =
+        Self { id: 0, tenant: Tenant(0), priority: Priority::Background, deadline: None };
+
     /// When a step must end that starts now, and may take `longest` at most.
     pub fn step_deadline(&self, longest: Duration) -> Instant {
         let limit = Instant::now() + longest;

@@ -1,16 +1,15 @@
 //! A semaphore that is fair to tenants, and knows how long they have been waiting.
 
-use std::collections::{HashMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::{Error, ErrorKind};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{RequestContext, Tenant};
+use crate::{Backlog, RequestContext, Tenant, backlog};
 
 /// A tenant whose oldest request has waited this long has a standing queue: more work from it would
 /// only wait longer. This is about how long a backlog may outlast its burst. A lower limit refuses
@@ -26,22 +25,26 @@ pub fn overloaded(resource: &str) -> Error {
     Error::new(ErrorKind::Busy, format!("{resource} is overloaded")).retry_after(RETRY_AFTER)
 }
 
-/// A semaphore whose permits go round the tenants that are waiting, one each. Clones share it.
+/// The permits of one resource, and the requests that wait for them. Clones share it.
 ///
-/// A tenant that is alone has every permit, in the order that it asked. The queue itself permits
-/// nobody away, since a request may have done much of its work by the time that it gets here.
-/// Instead a request asks [`is_overloaded`](Self::is_overloaded) before it starts. Each waiter is a
-/// request whose memory has been charged for.
+/// A request is placed by its [`RequestContext`]. Its priority says which permits it may have, and
+/// among the tenants that want those, the [`Backlog`] chooses. A tenant that is alone has every
+/// permit, in the order that it asked.
+///
+/// The queue itself refuses nobody, since a request may have done much of its work by the time that
+/// it gets here. Instead a request asks [`is_overloaded`](Self::is_overloaded) before it starts. Each
+/// waiter is a request whose memory has been charged for.
 #[derive(Clone, Debug)]
-pub struct FairQueue(Arc<Mutex<State>>);
+pub struct FairQueue(Arc<[Mutex<Pool>]>);
 
+/// The permits of one priority.
 #[derive(Debug)]
-struct State {
+struct Pool {
     /// A permit is given if there is any room, whatever its weight, so this can fall below zero.
     room: i64,
-    /// The keys of `waiting`, the next to be served first.
-    order: VecDeque<Tenant>,
-    waiting: HashMap<Tenant, VecDeque<Waiter>>,
+    /// The weight that each tenant holds, if it holds any.
+    held: Vec<(Tenant, u64)>,
+    backlog: Backlog<Waiter>,
 }
 
 #[derive(Debug)]
@@ -52,111 +55,128 @@ struct Waiter {
     reply: oneshot::Sender<Permit>,
 }
 
+impl backlog::Waiter for Waiter {
+    fn has_left(&self) -> bool {
+        self.reply.is_closed()
+    }
+}
+
 /// Dropping it lets the next waiter go.
 #[derive(Debug)]
 #[must_use = "the permit is given back when this is dropped"]
 pub struct Permit {
     queue: FairQueue,
+    pool: u8,
+    tenant: Tenant,
     weight: u32,
 }
 
 impl FairQueue {
-    /// A queue for a resource that is kept busy by this many permits at once.
-    pub fn new(permits: u32) -> Self {
-        let state = State { room: permits.into(), order: VecDeque::new(), waiting: HashMap::new() };
-        Self(Arc::new(Mutex::new(state)))
-    }
-
-    /// Waits for the tenant's next permit. Cancel-safe.
-    pub async fn acquire(&self, tenant: Tenant) -> Permit {
-        self.acquire_weighted(tenant, 1).await
-    }
-
-    /// Waits for a permit that takes the room of `weight` ordinary ones.
-    pub async fn acquire_weighted(&self, tenant: Tenant, weight: u32) -> Permit {
-        let place = {
-            let mut state = self.0.lock();
-            if state.take(weight) {
-                return Permit { queue: self.clone(), weight };
-            }
-            state.join(tenant, weight)
+    /// A queue with so many permits for each priority, the most urgent first. The last number is
+    /// shared by all the remaining priorities. Each should be just enough to keep the resource busy.
+    pub fn new<const PRIORITIES: usize>(permits: [u32; PRIORITIES]) -> Self {
+        const { assert!(PRIORITIES > 0) };
+        let pool = |permits: u32| {
+            Mutex::new(Pool { room: permits.into(), held: Vec::new(), backlog: Backlog::default() })
         };
-        place.await.expect("the queue drops only those who have left it")
+        Self(Arc::new(permits.map(pool)))
+    }
+
+    /// Waits for a permit that takes the room of `weight` ordinary ones. Cancel-safe.
+    pub async fn acquire(&self, request: &RequestContext, weight: u32) -> Permit {
+        let granted = {
+            let (index, weight) = (self.pool_of(request), weight.max(1));
+            let mut pool = self.lock(index);
+            if pool.try_take(request.tenant, weight) {
+                return self.permit(index, request.tenant, weight);
+            }
+            let (reply, granted) = oneshot::channel();
+            pool.backlog.push(request.tenant, Waiter { weight, since: Instant::now(), reply });
+            granted
+        };
+        granted.await.expect("the queue drops only those who have left it")
     }
 
     /// A permit, if there is room that nobody is waiting for.
-    pub fn try_acquire(&self) -> Option<Permit> {
-        let is_ours = self.0.lock().take(1);
-        is_ours.then(|| Permit { queue: self.clone(), weight: 1 })
+    pub fn try_acquire(&self, request: &RequestContext, weight: u32) -> Option<Permit> {
+        let (index, weight) = (self.pool_of(request), weight.max(1));
+        let is_taken = self.lock(index).try_take(request.tenant, weight);
+        is_taken.then(|| self.permit(index, request.tenant, weight))
     }
 
     /// Whether a new request should be refused (P6.d): its own tenant has a standing queue here, or
     /// has already waited for longer than the request has left. Other tenants' queues do not count.
     pub fn is_overloaded(&self, request: &RequestContext) -> bool {
-        let Some(since) = self.0.lock().waiting_since(request.tenant) else { return false };
-        since.elapsed() >= request.time_left().map_or(MAX_AGE, |left| left.min(MAX_AGE))
+        let mut pool = self.lock(self.pool_of(request));
+        pool.backlog.oldest(request.tenant).is_some_and(|oldest| {
+            oldest.since.elapsed() >= request.time_left().map_or(MAX_AGE, |left| left.min(MAX_AGE))
+        })
+    }
+
+    fn pool_of(&self, request: &RequestContext) -> u8 {
+        (request.priority as usize).min(self.0.len() - 1) as u8
+    }
+
+    fn lock(&self, pool: u8) -> MutexGuard<'_, Pool> {
+        self.0[usize::from(pool)].lock()
+    }
+
+    fn permit(&self, pool: u8, tenant: Tenant, weight: u32) -> Permit {
+        Permit { queue: self.clone(), pool, tenant, weight }
     }
 }
 
-impl State {
+impl Pool {
     /// There can be room while others wait, but then a permit that is ending is about to serve them.
-    fn take(&mut self, weight: u32) -> bool {
-        let is_free = self.room > 0 && self.order.is_empty();
-        self.room -= i64::from(if is_free { weight } else { 0 });
+    fn try_take(&mut self, tenant: Tenant, weight: u32) -> bool {
+        let is_free = self.room > 0 && self.backlog.is_empty();
+        if is_free {
+            self.take(tenant, weight);
+        }
         is_free
     }
 
-    /// When the tenant's oldest waiter came, not counting those who have left.
-    fn waiting_since(&mut self, tenant: Tenant) -> Option<Instant> {
-        let queue = self.waiting.get_mut(&tenant)?;
-        // The last one stays, because a tenant in `order` must have a waiter.
-        while queue.len() > 1 && queue.pop_front_if(|first| first.reply.is_closed()).is_some() {}
-        queue.front().filter(|first| !first.reply.is_closed()).map(|first| first.since)
+    fn take(&mut self, tenant: Tenant, weight: u32) {
+        self.room -= i64::from(weight);
+        match self.held.iter_mut().find(|(holder, _)| *holder == tenant) {
+            Some((_, held)) => *held += u64::from(weight),
+            None => self.held.push((tenant, weight.into())),
+        }
     }
 
-    fn join(&mut self, tenant: Tenant, weight: u32) -> oneshot::Receiver<Permit> {
-        let queue = self.waiting.entry(tenant).or_insert_with(|| {
-            self.order.push_back(tenant);
-            VecDeque::new()
+    fn give_back(&mut self, tenant: Tenant, weight: u32) {
+        self.room += i64::from(weight);
+        self.held.retain_mut(|(holder, held)| {
+            *held -= if *holder == tenant { weight.into() } else { 0 };
+            *held > 0
         });
-        if queue.len() == queue.capacity() {
-            // Grow only for those who still wait, or cancelling would be a way to use memory.
-            queue.retain(|waiter| !waiter.reply.is_closed());
-            queue.reserve(queue.len());
-        }
-        let (reply, place) = oneshot::channel();
-        queue.push_back(Waiter { weight, since: Instant::now(), reply });
-        place
     }
 
-    /// Takes back the room of a permit that has ended, and gives room to the next waiter.
-    fn pass_on(&mut self, ended: u32) -> Option<Waiter> {
-        self.room += i64::from(ended);
-        let tenant = self.order.pop_front_if(|_| self.room > 0)?;
-        let mut queue = self.waiting.remove(&tenant)?;
-        let next = queue.pop_front()?;
-        if !queue.is_empty() {
-            self.waiting.insert(tenant, queue);
-            self.order.push_back(tenant);
-        }
-        self.room -= i64::from(next.weight);
-        Some(next)
+    /// Gives room to the next waiter, if there is any of both.
+    fn serve_next(&mut self) -> Option<(Waiter, Tenant)> {
+        let held = |tenant| self.held.iter().find(|it| it.0 == tenant).map_or(0, |it| it.1);
+        let grant = |tenant, _: &_| (self.room > 0).then_some(tenant);
+        let (waiter, tenant) = self.backlog.pop(|tenant, _| held(tenant), grant)?;
+        self.take(tenant, waiter.weight);
+        Some((waiter, tenant))
     }
 }
 
 impl Drop for Permit {
-    /// The permit of one who has left is passed on by this loop. If it were simply dropped, a
-    /// thousand who had left would make a recursion a thousand deep.
+    /// The permit of one who has just left is passed on by this loop. If it were simply dropped,
+    /// a thousand who were leaving could make a recursion a thousand deep.
     fn drop(&mut self) {
         if self.weight == 0 {
             return;
         }
-        let mut ended = self.weight;
+        let mut ended = Some((self.tenant, self.weight));
         loop {
-            let next = self.queue.0.lock().pass_on(ended);
-            let Some(Waiter { weight, reply, .. }) = next else { return };
-            let unwanted = reply.send(Self { queue: self.queue.clone(), weight }).err();
-            ended = unwanted.map_or(0, |mut permit| mem::take(&mut permit.weight));
+            let mut pool = self.queue.lock(self.pool);
+            ended.into_iter().for_each(|(tenant, weight)| pool.give_back(tenant, weight));
+            let Some((Waiter { weight, reply, .. }, tenant)) = pool.serve_next() else { return };
+            drop(pool);
+            let unwanted = reply.send(self.queue.permit(self.pool, tenant, weight)).err();
+            ended = unwanted.map(|mut permit| (tenant, mem::take(&mut permit.weight)));
         }
     }
 }
@@ -165,35 +185,65 @@ impl Drop for Permit {
 mod tests {
     use futures::FutureExt;
     use futures::future::BoxFuture;
+    use keelhaul_model::Priority;
     use tokio::task::JoinSet;
     use tokio::time::{advance, sleep};
 
     use super::*;
 
     fn join<'a>(queue: &'a FairQueue, tenant: &str, weight: u32) -> BoxFuture<'a, Permit> {
-        let mut waiting = queue.acquire_weighted(Tenant::named(tenant), weight).boxed();
+        let request = request(tenant, None);
+        let mut waiting = async move { queue.acquire(&request, weight).await }.boxed();
         assert!((&mut waiting).now_or_never().is_none());
         waiting
     }
 
+    fn take(queue: &FairQueue, tenant: &str, weight: u32) -> Option<Permit> {
+        queue.try_acquire(&request(tenant, None), weight)
+    }
+
     #[test]
     fn p5_i_tenants_alternate_and_each_keeps_its_order() {
-        let queue = FairQueue::new(1);
-        let mut permit = queue.try_acquire().unwrap();
+        let queue = FairQueue::new([1]);
+        let mut permit = take(&queue, "z", 1).unwrap();
         let mut waiting = ["a1", "a2", "a3", "a4", "b1", "b2", "c1"]
             .map(|name| (name, Some(join(&queue, &name[..1], 1))));
         for expected in ["a1", "b1", "c1", "a2", "b2", "a3", "a4"] {
             drop(permit);
-            assert!(queue.try_acquire().is_none(), "a newcomer went before {expected}");
+            assert!(take(&queue, "z", 1).is_none(), "a newcomer went before {expected}");
             let (_, next) = waiting.iter_mut().find(|(name, _)| *name == expected).unwrap();
             permit = next.take().unwrap().now_or_never().expect(expected);
         }
     }
 
+    /// In a round robin, the tenant that keeps its permits would come to hold them all.
+    #[test]
+    fn p5_i_a_tenant_gains_nothing_by_heavy_permits_or_by_keeping_them() {
+        let queue = FairQueue::new([8]);
+        let _kept = take(&queue, "heavy", 7).unwrap();
+        let mut permit = take(&queue, "light", 1).unwrap();
+        let mut heavy = join(&queue, "heavy", 7);
+        for light in [1; 10].map(|weight| join(&queue, "light", weight)) {
+            drop(permit);
+            permit = light.now_or_never().unwrap();
+        }
+        drop(permit);
+        assert!((&mut heavy).now_or_never().is_some());
+    }
+
+    #[test]
+    fn p5_e_a_priority_with_permits_of_its_own_does_not_wait_for_another() {
+        let queue = FairQueue::new([1, 1]);
+        let take =
+            |priority| queue.try_acquire(&RequestContext { priority, ..request("a", None) }, 1);
+        let permits = [Priority::Bulk, Priority::Background, Priority::Small].map(take);
+        assert_eq!(permits.each_ref().map(Option::is_some), [true, false, true]);
+    }
+
     #[test]
     fn a_heavy_permit_starts_in_any_room_and_makes_way_for_several() {
-        let queue = FairQueue::new(2);
-        let heavy = queue.acquire_weighted(Tenant::default(), 9).now_or_never().unwrap();
+        let queue = FairQueue::new([2]);
+        let heavy = take(&queue, "z", 9).unwrap();
         let mut waiting = [1, 1, 1].map(|weight| join(&queue, "a", weight));
         drop(heavy);
         let permits = waiting.each_mut().map(|waiter| waiter.now_or_never());
@@ -202,20 +252,20 @@ mod tests {
 
     #[test]
     fn those_who_leave_take_no_room_with_them() {
-        let queue = FairQueue::new(1);
-        let permit = queue.try_acquire().unwrap();
+        let queue = FairQueue::new([1]);
+        let permit = take(&queue, "z", 1).unwrap();
         let served = join(&queue, "a", 3);
         let leavers: Vec<_> = (0..100_000).map(|_| join(&queue, "a", 2)).collect();
         drop((leavers, permit, served));
-        let permit = queue.try_acquire();
-        assert!(permit.is_some() && queue.try_acquire().is_none());
+        let permit = take(&queue, "z", 1);
+        assert!(permit.is_some() && take(&queue, "z", 1).is_none());
     }
 
     #[test]
     fn p5_i_joining_and_leaving_uses_no_memory() {
-        let queue = FairQueue::new(0);
+        let queue = FairQueue::new([0]);
         (0..10_000).for_each(|_| drop(join(&queue, "a", 1)));
-        assert!(queue.0.lock().waiting[&Tenant::named("a")].capacity() < 16);
+        assert!(queue.lock(0).backlog.len() < 16);
     }
 
     fn request(tenant: &str, time_left: Option<Duration>) -> RequestContext {
@@ -225,7 +275,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn p6_d_a_standing_queue_refuses_only_its_own_tenant_and_only_while_it_stands() {
-        let queue = FairQueue::new(0);
+        let queue = FairQueue::new([0]);
         let refused = || ["greedy", "modest"].map(|it| queue.is_overloaded(&request(it, None)));
         let old: Vec<_> = (0..1000).map(|_| join(&queue, "greedy", 1)).collect();
         assert_eq!(refused(), [false, false], "a queue that is long but young is no overload");
@@ -241,7 +291,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn p6_d_a_request_is_refused_if_the_wait_is_longer_than_it_has_left() {
-        let queue = FairQueue::new(0);
+        let queue = FairQueue::new([0]);
         let _waiting = join(&queue, "a", 1);
         advance(MAX_AGE / 4).await;
         assert!(queue.is_overloaded(&request("a", Some(MAX_AGE / 8))));
@@ -252,12 +302,12 @@ mod tests {
     /// on the queue's age, the last would wait for a minute more.
     #[tokio::test(start_paused = true)]
     async fn p6_d_twice_the_capacity_leaves_no_backlog_and_the_resource_never_idles() {
-        let (queue, started, mut admitted) = (FairQueue::new(1), Instant::now(), JoinSet::new());
+        let (queue, started, mut admitted) = (FairQueue::new([1]), Instant::now(), JoinSet::new());
         for _ in 0..60_000 {
             for _ in (0..2).filter(|_| !queue.is_overloaded(&RequestContext::default())) {
                 let queue = queue.clone();
                 admitted.spawn(async move {
-                    let _permit = queue.acquire(Tenant::default()).await;
+                    let _permit = queue.acquire(&RequestContext::default(), 1).await;
                     sleep(Duration::from_millis(1)).await;
                 });
             }

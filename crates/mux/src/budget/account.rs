@@ -96,7 +96,11 @@ impl Account {
             if held == 0 {
                 return self.adopt(match self.try_first_page() {
                     Some(charge) => charge,
-                    None => self.budget().enqueue(Purpose::Progress, PAGE_BYTES).await,
+                    None => {
+                        self.budget()
+                            .enqueue(Purpose::Progress, Some(self.tenant()), PAGE_BYTES)
+                            .await
+                    }
                 });
             }
             poll_fn(|cx| match self.watch(held, cx.waker()) {
@@ -125,7 +129,7 @@ impl Account {
             return lease;
         }
         let bytes = u64::from(unit) * PAGE_BYTES;
-        self.budget().enqueue(Purpose::Progress, bytes).await.into_pages();
+        self.budget().enqueue(Purpose::Progress, Some(self.tenant()), bytes).await.into_pages();
         self.parent().count(unit)
     }
 

@@ -18,7 +18,7 @@ mod page;
 mod spare;
 mod tenant;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -26,6 +26,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::{fmt, mem};
 
+use keelhaul_turns::Backlog;
 use keelhaul_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -45,9 +46,7 @@ pub(crate) enum Purpose {
     Essential,
     /// What an admitted stream needs to go on at all, such as its first page.
     Progress,
-    /// A stream slot, for a tenant that holds less than the average.
-    ModestStream,
-    /// Any other stream slot.
+    /// A stream slot.
     Stream,
     /// A peer that has not yet said who it is.
     Handshake,
@@ -63,8 +62,7 @@ pub(crate) enum Purpose {
 
 impl Purpose {
     /// Those that may wait in line, most urgent first.
-    const QUEUED: [Self; 5] =
-        [Self::Essential, Self::Progress, Self::ModestStream, Self::Stream, Self::Handshake];
+    const QUEUED: [Self; 4] = [Self::Essential, Self::Progress, Self::Stream, Self::Handshake];
 
     /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
     /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
@@ -79,7 +77,7 @@ impl Purpose {
             Self::Newcomer => (97, 84),
             Self::Request => (92, 78),
             Self::Connection => (92, 80),
-            Self::ModestStream | Self::Stream => (85, 74),
+            Self::Stream => (85, 74),
             Self::Surplus => (75, 100),
         }
     }
@@ -125,16 +123,24 @@ struct Inner {
     refused: Notify,
     /// The total length of `queues`, so that the usual case takes no lock.
     waiting: AtomicUsize,
-    queues: Mutex<[VecDeque<Waiter>; Purpose::QUEUED.len()]>,
+    queues: Mutex<[Backlog<Waiter>; Purpose::QUEUED.len()]>,
     tenants: Mutex<HashMap<(String, Class), Weak<account::Node>>>,
     shares: tenant::Tenants,
 }
 
 struct Waiter {
+    /// `None` for the process's own needs, which go first.
+    tenant: Option<Arc<Tenant>>,
     bytes: u64,
     /// Memory is handed over, not just announced, so a waiter that is not being polled cannot
     /// hold up the line.
     reply: oneshot::Sender<Charge>,
+}
+
+impl keelhaul_turns::Waiter for Waiter {
+    fn has_left(&self) -> bool {
+        self.reply.is_closed()
+    }
 }
 
 /// A place in line. Dropping it leaves the line.
@@ -274,22 +280,24 @@ impl Budget {
     pub(crate) async fn wait_for(&self, purpose: Purpose, bytes: u64) -> Charge {
         match self.try_take(purpose, bytes) {
             Some(charge) => charge,
-            None => self.enqueue(purpose, bytes).await,
+            None => self.enqueue(purpose, None, bytes).await,
         }
     }
 
-    /// Joins the line for one of the [`Purpose::QUEUED`].
-    pub(crate) fn enqueue(&self, purpose: Purpose, bytes: u64) -> Ticket {
+    /// Joins the queue for one of the [`Purpose::QUEUED`], where the tenant that holds the least
+    /// memory goes first.
+    pub(crate) fn enqueue(
+        &self,
+        purpose: Purpose,
+        tenant: Option<Arc<Tenant>>,
+        bytes: u64,
+    ) -> Ticket {
         let (reply, ticket) = oneshot::channel();
         {
             let mut queues = self.0.queues.lock();
-            let queue = &mut queues[purpose as usize];
-            if queue.len() == queue.capacity() {
-                // Grow only for those who still wait, or cancelling would be a way to use memory.
-                queue.retain(|waiter| !waiter.reply.is_closed());
-            }
-            queue.push_back(Waiter { bytes, reply });
-            self.0.waiting.store(queues.iter().map(VecDeque::len).sum(), SeqCst);
+            let id = tenant.as_ref().map(|tenant| tenant.id).unwrap_or_default();
+            queues[purpose as usize].push(id, Waiter { tenant, bytes, reply });
+            self.0.waiting.store(queues.iter().map(Backlog::len).sum(), SeqCst);
         }
         self.note_refusal();
         // Memory may have been freed after the caller looked and before `waiting` was raised.
@@ -352,12 +360,11 @@ impl Budget {
 
     fn next_waiter(&self) -> Option<(Waiter, Charge)> {
         let mut queues = self.0.queues.lock();
+        let held = |_, waiter: &Waiter| waiter.tenant.as_deref().map_or(0, Tenant::held_bytes);
         let next = queues.iter_mut().zip(Purpose::QUEUED).find_map(|(queue, purpose)| {
-            while queue.pop_front_if(|waiter| waiter.reply.is_closed()).is_some() {}
-            let charge = self.take(purpose, queue.front()?.bytes)?;
-            Some((queue.pop_front()?, charge))
+            queue.pop(held, |_, waiter| self.take(purpose, waiter.bytes))
         });
-        self.0.waiting.store(queues.iter().map(VecDeque::len).sum(), SeqCst);
+        self.0.waiting.store(queues.iter().map(Backlog::len).sum(), SeqCst);
         next
     }
 

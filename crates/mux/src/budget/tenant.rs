@@ -3,8 +3,8 @@
 //! Pages can be taken back, but a connection or a stalled stream lasts as long as its peer likes.
 //! So a tenant that is alone may fill the budget, and two things keep it from shutting others out:
 //!
-//! - A tenant that holds less than the average stands ahead in the line for slots, so the shares
-//!   even out as streams end.
+//! - Of the tenants that wait for memory, the one that holds least goes first, so the shares even out
+//!   as streams end.
 //! - In case none ever ends, there is a reserve above the usual ceilings. A tenant may use it until
 //!   it holds twice what is left there, so each newcomer leaves some for the next.
 
@@ -32,7 +32,8 @@ pub struct Quota {
 #[derive(Default)]
 pub(super) struct Tenants {
     known: Mutex<Known>,
-    totals: Arc<Totals>,
+    /// How many have a connection.
+    connected: Arc<AtomicU64>,
 }
 
 #[derive(Default)]
@@ -42,15 +43,10 @@ struct Known {
 }
 
 #[derive(Debug, Default)]
-struct Totals {
-    /// Those that have a connection.
-    tenants: AtomicU64,
-    bytes: AtomicU64,
-}
-
-#[derive(Debug, Default)]
 pub(crate) struct Tenant {
-    totals: Arc<Totals>,
+    pub(super) id: keelhaul_turns::Tenant,
+    /// How many of the budget's tenants have a connection.
+    connected: Arc<AtomicU64>,
     connections: Limited,
     slots: Limited,
     /// Its charges, and its limit on memory.
@@ -125,7 +121,9 @@ impl Budget {
             return tenant;
         }
         known.live.retain(|_, tenant| tenant.strong_count() > 0);
-        let tenant = Arc::new(Tenant { totals: self.0.shares.totals.clone(), ..Tenant::default() });
+        let (id, connected) =
+            (keelhaul_turns::Tenant::named(name), self.0.shares.connected.clone());
+        let tenant = Arc::new(Tenant { id, connected, ..Tenant::default() });
         tenant.set_quota(known.quotas.get(name).copied().unwrap_or_default());
         known.live.insert(name.to_owned(), Arc::downgrade(&tenant));
         tenant
@@ -156,9 +154,8 @@ impl Tenant {
 
     /// Takes memory from the reserve for newcomers, if the tenant holds little enough.
     pub(crate) fn take_reserve(&self, budget: &Budget, bytes: u64) -> Option<Charge> {
-        let is_newcomer = self.totals.tenants.load(Relaxed) > 1
-            && self.bytes.count.load(Relaxed) + self.page_bytes()
-                <= 2 * budget.room(Purpose::Newcomer);
+        let is_newcomer = self.connected.load(Relaxed) > 1
+            && self.held_bytes() <= 2 * budget.room(Purpose::Newcomer);
         is_newcomer.then(|| budget.take(Purpose::Newcomer, bytes))?
     }
 
@@ -193,6 +190,11 @@ impl Tenant {
         self.bytes.limit.load(Relaxed) / 8 * item.ceiling()
     }
 
+    /// Its charges and its pages.
+    pub(super) fn held_bytes(&self) -> u64 {
+        self.bytes.count.load(Relaxed) + self.page_bytes()
+    }
+
     fn page_bytes(&self) -> u64 {
         self.pages.iter().map(|pages| u64::from(pages.load(Relaxed)) * PAGE_BYTES).sum()
     }
@@ -209,14 +211,13 @@ impl Tenant {
         match item {
             Item::Connection { .. } => {
                 let is_first = self.connections.add(1)? == 0;
-                self.totals.tenants.fetch_add(is_first.into(), Relaxed);
+                self.connected.fetch_add(is_first.into(), Relaxed);
             }
             Item::Slot => _ = self.slots.add(1)?,
             Item::Request => {}
         }
         self.first_pages.fetch_add(item.first_pages(), Relaxed);
         self.bytes.count.fetch_add(bytes, Relaxed);
-        self.totals.bytes.fetch_add(bytes, Relaxed);
         // It is counted before it is checked, so two claims cannot both take the last of the limit.
         let claim = Claim { tenant: self.clone(), item, bytes };
         let committed = self.committed();
@@ -240,14 +241,6 @@ impl Limited {
 }
 
 impl Claim {
-    /// The line in which to wait for a slot's memory.
-    pub(crate) fn line(&self) -> Purpose {
-        let Tenant { totals, bytes, .. } = &*self.tenant;
-        let tenants = totals.tenants.load(Relaxed);
-        let is_modest = bytes.count.load(Relaxed) * tenants < totals.bytes.load(Relaxed);
-        if tenants > 1 && is_modest { Purpose::ModestStream } else { Purpose::Stream }
-    }
-
     fn take(self, budget: &Budget, purpose: Purpose) -> Option<Charge> {
         let charge = budget.try_take(purpose, self.bytes);
         Some(charge.or_else(|| self.tenant.take_reserve(budget, self.bytes))?.backing(self))
@@ -256,14 +249,13 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        let Tenant { totals, connections, slots, bytes, first_pages, .. } = &*self.tenant;
+        let Tenant { connected, connections, slots, bytes, first_pages, .. } = &*self.tenant;
         bytes.count.fetch_sub(self.bytes, Relaxed);
-        totals.bytes.fetch_sub(self.bytes, Relaxed);
         first_pages.fetch_sub(self.item.first_pages(), Relaxed);
         match self.item {
             Item::Connection { .. } => {
                 let was_last = connections.count.fetch_sub(1, Relaxed) == 1;
-                totals.tenants.fetch_sub(was_last.into(), Relaxed);
+                connected.fetch_sub(was_last.into(), Relaxed);
             }
             Item::Slot => _ = slots.count.fetch_sub(1, Relaxed),
             Item::Request => {}

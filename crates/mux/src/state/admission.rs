@@ -135,7 +135,7 @@ impl Slots {
 
     fn try_take(&self) -> Option<Charge> {
         let claim = self.tenant.claim_slot(self.bytes_each)?;
-        Some(self.budget.try_take(claim.line(), self.bytes_each)?.backing(claim))
+        Some(self.budget.try_take(Purpose::Stream, self.bytes_each)?.backing(claim))
     }
 
     /// A tenant that is at its quota waits in no line: the next frame or tick brings it back here.
@@ -144,7 +144,13 @@ impl Slots {
             self.ticket = None;
             return None;
         };
-        let charge = poll_line(&mut self.ticket, &self.budget, claim.line(), self.bytes_each, cx);
+        let charge = poll_line(
+            &mut self.ticket,
+            (&self.budget, &self.tenant),
+            Purpose::Stream,
+            self.bytes_each,
+            cx,
+        );
         let reserve = || self.tenant.take_reserve(&self.budget, self.bytes_each);
         Some(charge.or_else(reserve)?.backing(claim))
     }
@@ -154,7 +160,7 @@ impl Slots {
 /// streams are waiting, so connections take turns.
 pub(super) fn poll_line(
     ticket: &mut Option<Ticket>,
-    budget: &Budget,
+    (budget, tenant): (&Budget, &Arc<Tenant>),
     purpose: Purpose,
     bytes: u64,
     cx: &mut Context<'_>,
@@ -164,7 +170,8 @@ pub(super) fn poll_line(
     {
         return Some(charge);
     }
-    let waiting = ticket.get_or_insert_with(|| budget.enqueue(purpose, bytes));
+    let waiting =
+        ticket.get_or_insert_with(|| budget.enqueue(purpose, Some(tenant.clone()), bytes));
     let Poll::Ready(charge) = Pin::new(waiting).poll(cx) else { return None };
     *ticket = None;
     Some(charge)

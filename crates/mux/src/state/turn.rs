@@ -239,9 +239,9 @@ impl State {
         while let Some(&id) = self.starving.front() {
             if let Some(entry) = self.streams.get_mut(&id) {
                 if let Some(window) = entry.window.as_mut().filter(|window| window.is_starving()) {
-                    let budget = self.account.budget();
+                    let payer = (self.account.budget(), &self.account.tenant());
                     let charge = window.account().try_first_page().or_else(|| {
-                        poll_line(&mut self.ticket, budget, Purpose::Progress, PAGE_BYTES, cx)
+                        poll_line(&mut self.ticket, payer, Purpose::Progress, PAGE_BYTES, cx)
                     });
                     match charge {
                         Some(charge) => {

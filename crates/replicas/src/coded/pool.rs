@@ -49,7 +49,7 @@ impl StripePool {
         let pages = budget.usage().limit / BUDGET_DIVISOR / BLOCK_SIZE as u64;
         let capacity = u32::try_from(pages).unwrap_or(u32::MAX).max(1);
         let (late_pages, stripes, freed) = Default::default();
-        Arc::new(Self { capacity, queue: FairQueue::new(capacity), late_pages, stripes, freed })
+        Arc::new(Self { capacity, queue: FairQueue::new([capacity]), late_pages, stripes, freed })
     }
 
     /// The memory for one stripe, or `None` if it is better to go on without.
@@ -62,7 +62,7 @@ impl StripePool {
         let (pages, tenant) = (scheme.pieces() as u32 * CELL_BLOCKS, context.tenant);
         let mut late_pages = self.late_pages.subscribe();
         let reserve = async {
-            let permit = self.queue.acquire_weighted(tenant, pages).await;
+            let permit = self.queue.acquire(&context, pages).await;
             let lease =
                 timeout(PAGES_PATIENCE, self.lease(pages, tenant, &account)).await.ok()??;
             *self.stripes.lock().entry(tenant).or_default() += 1;

@@ -14,9 +14,10 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, Fetch, FetchFailure, Fetched, Holding, LinkHello, Owner, Read, Request, RowSums,
 };
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
 use keelhaul_replicas::Rows;
+use keelhaul_turns::RequestContext;
 use prost::Message;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -25,9 +26,11 @@ use super::pace::Terms;
 use super::{StorageService, from_peer};
 use crate::store::{self, Draft, Label, Store, block_count};
 
+pub(super) const CONTEXT: &RequestContext = &RequestContext::BACKGROUND;
+
 /// The most that repair can have queued ahead of a client: 2 MiB. It counts blocks and not chunks,
 /// so that many small chunks share a sync.
-pub(super) const CONCURRENT_BLOCKS: usize = 128;
+pub(super) const CONCURRENT_BLOCKS: u32 = 128;
 const STEP_BLOCKS: u32 = 16;
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
@@ -67,7 +70,7 @@ impl StorageService {
         let terms = Terms { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
         let fetch_one = async |Holding { chunk, owner, .. }| {
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
-            let _turn = self.fetches.acquire_many(step).await;
+            let _permit = self.fetches.acquire(CONTEXT, step).await;
             let copying = async {
                 match chunk.and_then(CodedChunk::new) {
                     Some(coded) => self.rebuild(coded, owner, &fetch, &sources, terms).await,
@@ -98,7 +101,7 @@ impl StorageService {
             return Ok(self.store.check_epoch(&label, epoch)?);
         }
         let account = self.dialer.budget.account("repair");
-        let mut staged = self.store.stage(label.size);
+        let mut staged = self.store.stage(label.size, CONTEXT);
         let mut next = 0;
         while next < block_count(label.size) {
             let step = (label.size - next * BLOCK_BYTES).min(STEP_BLOCKS * BLOCK_BYTES);
@@ -107,17 +110,13 @@ impl StorageService {
             let count = blocks.len() as u32;
             match &mut staged {
                 Some(staged) => blocks.iter().try_for_each(|b| staged.push(b, b.checksum()))?,
-                None => {
-                    self.store
-                        .append(draft, label.position, next, blocks, Priority::Background)
-                        .await?
-                }
+                None => self.store.append(draft, label.position, next, blocks, CONTEXT).await?,
             }
             next += count;
         }
         match staged {
-            Some(staged) => self.store.seal_staged(draft, &label, epoch, staged).await?,
-            None => self.store.seal(draft, &label, epoch).await?,
+            Some(staged) => self.store.seal_staged(draft, &label, epoch, staged, CONTEXT).await?,
+            None => self.store.seal(draft, &label, epoch, CONTEXT).await?,
         }
         self.metrics.fetched_bytes.inc_by(label.size.into());
         Ok(())

@@ -17,18 +17,18 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, Service, Stream};
 use keelhaul_node::{Node, Peer, Role, Shutdown};
+use keelhaul_turns::{FairQueue, RequestContext, Tenant};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use self::metrics::Metrics;
 use self::pace::Pace;
 use self::threads::{Seat, Threads};
-use self::transfer::Deadline;
 use crate::store::{Blocks, Buffer, Draft, Store};
 
 /// The settings of a storage node's end of a link.
@@ -71,7 +71,7 @@ pub(crate) struct StorageService {
     /// For finding the nodes to fetch from.
     map: Mutex<Arc<ClusterMap>>,
     dialer: Dialer,
-    fetches: Semaphore,
+    fetches: FairQueue,
     pace: Pace,
     neighbours: neighbours::Links,
     metrics: Metrics,
@@ -89,7 +89,7 @@ impl StorageService {
             map: Mutex::default(),
             neighbours: neighbours::Links::default(),
             dialer: node.dialer(link_config()),
-            fetches: Semaphore::new(fetch::CONCURRENT_BLOCKS),
+            fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
             pace: Pace::default(),
         }
     }
@@ -121,14 +121,12 @@ impl StorageService {
         &self,
         caller: &Caller,
         operation: Operation,
-        deadline: Deadline,
+        context: &RequestContext,
         stream: &Stream,
     ) -> Result<(), Error> {
         match operation {
-            Operation::Append(append) => {
-                self.append(append, caller.priority(), deadline, stream).await
-            }
-            Operation::Read(read) => self.read(read, caller.priority(), deadline, stream).await,
+            Operation::Append(append) => self.append(append, context, stream).await,
+            Operation::Read(read) => self.read(read, context, stream).await,
             Operation::Abandon(abandon) => {
                 self.store.abandon(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
@@ -179,10 +177,12 @@ impl Service for StorageService {
 
     async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: Stream) {
         let (id, outcome) = match Request::decode(request) {
-            Ok(Request { id, time_left_ms, operation: Some(operation) }) => {
-                let deadline = Deadline::after(time_left_ms);
+            Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
+                let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
+                let (tenant, priority) = (Tenant(tenant), caller.priority());
+                let context = &RequestContext { id, tenant, priority, deadline };
                 let _counted = self.metrics.begin(&operation);
-                (id, self.perform(&caller, operation, deadline, &stream).await)
+                (id, self.perform(&caller, operation, context, &stream).await)
             }
             Ok(Request { id, operation: None, .. }) => (id, Err(ErrorKind::Unsupported.into())),
             Err(error) => (0, Err(Error::new(ErrorKind::Invalid, error.to_string()))),

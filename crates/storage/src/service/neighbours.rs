@@ -38,7 +38,8 @@ impl StorageService {
         self.neighbours.0.lock().retain(|id, _| ids.contains(id));
         let operation = Operation::Status(Status { neighbours: Vec::new(), ..status.clone() });
         let request = Bytes::from(
-            Request { id: 0, time_left_ms: 0, operation: Some(operation) }.encode_to_vec(),
+            Request { id: 0, tenant: 0, time_left_ms: 0, operation: Some(operation) }
+                .encode_to_vec(),
         );
         let ask = async |&id: &u32| {
             Some((id, timeout(PATIENCE, self.ask_neighbour(id, request.clone())).await.ok()??))

@@ -8,12 +8,12 @@ use keelhaul_coding::{CELL_BLOCKS, CodedChunk};
 use keelhaul_model::checksum::ChunkSum;
 use keelhaul_model::chunk::{Chunk, Fetch, Owner, Piece};
 use keelhaul_model::defect::Defect;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
 use keelhaul_replicas::{Recovery, Rows};
 
 use super::StorageService;
-use super::fetch::{STEP_OVERHEAD_BYTES, Source, Unfinished};
+use super::fetch::{CONTEXT, STEP_OVERHEAD_BYTES, Source, Unfinished};
 use super::pace::Terms;
 use crate::store::{Draft, Error as StoreError, Label};
 
@@ -64,10 +64,10 @@ impl StorageService {
             blocks.iter().for_each(|block| sum.update(block.checksum()));
             row_sums.extend(sums);
             let count = blocks.len() as u32;
-            self.store.append(draft, unsummed.position, next, blocks, Priority::Background).await?;
+            self.store.append(draft, unsummed.position, next, blocks, CONTEXT).await?;
             next += count;
         }
-        self.store.seal(draft, &label(sum.0, row_sums)?, fetch.epoch).await?;
+        self.store.seal(draft, &label(sum.0, row_sums)?, fetch.epoch, CONTEXT).await?;
         self.metrics.fetched_bytes.inc_by(unsummed.size.into());
         Ok(())
     }

@@ -1,42 +1,30 @@
 //! Appends and reads.
 
-use std::time::Instant;
-
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Append, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block, Page, Stream};
+use keelhaul_turns::RequestContext;
 use prost::Message;
 
 use super::{StorageService, cancelled};
 use crate::store::{Draft, Key, Label, block_count};
 
-/// When the caller stops waiting, if it has said.
-#[derive(Clone, Copy)]
-pub(super) struct Deadline(Option<Instant>);
-
-impl Deadline {
-    pub(super) fn after(time_left_ms: u32) -> Self {
-        Self(time_left::decode(time_left_ms).map(|left| Instant::now() + left))
+/// Comes after each wait and before each use of the disk, so that the disk does no work whose
+/// result nobody wants (P6.d).
+fn check_deadline(context: &RequestContext) -> Result<(), Error> {
+    if context.is_expired() {
+        return Err(Error::new(ErrorKind::TimedOut, "the caller has stopped waiting"));
     }
-
-    /// Comes after each wait and before each use of the disk, so that the disk does no work whose
-    /// result nobody wants (P6.d).
-    fn check(self) -> Result<(), Error> {
-        if self.0.is_some_and(|deadline| Instant::now() >= deadline) {
-            return Err(Error::new(ErrorKind::TimedOut, "the caller has stopped waiting"));
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 impl StorageService {
     pub(super) async fn append(
         &self,
         append: Append,
-        priority: Priority,
-        deadline: Deadline,
+        context: &RequestContext,
         stream: &Stream,
     ) -> Result<(), Error> {
         let key = Key::try_from(append.id)?;
@@ -50,7 +38,7 @@ impl StorageService {
             return Err(Error::new(ErrorKind::Invalid, "the seal is for another chunk"));
         }
 
-        if priority == Priority::Small {
+        if context.priority == Priority::Small {
             stream.expect_small_body();
         }
         let mut blocks = self.receive(stream).await?;
@@ -58,28 +46,28 @@ impl StorageService {
             && (append.first_block, position) == (0, label.position)
             && !blocks.is_empty()
             && label.piece.is_none()
-            && let Some(mut staged) = self.store.stage(label.size)
+            && let Some(mut staged) = self.store.stage(label.size, context)
         {
             while !blocks.is_empty() {
                 blocks.into_iter().try_for_each(|block| staged.push(&block, block.checksum()))?;
                 blocks = self.receive(stream).await?;
             }
-            deadline.check()?;
-            return Ok(self.store.seal_staged(draft, label, *epoch, staged).await?);
+            check_deadline(context)?;
+            return Ok(self.store.seal_staged(draft, label, *epoch, staged, context).await?);
         }
 
         // Whatever has arrived is written and let go before more is waited for (P5.g).
         let mut next_block = append.first_block;
         while !blocks.is_empty() {
             let count = blocks.len() as u32;
-            deadline.check()?;
-            self.store.append(draft, position, next_block, blocks, priority).await?;
+            check_deadline(context)?;
+            self.store.append(draft, position, next_block, blocks, context).await?;
             next_block += count;
             blocks = self.receive(stream).await?;
         }
         if let Some((label, epoch)) = &seal {
-            deadline.check()?;
-            self.store.seal(draft, label, *epoch).await?;
+            check_deadline(context)?;
+            self.store.seal(draft, label, *epoch, context).await?;
         }
         Ok(())
     }
@@ -97,8 +85,7 @@ impl StorageService {
     pub(super) async fn read(
         &self,
         read: Read,
-        priority: Priority,
-        deadline: Deadline,
+        context: &RequestContext,
         stream: &Stream,
     ) -> Result<(), Error> {
         let key = Key::try_from(read.id)?;
@@ -111,26 +98,25 @@ impl StorageService {
             return Err(ErrorKind::BadRange.into());
         }
 
-        if priority != Priority::Background {
+        if context.priority != Priority::Background {
             let blocks = end.saturating_sub(read.first_block);
             self.pace.note_served(size.min(blocks * BLOCK_SIZE as u32).into());
         }
-        let account = match priority {
+        let account = match context.priority {
             Priority::Small => &stream.small_account(),
             Priority::Bulk | Priority::Background => stream.account(),
         };
         if let Some(sums) =
-            self.store.row_sums(read.group, key, read.first_block..end, priority).await?
+            self.store.row_sums(read.group, key, read.first_block..end, context).await?
         {
             stream.send_head(RowSums { sums }.encode_to_vec().into());
         }
         let mut next = read.first_block;
         while next < end {
             let pages = pages_to_send(stream, account, end - next).await?;
-            deadline.check()?;
+            check_deadline(context)?;
             let count = pages.len() as u32;
-            for (mut page, filled) in
-                self.store.read(read.group, key, next, pages, priority).await?
+            for (mut page, filled) in self.store.read(read.group, key, next, pages, context).await?
             {
                 page.set_len(filled.length);
                 stream.send(page.into_block(filled.checksum)).map_err(cancelled)?;

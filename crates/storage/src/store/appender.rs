@@ -15,10 +15,11 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::Position;
-use keelhaul_model::{BLOCK_SIZE, Priority};
+use keelhaul_turns::{FairQueue, Permit, RequestContext};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use super::chunk::Blocks;
 use super::files::Kind;
@@ -29,10 +30,10 @@ use super::{Core, Error};
 use crate::disk::{File, Mode};
 
 /// How many blocks may be waiting for the disk. Beyond that, appends wait and credit is withheld.
-const BULK_BLOCKS: usize = 512;
+const BULK_BLOCKS: u32 = 512;
 
 /// The same for small objects that come in pieces, so that they never wait behind bulk.
-const SMALL_BLOCKS: usize = 256;
+const SMALL_BLOCKS: u32 = 256;
 
 /// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
 /// finds much more than this in the device's cache.
@@ -45,8 +46,8 @@ pub(super) struct Appender {
     core: Arc<Core>,
     state: Mutex<State>,
     wake_writer: Condvar,
-    small_room: Semaphore,
-    bulk_room: Semaphore,
+    /// A permit for each block in the buffer.
+    room: FairQueue,
     /// Every slot below this is durable, or else marked in the heap as lost.
     synced: watch::Sender<Slot>,
 }
@@ -58,6 +59,8 @@ struct State {
     filling: Option<Run>,
     /// Oldest first. Each stays here until it has been written, so that it can still be read.
     full: VecDeque<Arc<Run>>,
+    /// Each is given back once the slots below its own have been written.
+    permits: VecDeque<(Slot, Permit)>,
     /// A seal is waiting for the slots below this.
     wanted: Slot,
     closed: bool,
@@ -69,8 +72,7 @@ impl Appender {
             core: Arc::clone(core),
             state: Mutex::default(),
             wake_writer: Condvar::new(),
-            small_room: Semaphore::new(SMALL_BLOCKS),
-            bulk_room: Semaphore::new(BULK_BLOCKS),
+            room: FairQueue::new([SMALL_BLOCKS, BULK_BLOCKS]),
             synced: watch::Sender::default(),
         });
         let writer = Writer::new(Arc::clone(&appender));
@@ -85,18 +87,14 @@ impl Appender {
         position: Position,
         first_block: u32,
         blocks: &impl Blocks,
-        priority: Priority,
+        context: &RequestContext,
     ) -> Result<(), Error> {
         let count = blocks.count() as u32;
-        let is_small = priority == Priority::Small;
-        let room = if is_small { &self.small_room } else { &self.bulk_room };
-        let room = room.acquire_many(count).await.map_err(|_| Error::Closed)?;
+        let permit = self.room.acquire(context, count).await;
         let Core { space, open, heap, .. } = &*self.core;
         space.take(u64::from(count) * SLOT_BYTES).inspect_err(|e| self.core.note_failure(e))?;
-        // The writer gives it back.
-        room.forget();
 
-        let first = self.buffer(blocks, is_small);
+        let first = self.buffer(blocks, permit)?;
         let slots = (first.0..).map(Slot).take(blocks.count());
         let pieces = slots.clone().enumerate().map(|(index, slot)| {
             let (bytes, checksum) = blocks.block(index);
@@ -107,14 +105,18 @@ impl Appender {
     }
 
     /// Copies blocks into consecutive slots, and returns the first.
-    fn buffer(&self, blocks: &impl Blocks, is_small: bool) -> Slot {
+    fn buffer(&self, blocks: &impl Blocks, permit: Permit) -> Result<Slot, Error> {
         let state = &mut *self.state.lock();
+        if state.closed {
+            return Err(Error::Closed);
+        }
         let was_idle = state.full.is_empty();
         let first = self.allocate(state, blocks.count() as u32);
+        state.permits.push_back((Slot(first.0 + blocks.count() as u64), permit));
         for index in 0..blocks.count() {
             let slot = Slot(first.0 + index as u64);
             let run = state.filling.get_or_insert_with(|| Run::starting_at(slot));
-            run.push(blocks.block(index).0, is_small);
+            run.push(blocks.block(index).0);
             if run.is_full() {
                 state.end_run();
             }
@@ -122,7 +124,7 @@ impl Appender {
         if was_idle && !state.full.is_empty() {
             self.wake_writer.notify_one();
         }
-        first
+        Ok(first)
     }
 
     fn allocate(&self, state: &mut State, count: u32) -> Slot {
@@ -169,9 +171,9 @@ impl Appender {
 
     /// Fails the appends that are waiting. The thread ends once no seal is.
     pub(super) fn close(&self) {
-        self.state.lock().closed = true;
-        self.small_room.close();
-        self.bulk_room.close();
+        let mut state = self.state.lock();
+        state.closed = true;
+        state.permits.clear();
         self.wake_writer.notify_one();
     }
 
@@ -200,12 +202,13 @@ impl Appender {
         let oldest: Vec<_> = self.state.lock().full.iter().take(most).cloned().collect();
         let Some(runs) = oldest.chunk_by(|run, next| run.adjoins(next)).next() else { return 0 };
         write(runs);
-        let counts = runs.iter().map(|run| run.counts());
-        let (small, bulk) = counts.fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1));
-        let retired = self.state.lock().full.drain(..runs.len()).count();
-        drop(oldest);
-        self.small_room.add_permits(small);
-        self.bulk_room.add_permits(bulk);
+        let mut state = self.state.lock();
+        let retired = state.full.drain(..runs.len()).count();
+        let written = runs.iter().map(|run| run.end()).max();
+        let due = state.permits.partition_point(|(end, _)| Some(*end) <= written);
+        let permits: Vec<_> = state.permits.drain(..due).collect();
+        // The runs' memory is free before those who get the permits ask for more.
+        drop((state, oldest, permits));
         retired
     }
 }

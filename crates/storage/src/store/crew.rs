@@ -1,23 +1,22 @@
 //! A few threads for work that blocks, and whether they are getting anywhere.
 
-use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_turns::{FairQueue, RequestContext};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 /// A crew that is full, and has started nothing for this long, is stuck and not merely busy.
 pub(super) const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 pub(super) struct Crew {
-    places: Arc<Semaphore>,
+    threads: FairQueue,
     last_start: Mutex<Instant>,
 }
 
 impl Crew {
-    pub(super) fn new(threads: usize) -> Self {
-        Self { places: Arc::new(Semaphore::new(threads)), last_start: Mutex::new(Instant::now()) }
+    pub(super) fn new(threads: u32) -> Self {
+        Self { threads: FairQueue::new([threads]), last_start: Mutex::new(Instant::now()) }
     }
 
     /// Runs `work` on another thread, to its end even if the caller gives up. `None` if it panics.
@@ -25,16 +24,17 @@ impl Crew {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let place = Arc::clone(&self.places).acquire_owned().await;
+        let permit = self.threads.acquire(&RequestContext::BACKGROUND, 1).await;
         *self.last_start.lock() = Instant::now();
         let working = tokio::task::spawn_blocking(move || {
-            let _place = place;
+            let _permit = permit;
             work()
         });
         working.await.ok()
     }
 
     pub(super) fn is_stuck(&self) -> bool {
-        self.places.available_permits() == 0 && self.last_start.lock().elapsed() >= STUCK_AFTER
+        let is_full = || self.threads.try_acquire(&RequestContext::BACKGROUND, 1).is_none();
+        is_full() && self.last_start.lock().elapsed() >= STUCK_AFTER
     }
 }

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use keelhaul_turns::Permit;
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use super::epochs::Claim;
 use super::files::Kind;
@@ -30,7 +31,7 @@ const MAX_BATCH_RECORDS: usize = 512;
 pub(super) struct Escort {
     pub(super) _claim: Claim,
     /// For a small chunk's data.
-    pub(super) _memory: Option<OwnedSemaphorePermit>,
+    pub(super) _memory: Option<Permit>,
     /// A large chunk's blocks.
     pub(super) slots: Option<HeldSlots>,
 }

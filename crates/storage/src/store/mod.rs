@@ -57,8 +57,8 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_turns::FairQueue;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use tokio::sync::Semaphore;
 
 use self::appender::Appender;
 pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
@@ -81,12 +81,12 @@ pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
 use crate::disk::Disk;
 
-const STAGING_BYTES: usize = 32 << 20;
-const GATHERING_BYTES: usize = 8 << 20;
+const STAGING_BYTES: u32 = 32 << 20;
+const GATHERING_BYTES: u32 = 8 << 20;
 
 /// How many of the keeper's requests and background steps may have a thread at once.
-const UPKEEP_THREADS: usize = 16;
-const STATUS_THREADS: usize = 4;
+const UPKEEP_THREADS: u32 = 16;
+const STATUS_THREADS: u32 = 4;
 
 /// Whose store it is, and how much it may hold.
 pub(crate) struct Options<'a> {
@@ -125,10 +125,10 @@ pub(crate) struct Store {
     appender: Arc<Appender>,
     readers: Readers,
     /// Bytes of small chunks that are arriving with their seals.
-    staging: Arc<Semaphore>,
+    staging: FairQueue,
     /// Bytes of small chunks that are being copied from the heap. This one is waited for, so it is
     /// kept apart from `staging`, whose holders wait for the network.
-    gathering: Arc<Semaphore>,
+    gathering: FairQueue,
     upkeep_crew: Crew,
     /// For the keeper's questions, which need no disk. Behind upkeep, a busy node would seem dead.
     status_crew: Crew,
@@ -188,8 +188,8 @@ impl Store {
             small_lane,
             large_lane,
             appender,
-            staging: Arc::new(Semaphore::new(STAGING_BYTES)),
-            gathering: Arc::new(Semaphore::new(GATHERING_BYTES)),
+            staging: FairQueue::new([STAGING_BYTES]),
+            gathering: FairQueue::new([GATHERING_BYTES]),
             upkeep_crew: Crew::new(UPKEEP_THREADS),
             status_crew: Crew::new(STATUS_THREADS),
             threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),

@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keelhaul_coding::{CodedChunk, Geometry};
+use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::{Chunk, Scheme};
 use keelhaul_model::column::Column;
-use keelhaul_model::{BLOCK_SIZE, Priority};
+use keelhaul_turns::RequestContext;
 use rand::seq::IteratorRandom;
 
 use super::chunk::Key;
@@ -79,7 +80,7 @@ impl Store {
         group: u32,
         key: Key,
         rows: Range<u32>,
-        priority: Priority,
+        context: &RequestContext,
     ) -> Result<Option<Vec<u32>>, Error> {
         let has_sums = |sealed: Sealed| sealed.role.row_sums(sealed.size) > 0;
         if Column::from_number(group).position.is_none()
@@ -91,7 +92,7 @@ impl Store {
         let read = move |(): &mut (), reach| {
             core.with_chunk(group, key, |sealed| core.row_sums(sealed, rows.clone(), reach))
         };
-        self.readers.run(priority, 1, (), read).await?.1.map(Some)
+        self.readers.run(context, 1, (), read).await?.1.map(Some)
     }
 
     /// One of the pieces of parity that are here, and its index. It is drawn at random, though not

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use keelhaul_model::defect::Defect;
 use keelhaul_model::{BLOCK_SIZE, Priority};
+use keelhaul_turns::{FairQueue, RequestContext};
 use prometheus_client::metrics::counter::Counter;
 use rustix::io::Errno;
-use tokio::sync::Semaphore;
 
 use super::chunk::{self, Key, block_count, block_length};
 use super::heap;
@@ -52,14 +52,14 @@ impl Store {
         key: Key,
         first_block: u32,
         buffers: Vec<B>,
-        priority: Priority,
+        context: &RequestContext,
     ) -> Result<impl Iterator<Item = (B, Filled)> + use<B>, Error> {
         let core = Arc::clone(&self.core);
         let count = buffers.len() as u32;
         let read = move |buffers: &mut Vec<B>, reach| {
             core.with_chunk(group, key, |sealed| core.read(sealed, first_block, buffers, reach))
         };
-        let (buffers, filled) = self.readers.run(priority, count, buffers, read).await?;
+        let (buffers, filled) = self.readers.run(context, count, buffers, read).await?;
         Ok(buffers.into_iter().zip(filled?))
     }
 }
@@ -172,28 +172,28 @@ fn is_damage(error: &io::Error) -> bool {
 /// number of others.
 pub(super) struct Readers {
     /// For each [`Priority`], the blocks that may be waiting on threads.
-    queues: [Arc<Semaphore>; 3],
+    queue: FairQueue,
     cache_misses: Counter,
     small_traffic: SmallTraffic,
 }
 
 impl Readers {
-    /// A read counts as at least this many blocks, which bounds the threads at 32 + 32 + 8.
+    /// A read counts as at least this many blocks, which bounds the threads at about 32 + 32 + 8.
     const LEAST_BLOCKS: u32 = 8;
     const MOST_BLOCKS: u32 = 64;
 
     pub(super) fn new(cache_misses: Counter, small_traffic: SmallTraffic) -> Self {
-        let queues = [256, 256, 64].map(|blocks| Arc::new(Semaphore::new(blocks)));
-        Self { queues, cache_misses, small_traffic }
+        Self { queue: FairQueue::new([256, 256, 64]), cache_misses, small_traffic }
     }
 
     pub(super) async fn run<M: Send + 'static, T: Send + 'static>(
         &self,
-        priority: Priority,
+        context: &RequestContext,
         blocks: u32,
         mut memory: M,
         read: impl Fn(&mut M, Reach) -> io::Result<T> + Send + 'static,
     ) -> Result<(M, T), Error> {
+        let priority = context.priority;
         // Trying the cache sets the device to work, which background reads must wait their turn for.
         if priority != Priority::Background {
             match read(&mut memory, Reach::Cache) {
@@ -204,12 +204,11 @@ impl Readers {
         if priority == Priority::Small {
             self.small_traffic.note();
         }
-        let queue = Arc::clone(&self.queues[priority as usize]);
-        let turn = queue.acquire_many_owned(blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS));
-        let turn = turn.await.map_err(|_| Error::Closed)?;
+        let weight = blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS);
+        let permit = self.queue.acquire(context, weight).await;
         let reach = if priority == Priority::Background { Reach::Once } else { Reach::Device };
         let waiting = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
+            let _permit = permit;
             let value = read(&mut memory, reach)?;
             Ok((memory, value))
         });

@@ -21,7 +21,6 @@ pub(super) struct Run {
     first: Slot,
     memory: &'static mut [u8],
     blocks: usize,
-    small_blocks: usize,
 }
 
 impl Run {
@@ -29,20 +28,19 @@ impl Run {
         let mut spare = SPARE.lock();
         loop {
             match spare.pop() {
-                Some(memory) => return Self { first, memory, blocks: 0, small_blocks: 0 },
+                Some(memory) => return Self { first, memory, blocks: 0 },
                 None => spare.extend(huge_page().chunks_exact_mut(RUN_BYTES)),
             }
         }
     }
 
     /// Fills the next slot. A short block is padded.
-    pub(super) fn push(&mut self, block: &[u8], is_small: bool) {
+    pub(super) fn push(&mut self, block: &[u8]) {
         let slot = &mut self.memory[self.blocks * BLOCK_SIZE..][..BLOCK_SIZE];
         let (bytes, padding) = slot.split_at_mut(block.len());
         bytes.copy_from_slice(block);
         padding.fill(0);
         self.blocks += 1;
-        self.small_blocks += usize::from(is_small);
     }
 
     pub(super) fn first(&self) -> Slot {
@@ -57,9 +55,9 @@ impl Run {
         self.blocks as u32
     }
 
-    /// How many of its blocks belong to small objects, and how many to bulk.
-    pub(super) fn counts(&self) -> (usize, usize) {
-        (self.small_blocks, self.blocks - self.small_blocks)
+    /// The slot after its last.
+    pub(super) fn end(&self) -> Slot {
+        Slot(self.first.0 + self.blocks as u64)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -68,7 +66,7 @@ impl Run {
 
     /// Whether one write can take both.
     pub(super) fn adjoins(&self, next: &Self) -> bool {
-        self.first.0 + self.blocks as u64 == next.first.0 && self.first.file() == next.first.file()
+        self.end() == next.first && self.first.file() == next.first.file()
     }
 
     pub(super) fn block(&self, slot: Slot) -> Option<&[u8; BLOCK_SIZE]> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Priority};
-use tokio::sync::OwnedSemaphorePermit;
+use keelhaul_turns::{Permit, RequestContext};
 
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
 use super::epochs::Claim;
@@ -24,7 +24,7 @@ pub(crate) struct Staged {
     data: Vec<u8>,
     checksums: Vec<u32>,
     size: u32,
-    memory: OwnedSemaphorePermit,
+    memory: Permit,
 }
 
 impl Staged {
@@ -59,7 +59,7 @@ impl Store {
         position: Position,
         first_block: u32,
         blocks: impl Blocks,
-        priority: Priority,
+        context: &RequestContext,
     ) -> Result<(), Error> {
         if blocks.count() > MAX_TRANSFER_BLOCKS as usize {
             return Err(Error::Invalid("too many blocks in one append"));
@@ -68,7 +68,7 @@ impl Store {
         if blocks.count() == 0 {
             return Ok(());
         }
-        self.appender.append(draft, position, first_block, &blocks, priority).await
+        self.appender.append(draft, position, first_block, &blocks, context).await
     }
 
     pub(crate) fn abandon(&self, draft: Draft) {
@@ -76,11 +76,11 @@ impl Store {
     }
 
     /// Room for a chunk that can skip the heap. It never waits: with no room, append the blocks.
-    pub(crate) fn stage(&self, size: u32) -> Option<Staged> {
+    pub(crate) fn stage(&self, size: u32, context: &RequestContext) -> Option<Staged> {
         if size > SMALL_BYTES {
             return None;
         }
-        let memory = Arc::clone(&self.staging).try_acquire_many_owned(size).ok()?;
+        let memory = self.staging.try_acquire(context, size)?;
         Some(Staged {
             data: Vec::with_capacity(size as usize),
             checksums: Vec::new(),
@@ -97,12 +97,13 @@ impl Store {
         label: &Label,
         epoch: u64,
         staged: Staged,
+        context: &RequestContext,
     ) -> Result<(), Error> {
         // After a refusal, the writer may send the seal again without the blocks.
         let is_whole = staged.data.len() == label.size as usize;
         let Some(claim) = is_whole.then(|| self.claim(label, epoch).ok()).flatten() else {
-            self.append(draft, label.position, 0, staged, Priority::Small).await?;
-            return self.seal(draft, label, epoch).await;
+            self.append(draft, label.position, 0, staged, &as_small(context)).await?;
+            return self.seal(draft, label, epoch, context).await;
         };
         chunk::verify(&staged, label.position, 0)?;
         open::check_sum(staged.checksums.iter().copied(), label)?;
@@ -117,7 +118,13 @@ impl Store {
 
     /// Makes an open chunk durable and readable, if it is exactly what `label` describes. A good
     /// copy that is already here will do instead, and a damaged one is replaced.
-    pub(crate) async fn seal(&self, draft: Draft, label: &Label, epoch: u64) -> Result<(), Error> {
+    pub(crate) async fn seal(
+        &self,
+        draft: Draft,
+        label: &Label,
+        epoch: u64,
+        context: &RequestContext,
+    ) -> Result<(), Error> {
         let claim = self.claim(label, epoch)?;
         if self.holds(label)? {
             self.abandon(draft);
@@ -129,7 +136,7 @@ impl Store {
         let rows = pieces.iter().map(|&Piece { checksum, slot, .. }| Row { checksum, slot });
         if label.sealed().is_small() {
             // Copying it into its record is quicker than waiting for the heap to be synced.
-            let (data, memory) = self.gather(label, &pieces, held).await?;
+            let (data, memory) = self.gather(label, &pieces, held, &as_small(context)).await?;
             let escort = Escort { _claim: claim, _memory: Some(memory), slots: None };
             self.commit(Record::new(label, rows, data), escort).await
         } else {
@@ -170,9 +177,9 @@ impl Store {
         label: &Label,
         pieces: &[Piece],
         held: HeldSlots,
-    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Error> {
-        let memory = Arc::clone(&self.gathering).acquire_many_owned(label.size).await;
-        let memory = memory.map_err(|_| Error::Closed)?;
+        context: &RequestContext,
+    ) -> Result<(Vec<u8>, Permit), Error> {
+        let memory = self.gathering.acquire(context, label.size).await;
         let mut data = vec![0; label.size as usize];
         let blocks = data.chunks_mut(BLOCK_SIZE).zip(&held.slots);
         let in_memory: Vec<_> =
@@ -180,7 +187,7 @@ impl Store {
         self.core.heap.check(&held.slots)?;
         let (data, ()) = self
             .readers
-            .run(Priority::Small, pieces.len() as u32, data, move |data, reach| {
+            .run(context, pieces.len() as u32, data, move |data, reach| {
                 let blocks = data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).zip(&held.slots);
                 let on_disk = blocks.zip(&in_memory).filter(|(_, in_memory)| !**in_memory);
                 let (mut buffers, slots): (Vec<_>, Vec<Slot>) = on_disk.map(|(b, _)| b).unzip();
@@ -209,4 +216,9 @@ impl Store {
         let lane = if record.sealed.is_small() { &self.small_lane } else { &self.large_lane };
         lane.commit(record, escort).await
     }
+}
+
+/// Sealing a small chunk is small work, whichever link its blocks came on.
+fn as_small(context: &RequestContext) -> RequestContext {
+    RequestContext { priority: Priority::Small, ..*context }
 }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use keelhaul_turns::{FairQueue, Permit};
+use keelhaul_turns::{FairQueue, Permit, RequestContext};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -67,7 +67,7 @@ struct Operation<K: Kind> {
 
 impl<K: Kind> Batcher<K> {
     pub(super) fn new(kind: K, members: Arc<Members>, limits: Limits) -> Arc<Self> {
-        let admission = FairQueue::new(((limits.batches + 1) * limits.operations) as u32);
+        let admission = FairQueue::new([((limits.batches + 1) * limits.operations) as u32]);
         let state = Mutex::new(State { queue: VecDeque::new(), senders: 0, last_id: 0 });
         Arc::new(Self { kind, members, limits, admission, state })
     }
@@ -78,7 +78,8 @@ impl<K: Kind> Batcher<K> {
         Terms { tenant, deadline }: Terms,
     ) -> Result<K::Output, Fault> {
         let unsent = || self.members.unavailable("a shard did not take the request in time");
-        let permit = timeout_at(deadline, self.admission.acquire(tenant)).await;
+        let request = RequestContext { tenant, ..RequestContext::default() };
+        let permit = timeout_at(deadline, self.admission.acquire(&request, 1)).await;
         let permit = permit.map_err(|_| unsent())?;
         let (reply, answer) = oneshot::channel();
         let id = {

@@ -12,6 +12,7 @@ use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{BLOCK_SIZE, Priority};
+use keelhaul_turns::RequestContext;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -153,7 +154,7 @@ impl Sample {
         let priority =
             if self.label.size <= SMALL_BYTES { Priority::Small } else { Priority::Bulk };
         let blocks = self.blocks[blocks].to_vec();
-        store.append(self.draft(), self.label.position, first, blocks, priority).await
+        store.append(self.draft(), self.label.position, first, blocks, &context(priority)).await
     }
 
     /// Sends every block, a few at a time and the last first.
@@ -165,24 +166,25 @@ impl Sample {
     }
 
     async fn seal(&self, store: &Store, epoch: u64) -> Result<(), Error> {
-        store.seal(self.draft(), &self.label, epoch).await
+        store.seal(self.draft(), &self.label, epoch, &context(Priority::Bulk)).await
     }
 
     /// Writes and seals it by the quickest way.
     async fn put(&self, store: &Store, epoch: u64) -> Result<(), Error> {
-        let Some(mut staged) = store.stage(self.label.size) else {
+        let Some(mut staged) = store.stage(self.label.size, &context(Priority::Small)) else {
             self.append_all(store).await?;
             return self.seal(store, epoch).await;
         };
         self.blocks.iter().try_for_each(|(bytes, checksum)| staged.push(bytes, *checksum))?;
-        store.seal_staged(self.draft(), &self.label, epoch, staged).await
+        store.seal_staged(self.draft(), &self.label, epoch, staged, &context(Priority::Small)).await
     }
 
     /// Reads some blocks. An error is passed on, and a wrong byte panics.
     async fn read(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
         let Label { group, key, .. } = self.label;
         let buffers = vec![Box::new([0; BLOCK_SIZE]); blocks.len()];
-        let read = store.read(group, key, blocks.start as u32, buffers, Priority::Bulk).await?;
+        let read =
+            store.read(group, key, blocks.start as u32, buffers, &context(Priority::Bulk)).await?;
         let read: Vec<_> =
             read.map(|(bytes, f)| (bytes[..f.length].to_vec(), f.checksum)).collect();
         assert!(read == self.blocks[blocks], "wrong bytes in {key:?}");
@@ -196,4 +198,8 @@ impl Sample {
     async fn remove(&self, store: &Store) -> Result<(), Error> {
         store.remove(self.label.group, vec![self.label.key]).await
     }
+}
+
+fn context(priority: Priority) -> RequestContext {
+    RequestContext { priority, ..RequestContext::default() }
 }

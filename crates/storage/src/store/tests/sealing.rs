@@ -49,7 +49,9 @@ async fn p2_c_only_the_exact_chunk_is_sealed_and_nothing_shows_before() {
         assert!(matches!(sample.seal(&store, 1).await, Err(Error::Incomplete)));
         sample.append(&store, 0..2).await.unwrap();
 
-        let seal_as = async |label: Label| store.seal(sample.draft(), &label, 1).await;
+        let seal_as = async |label: Label| {
+            store.seal(sample.draft(), &label, 1, &context(Priority::Bulk)).await
+        };
         let Label { size, checksum, .. } = sample.label;
         let shorter = Label { size: size - 1, ..sample.label.clone() };
         assert!(matches!(seal_as(shorter).await, Err(Error::WrongSize)));
