@@ -157,6 +157,20 @@ fn an_arrival_that_waits_for_a_stream_is_charged_for_the_wait() {
 }
 
 #[test]
+fn a_download_that_its_gateway_has_finished_is_not_an_open_stream() {
+    let cluster = Cluster::builder().serve();
+    let open_streams = |size: &str| {
+        let stalling = "stall = { chance = 1.0, after = '1KB', for = 'forever' }";
+        let workload = READS.replace("rate = 10.0", stalling).replace("100KB", size);
+        // Slow streams start over the first five seconds.
+        let arguments = "w.toml --duration 8s --json r.json";
+        succeeded(bench(&cluster, &workload, arguments).output().unwrap());
+        count(&report(&cluster, "r.json")["open_streams"][7])
+    };
+    assert_eq!([open_streams("20KB"), open_streams("20MB")], [0, 4]);
+}
+
+#[test]
 fn parts_start_together_and_add_up_to_the_whole() {
     let cluster = Cluster::builder().serve();
     let start = |arguments: &str| bench(&cluster, READS, arguments).spawn().unwrap();

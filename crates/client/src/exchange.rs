@@ -1,6 +1,8 @@
 //! One attempt's stream, and the account of it that an observer gets.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -39,7 +41,7 @@ impl Exchange {
         key: Option<Key>,
         started: Instant,
     ) {
-        observer.stream_opened();
+        OpenStream::report(&self.stream, observer.clone());
         let attempt = Attempt {
             request_id,
             connection: link.place,
@@ -115,7 +117,30 @@ impl Exchange {
 impl Drop for Trace {
     fn drop(&mut self) {
         self.attempt.ended = Instant::now();
-        self.observer.stream_closed();
         self.observer.attempt_ended(&self.attempt);
+    }
+}
+
+/// Tells an observer for how long a stream is open at its gateway. That can be much shorter than its
+/// attempt: the gateway has finished a download once the last bytes are here, read or not.
+struct OpenStream(Arc<dyn Observer>);
+
+impl OpenStream {
+    /// Nobody may be polling the stream when it ends. So this waits for the end as a waker, which
+    /// the stream lets go of at that moment.
+    fn report(stream: &Stream, observer: Arc<dyn Observer>) {
+        observer.stream_opened();
+        let waker = Waker::from(Arc::new(Self(observer)));
+        let _ = pin!(stream.closed()).poll(&mut Context::from_waker(&waker));
+    }
+}
+
+impl Wake for OpenStream {
+    fn wake(self: Arc<Self>) {}
+}
+
+impl Drop for OpenStream {
+    fn drop(&mut self) {
+        self.0.stream_closed();
     }
 }

@@ -14,7 +14,7 @@ pub trait Observer: Send + Sync {
     /// An attempt has taken a slot on a connection.
     fn stream_opened(&self) {}
 
-    /// An attempt has given up its slot.
+    /// That stream has ended. A download's ends when all its bytes have arrived, read or not.
     fn stream_closed(&self) {}
 
     /// A gateway has welcomed the connection at this place in the pool.
