@@ -272,13 +272,19 @@ async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
         (config.gateways, config.discover, config.connections) = (addresses, false, 1);
     });
     for (name, is_replayable) in [("file", true), ("pipe", false)] {
-        client.ready().await.unwrap();
+        // A connection is ready at its WELCOME. Slots and the opening allowance follow in another
+        // packet, which the relay must not hold back, and an answer shows that they have come.
+        let absent = client.get(BUCKET, name, GetOptions::default()).await.map(drop);
+        assert_eq!(absent.unwrap_err().kind(), ErrorKind::NotFound);
+        log.take_attempts();
         let body = random_bytes(7, 100);
         let (source, gate) = Gated::new(&body, is_replayable, body.len());
         gate.open();
         delay.send_replace(Duration::from_secs(3600));
         let lose_the_answer = async {
-            while farm.read(name).await.is_err() {}
+            let committed = async { while farm.read(name).await.is_err() {} };
+            let patience = Duration::from_secs(60);
+            tokio::time::timeout(patience, committed).await.expect("the put is never committed");
             delay.send_replace(Duration::ZERO);
             client.drop_connections();
         };
