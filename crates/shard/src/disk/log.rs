@@ -12,12 +12,15 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::Folder;
 use super::log_files::LogFiles;
+use super::tally::Tally;
 use crate::replica::{DiskError, LogReader, LogState, LogWrite, Position, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
 const GROUP: u64 = 1;
 const STATE_KEY: &[u8] = b"state";
 const OWNER_KEY: &[u8] = b"owner";
+/// How many writes the log has had.
+const COUNT_KEY: &[u8] = b"count";
 
 /// Files are used again once they have been trimmed. A sync is far cheaper in a file that need not
 /// grow, so smaller files reach that state sooner, and larger ones are switched less often.
@@ -33,6 +36,7 @@ pub(crate) struct DiskLog(Arc<Shared>);
 struct Shared {
     engine: Engine<LogFiles>,
     files: Arc<LogFiles>,
+    tally: Mutex<Tally>,
     /// Held while files are recycled.
     recycling: Mutex<()>,
     /// Last, so that the folder counts as in use until the engine has closed.
@@ -69,7 +73,10 @@ impl DiskLog {
         };
         let open = || Engine::open_with_file_system(config, files.clone());
         let engine = guarded(DiskError::Damaged, open)?;
-        let shared = Shared { engine, files, recycling: Mutex::new(()), _folder: folder.clone() };
+        let count = engine.get(GROUP, COUNT_KEY).and_then(|count| count.try_into().ok());
+        let tally = Tally::open(path, count.map_or(0, u64::from_be_bytes))?.into();
+        let shared =
+            Shared { engine, files, tally, recycling: Mutex::new(()), _folder: folder.clone() };
         let log = Self(Arc::new(shared));
         // raft-engine syncs the folder when it moves on to a new file, but not for its first one.
         File::open(path)?.sync_all()?;
@@ -90,11 +97,9 @@ impl DiskLog {
     /// Gives a new log its owner. `is_intact` says that the owner has never promised anything.
     pub(crate) fn claim(&self, owner: &str, is_intact: bool) -> Result<(), DiskError> {
         let state = LogState { is_intact, ..LogState::default() };
-        guarded(DiskError::Failed, || {
-            let mut batch = LogBatch::default();
+        self.write_batch(|batch| {
             batch.put(GROUP, OWNER_KEY.to_vec(), owner.as_bytes().to_vec())?;
-            batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())?;
-            self.0.engine.write(&mut batch, true).map(drop)
+            batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())
         })
     }
 
@@ -118,8 +123,7 @@ impl DiskLog {
 
     /// Makes `writes` durable together, with one sync.
     pub(crate) fn write(&self, writes: &[LogWrite]) -> Result<(), DiskError> {
-        guarded(DiskError::Failed, || {
-            let mut batch = LogBatch::default();
+        self.write_batch(|batch| {
             for LogWrite { clear, state, entries, .. } in writes {
                 if let Some(state) = state {
                     // The last trimmed entry stays. raft-engine recovers several files at once, and
@@ -137,8 +141,21 @@ impl DiskLog {
                     batch.add_entries::<RaftEntries>(GROUP, entries)?;
                 }
             }
-            self.0.engine.write(&mut batch, true).map(drop)
+            Ok(())
         })
+    }
+
+    fn write_batch(
+        &self,
+        fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>,
+    ) -> Result<(), DiskError> {
+        let (mut tally, mut batch) = (self.0.tally.lock(), LogBatch::default());
+        guarded(DiskError::Failed, || {
+            fill(&mut batch)?;
+            batch.put(GROUP, COUNT_KEY.to_vec(), tally.next().to_be_bytes().to_vec())?;
+            self.0.engine.write(&mut batch, true)
+        })?;
+        Ok(tally.advance()?)
     }
 
     /// Frees the files that hold only trimmed entries.
@@ -177,8 +194,10 @@ fn guarded<T>(
     use raft_engine::Error::{Full, Io, Other, TryAgain};
     match catch_unwind(AssertUnwindSafe(call)) {
         Ok(Ok(value)) => Ok(value),
-        // `Other` is, for one, a lock that could not be taken.
-        Ok(Err(error @ (Io(_) | Full | TryAgain(_) | Other(_)))) => {
+        // `Other` is a lock that could not be taken, or a batch that is wrongly marked as compressed.
+        Ok(Err(error @ (Io(_) | Full | TryAgain(_) | Other(_))))
+            if !error.to_string().contains("Decompression failed") =>
+        {
             Err(DiskError::Failed(format!("the log: {error}")))
         }
         Ok(Err(error)) => Err(DiskError::Damaged(format!("the log: {error}"))),

@@ -4,6 +4,7 @@ mod folder;
 mod log;
 mod log_files;
 mod store;
+mod tally;
 #[cfg(test)]
 mod tests;
 

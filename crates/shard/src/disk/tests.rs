@@ -212,12 +212,13 @@ fn p4_f_a_damaged_store_is_noticed_or_is_as_it_was_after_an_earlier_entry() {
 }
 
 #[test]
-fn p4_f_a_damaged_log_is_noticed_or_is_as_it_was_after_an_earlier_write() {
+fn p1_a_damage_to_a_log_is_noticed_or_costs_no_entry() {
     let ((path, folder), data) = (new_folder(), noise(50));
     append(&new_log(&folder), 1..=5, &data);
     with_each_damage(path.path(), 1, |folder, what| {
         let check = |log: DiskLog| {
-            for index in 1..=log.stored()?.last_index {
+            assert_eq!(log.stored()?.last_index, 5, "{what}");
+            for index in 1..=5 {
                 let entry = log.read(index, index + 1, u64::MAX)?.remove(0);
                 assert_eq!((entry.term, entry.index, &entry.data), (1, index, &data), "{what}");
             }
@@ -228,6 +229,25 @@ fn p4_f_a_damaged_log_is_noticed_or_is_as_it_was_after_an_earlier_write() {
         let result = std::thread::scope(|scope| scope.spawn(run).join().unwrap());
         assert!(matches!(result, Ok(()) | Err(DiskError::Damaged(_))), "{what}: {result:?}");
     });
+}
+
+#[test]
+fn p1_a_a_write_that_a_power_cut_tore_is_not_taken_for_damage() {
+    let ((path, folder), torn) = (new_folder(), noise(50));
+    let log = new_log(&folder);
+    append(&log, 1..=4, &noise(50));
+    let is_log = |file: &PathBuf| file.extension().is_some_and(|it| it == "raftlog");
+    let (logs, others): (Vec<_>, Vec<_>) = files(path.path()).into_iter().partition(is_log);
+    let before = Vec::from_iter(others.into_iter().map(|file| (fs::read(&file).unwrap(), file)));
+    append(&log, 5..=5, &torn);
+    drop(log);
+
+    // The last write's sync never ended, so nothing that follows a sync has happened.
+    before.into_iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    let bytes = fs::read(&logs[0]).unwrap();
+    let middle = bytes.windows(torn.len()).position(|it| it == torn).unwrap();
+    fs::write(&logs[0], &bytes[..middle]).unwrap();
+    assert_eq!(DiskLog::open(&folder).unwrap().stored().unwrap().last_index, 4);
 }
 
 #[test]

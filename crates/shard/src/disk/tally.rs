@@ -1,0 +1,52 @@
+//! Tells a log whose end was damaged from one whose last write was torn by a power cut.
+//!
+//! raft-engine takes any damage in its last file for a torn write, and drops all that follows. So
+//! each write carries its number, which is copied to a file of its own once the write is synced. A log
+//! that ends before that number has lost writes. The copy is not synced, since an older one is only a
+//! weaker check.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::replica::DiskError;
+
+/// How many writes to the log have been synced.
+pub(super) struct Tally {
+    file: File,
+    count: u64,
+}
+
+impl Tally {
+    /// `count` is the number of the last write that the log in `folder` still has.
+    pub(super) fn open(folder: &Path, count: u64) -> Result<Self, DiskError> {
+        let (path, mut bytes) = (folder.join("tally"), Vec::new());
+        let mut file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        file.read_to_end(&mut bytes)?;
+        // A tally that is itself torn or damaged shows nothing.
+        let synced = bytes.first_chunk().copied().map(u64::from_be_bytes);
+        match synced.filter(|synced| bytes == encode(*synced) && *synced > count) {
+            Some(synced) => Err(DiskError::Damaged(format!(
+                "the log has only {count} of the {synced} writes that were synced"
+            ))),
+            None => Ok(Self { file, count }),
+        }
+    }
+
+    /// The number for the next write.
+    pub(super) fn next(&self) -> u64 {
+        self.count + 1
+    }
+
+    /// That write has been synced.
+    pub(super) fn advance(&mut self) -> io::Result<()> {
+        self.count += 1;
+        self.file.write_all_at(&encode(self.count), 0)
+    }
+}
+
+fn encode(count: u64) -> Vec<u8> {
+    [count, !count].map(u64::to_be_bytes).concat()
+}
