@@ -74,11 +74,11 @@ impl Swap {
         [vec![FORMAT], Command { swap: Some(self.clone()) }.encode_to_vec()].concat().into()
     }
 
-    /// One attempt.
-    pub(crate) async fn send(&self, engine: &Arc<dyn Engine>) -> Result<(), Fault> {
+    /// One attempt. Says whether the checks held.
+    pub(crate) async fn send(&self, engine: &Arc<dyn Engine>) -> Result<bool, Fault> {
         let answer = engine.execute(self.command(), soon()).await?;
         assert!(answer == DONE || !self.checks.is_empty() && answer == DECLINED, "{answer:?}");
-        Ok(())
+        Ok(answer == DONE)
     }
 }
 

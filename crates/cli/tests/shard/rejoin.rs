@@ -12,6 +12,7 @@ use crate::scenes::Disk::{self, Damaged, Empty, Intact, Old};
 use crate::scenes::until;
 
 const NEEDS_MEMBERS: &str = "more of the members answer";
+const NEEDS_ELECTION: &str = "waiting for the election";
 const NEEDS_OPERATOR: &str = "lost their disks";
 
 /// A shard in which 100 writes are held by dead members only. The *lagging* members were down when
@@ -75,9 +76,34 @@ async fn p1_b_the_same_sequence_loses_nothing_without_the_defect(size: usize, di
 cases!(p1_b_the_same_sequence_loses_nothing_without_the_defect:
     three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
 
-/// The forgetful member hears from the holders, which then die. An override lets the lagging members
-/// stand for election, so that only the forgetful one's refusal is in their way.
+/// The forgetful member hears from all the others, so it may vote. Then the holders die. An override
+/// lets the lagging members stand for election, so that only its memory of the holders is in their way.
 async fn p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had(size: usize, disk: Disk) {
+    let Trap { mut shard, ledger, holders, lagging, forgetful } = Trap::set(size, disk, "").await;
+    for &index in &holders {
+        // Or one of them would be elected, and the others would catch up.
+        let mut command = shard.members[index].command();
+        command.arg("--set=election_timeout=1h");
+        shard.members[index].start_as(command);
+    }
+    let ignorant = [&lagging[..], &[forgetful]].concat();
+    shard.launch(&ignorant);
+    shard.wait_for_reason(forgetful, NEEDS_ELECTION).await;
+    shard.kill(&[&holders[..], &lagging].concat());
+    shard.launch(&lagging);
+    for &index in &lagging {
+        shard.wait_for_reason(index, "until 1 more").await;
+    }
+    lagging.iter().for_each(|index| shard.members[*index].override_wait());
+    shard.stay_silent(&ignorant, NEEDS_ELECTION).await;
+    shard.bring_back(&holders).await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had:
+    three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
+
+/// The same, but the holders die before the forgetful member has moved them to its fence.
+async fn p1_c_a_witness_that_died_before_the_fence_does_not_count(size: usize, disk: Disk) {
     let Trap { mut shard, ledger, holders, lagging, forgetful } = Trap::set(size, disk, "").await;
     shard.launch(&holders);
     shard.launch(&[forgetful]);
@@ -89,13 +115,13 @@ async fn p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had(size: usi
     }
     lagging.iter().for_each(|index| shard.members[*index].override_wait());
     tokio::join!(
-        shard.stay_silent(&lagging, "waiting for the election"),
+        shard.stay_silent(&lagging, NEEDS_ELECTION),
         shard.stay_silent(std::slice::from_ref(&forgetful), NEEDS_MEMBERS)
     );
     shard.bring_back(&holders).await;
     ledger.verify(&shard).await;
 }
-cases!(p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had:
+cases!(p1_c_a_witness_that_died_before_the_fence_does_not_count:
     three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
 
 async fn p4_h_each_member_in_turn_comes_back_with_a_bad_disk_under_load(size: usize, disk: Disk) {
