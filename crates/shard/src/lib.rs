@@ -16,13 +16,14 @@ mod server;
 use std::path::PathBuf;
 
 use keelhaul_node::{Node, Role, Shutdown, reload};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::config::{Config, Member};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
 use self::replica::{DiskError, Store};
-use self::server::{Server, open_folder};
+use self::server::{Server, open_folder, start_raft_thread};
 
 /// Why a member cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -83,6 +84,17 @@ pub async fn run(
     config_file: Option<PathBuf>,
     shutdown: Shutdown,
 ) -> Result<(), Error> {
+    let (raft_thread, _ends_it) = start_raft_thread().map_err(DiskError::from)?;
+    run_on(raft_thread, config, config_file, shutdown).await
+}
+
+/// Like [`run`], but Raft runs on the caller's `raft_thread`, which a test can then pause.
+pub async fn run_on(
+    raft_thread: Handle,
+    config: Config,
+    config_file: Option<PathBuf>,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
     config.check()?;
     let node = Node::start(&config.node, Role::Catalog).await?;
     let (identity, listed) = (config.identity(), config.sorted_members());
@@ -104,7 +116,7 @@ pub async fn run(
         reload::follow("members' addresses", listed, read, apply).await;
     };
     tokio::select! {
-        result = Server::new(config, node, following)?.serve(&shutdown) => result,
+        result = Server::new(config, node, following, raft_thread)?.serve(&shutdown) => result,
         () = follow => Ok(()),
     }
 }

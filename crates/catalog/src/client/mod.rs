@@ -41,7 +41,6 @@ use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
 /// A process's handle on the catalog. Clones share connections and caches.
 #[derive(Clone)]
 pub struct Catalog {
-    timings: Arc<engine::Timings>,
     router: Router,
     buckets: Arc<buckets::Cache>,
 }
@@ -71,9 +70,7 @@ impl Catalog {
 
     /// A catalog on any engine.
     pub fn new(cluster: Arc<dyn engine::Cluster>, options: Options) -> Self {
-        let timings = Arc::<engine::Timings>::default();
-        let router = Router::new(Arc::new(engine::Timed(cluster, timings.clone())), options);
-        Self { timings, router, buckets: Arc::default() }
+        Self { router: Router::new(cluster, options), buckets: Arc::default() }
     }
 
     /// A handle whose calls belong to one request: they use its tenant's share of each shard, and
@@ -87,7 +84,7 @@ impl Catalog {
 
     /// Exports how long the shards take, and how often they do not answer.
     pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
-        self.timings.register(registry);
+        self.router.maps.cluster.register(registry);
     }
 
     /// For making, deleting and listing buckets.

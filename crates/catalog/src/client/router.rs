@@ -183,18 +183,14 @@ impl Router {
             let end = cut(range).as_deref().or(until).map_or(space.end(), |end| space.key(end));
             Query {
                 keys: bucket_id.map(|id| keys::closure(&range.start, id)).into_iter().collect(),
-                span: Some(Span { start: space.key(from), end, limit }),
+                span: Some(Span { start: space.key(from), end, limit: Some(limit as u32) }),
             }
         };
         let place = if Space::BY_POSITION.contains(&space) { Place::At(from) } else { Place::Root };
         let (range, guard, answer) = self.read(place, retry, query).await?;
-        let Answer { values, rows, more, clock } = answer;
-        let rows: Vec<_> = rows.into_iter().map(|(key, value)| (key.slice(1..), value)).collect();
-        let next = match rows.last() {
-            Some((last, _)) if more => Some(keys::just_after(last)),
-            _ => cut(&range),
-        };
-        let next = next.filter(|next| until.is_none_or(|until| **next < *until));
+        let Answer { values, rows, next, clock, .. } = answer;
+        let rows = rows.into_iter().map(|(key, value)| (key.slice(1..), value)).collect();
+        let next = next.map(|key| key[1..].to_vec()).or_else(|| cut(&range));
         Ok(Scan { rows, next, closed: values.iter().any(Option::is_some), range, guard, clock })
     }
 

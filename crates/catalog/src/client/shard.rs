@@ -8,8 +8,8 @@ use prost::Message;
 use tokio::time::Instant;
 
 use super::retry::Retry;
-use crate::engine::{Answer, Engine, Export, Fault, Query};
-use crate::format::commands::{Action, Command, KeySpan, Swap};
+use crate::engine::{Answer, Engine, Fault, Query};
+use crate::format::commands::{Action, Command, Swap};
 use crate::format::replies::Reply;
 use crate::{Error, Result, format};
 
@@ -51,15 +51,6 @@ impl Shard {
     ) -> Result<Option<T>> {
         let [value] = self.values([key], retry).await?;
         format::decode_value(&value)
-    }
-
-    pub(crate) async fn export(&self, span: KeySpan, retry: &mut Retry) -> Result<Export> {
-        loop {
-            match self.0.export(span.start.clone(), span.end.clone(), retry.terms()).await {
-                Ok(export) => return Ok(export),
-                Err(fault) => retry.pause(fault).await?,
-            }
-        }
     }
 
     /// A reply that says that the command failed comes as an error.

@@ -3,7 +3,6 @@
 //! Keys, values, commands and their answers are opaque bytes here.
 
 pub mod remote;
-mod timed;
 
 use std::sync::Arc;
 
@@ -11,8 +10,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
 use keelhaul_turns::{RequestContext, Tenant};
+use prometheus_client::registry::Registry;
 pub use remote::Remote;
-pub(crate) use timed::{Timed, Timings};
+pub use remote::protocol::{Query, Span};
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;
@@ -26,7 +26,10 @@ pub trait Cluster: Send + Sync + 'static {
     fn shard(&self, shard: &Shard) -> Arc<dyn Engine>;
 
     /// Tells [`Self::root`] where the latest map says that its members are.
-    fn follow_root(&self, _root: &Shard) {}
+    fn follow_root(&self, root: &Shard);
+
+    /// Exports how long the shards take, and how often they do not answer.
+    fn register(&self, _registry: &mut Registry) {}
 }
 
 /// One shard: an ordered, durable, strictly serializable map.
@@ -40,14 +43,6 @@ pub trait Engine: Send + Sync + 'static {
     /// Has the shard [evaluate](crate::evaluate::evaluate) `command`, and gives the answer once the
     /// effects are committed.
     fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>>;
-
-    /// The first keys from `start` up to, but not including, `end`, as of one instant during the call.
-    fn export(
-        &self,
-        start: Bytes,
-        end: Bytes,
-        terms: Terms,
-    ) -> BoxFuture<'_, Result<Export, Fault>>;
 
     /// Asks each of the shard's members how it is.
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>>;
@@ -95,33 +90,6 @@ pub enum Role {
     Follower,
 }
 
-/// What to read.
-#[derive(Clone, Debug, Default)]
-pub struct Query {
-    /// Single keys.
-    pub keys: Vec<Bytes>,
-    /// A run of keys.
-    pub span: Option<Span>,
-}
-
-impl Query {
-    /// A query for single keys only.
-    pub fn keys(keys: impl IntoIterator<Item = Bytes>) -> Self {
-        Self { keys: keys.into_iter().collect(), span: None }
-    }
-}
-
-/// The first `limit` keys from `start` up to, but not including, `end`.
-#[derive(Clone, Debug)]
-pub struct Span {
-    /// Less than `end`.
-    pub start: Bytes,
-    /// Not included.
-    pub end: Bytes,
-    /// At least 1.
-    pub limit: usize,
-}
-
 /// What was read.
 #[derive(Clone, Debug, Default)]
 pub struct Answer {
@@ -130,19 +98,13 @@ pub struct Answer {
     /// The span's first keys and values, in order. If they are large there may be fewer than the
     /// limit, but there is at least one unless the span is empty.
     pub rows: Vec<(Bytes, Bytes)>,
-    /// Whether the span may have further rows.
-    pub more: bool,
+    /// The same as a file that another shard can ingest, if the span has keys and no limit. The
+    /// shard chooses its size, which is a few megabytes at most.
+    pub file: Bytes,
+    /// The span's next key, if it has more.
+    pub next: Option<Bytes>,
     /// The shard's clock, as of the read.
     pub clock: Clock,
-}
-
-/// The first keys of a span, as a file that another shard can ingest.
-#[derive(Clone, Debug, Default)]
-pub struct Export {
-    /// Empty if the span has no keys. The shard chooses its size, which is a few megabytes at most.
-    pub file: Bytes,
-    /// The key from which to go on, unless the file holds the whole span.
-    pub next: Option<Bytes>,
 }
 
 /// An attempt that got no answer.

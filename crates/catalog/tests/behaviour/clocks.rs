@@ -122,11 +122,14 @@ async fn p4_d_a_move_makes_no_record_older_and_its_time_goes_on() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_starts_every_age_again_and_stops_a_keeper_of_the_old_catalog() {
+async fn a_restore_keeps_every_age_and_stops_a_keeper_of_the_old_catalog() {
     let world = World::start().await;
     let (keeper, mut backup) = (world.gateway(), Vec::new());
     keeper.put("a", new_key(), "saved").await.unwrap();
+    world.pass(Duration::from_secs(1)).await;
+    let least = ages(&keeper).await[0];
     keeper.back_up(&mut backup).await.unwrap();
+    let most = ages(&keeper).await[0];
     keeper.put("a", new_key(), "lost").await.unwrap();
     let notes = keeper.notes().await;
 
@@ -136,8 +139,11 @@ async fn a_restore_starts_every_age_again_and_stops_a_keeper_of_the_old_catalog(
     let (restorer, began) = (world.gateway(), Instant::now());
     let shards = Vec::from_iter(world.map().shards.into_iter().map(|shard| shard.endpoints));
     restorer.restore(Cursor::new(backup), "test", &shards).await.unwrap();
-    let age = async || ages(&restorer).await.pop().filter(|age| !age.is_zero());
-    assert!(eventually("it ages", age).await <= began.elapsed());
+    // The range's time is reached at its shard's next tick.
+    world.pass(Duration::ZERO).await;
+    assert!(ages(&restorer).await[0] >= least);
+    let age = async || ages(&restorer).await.pop().filter(|age| *age > most);
+    assert!(eventually("it ages", age).await <= most + began.elapsed());
 
     // P1.d: the version that this note is of is current again, so its chunks must stay.
     let removal = keeper.collector().remove_notes(&notes).await;

@@ -12,8 +12,8 @@ use futures::future::join_all;
 use keelhaul_catalog::engine::{Cluster, Engine, Query, Role};
 use keelhaul_catalog::{Catalog, Error, Options};
 use keelhaul_model::cluster::{ClusterMap, Shard};
-use keelhaul_model::object::List;
 use keelhaul_model::object::condition::Test;
+use keelhaul_model::object::{List, ListPage};
 use tokio::time::sleep;
 
 use crate::harness::{BUCKET, Shards, TIMEOUT, World, eventually, new_key, sample_rows, terms};
@@ -111,6 +111,24 @@ async fn p4_h_a_process_that_knows_one_member_reads_the_latest_through_it() {
     }
 }
 
+/// A process keeps the root's addresses from its config for ever, and those may be used again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_a_a_member_of_another_shard_at_an_old_address_of_the_root_is_not_believed() {
+    let world = World::start().await;
+    world.gateway().put("a", new_key(), "bytes").await.unwrap();
+    let [root, other] = [0, 1].map(|shard| world.shards.map()[shard].endpoints[0].clone());
+    let get = async |endpoints, timeout| {
+        let options = Options { timeout, ..Options::default() };
+        let catalog = Catalog::new(Arc::new(world.shards.seek_root_at(endpoints)), options);
+        catalog.objects().get(BUCKET, "a").await
+    };
+    let error = get(vec![other.clone()], Duration::from_secs(3)).await.unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_)), "{error:?}");
+    for endpoints in [vec![root.clone(), other.clone()], vec![other, root]] {
+        assert!(get(endpoints, TIMEOUT).await.unwrap().is_some());
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on() {
     let world = World::on(Shards::start(2, 3)).await;
@@ -157,27 +175,36 @@ fn damage_tables(folder: &Path) {
 }
 
 /// A shard with a thousand objects, whose leader has one bad bit among them.
-async fn world_with_damage(size: usize) -> World {
+/// Also gives the page that a list of them must be.
+async fn world_with_damage(size: usize) -> (World, ListPage) {
     let rows = sample_rows(1, (0..1000).map(|n| n.to_string()));
-    let mut shards = Shards::start(0, size);
-    shards.add(|store| store.load(rows.clone()).unwrap());
-    damage_tables(&shards.leader_first(0).await[0].config.data_dir);
-    World { shards }
+    let [whole, damaged] = [1, size].map(|size| {
+        let mut shards = Shards::start(0, size);
+        shards.add(|store| store.load(rows.clone()).unwrap());
+        World { shards }
+    });
+    let page = list_all(&whole.gateway()).await.unwrap();
+    assert_eq!(page.entries.len(), 1000);
+    damage_tables(&damaged.shards.leader_first(0).await[0].config.data_dir);
+    (damaged, page)
+}
+
+async fn list_all(catalog: &Catalog) -> Result<ListPage, Error> {
+    let all = List { bucket: BUCKET.name.into(), ..List::default() };
+    catalog.objects().list(BUCKET.tenant, &all).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_f_a_flipped_bit_is_read_from_another_member() {
-    let world = world_with_damage(3).await;
-    let all = List { bucket: BUCKET.name.into(), ..List::default() };
-    let page = world.gateway().objects().list(BUCKET.tenant, &all).await.unwrap();
-    assert_eq!(page.entries.len(), 1000);
+    let (world, page) = world_with_damage(3).await;
+    assert!(list_all(&world.gateway()).await == Ok(page));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_f_a_flipped_bit_in_the_only_copy_is_an_error() {
-    let world = world_with_damage(1).await;
-    let gateway = world.gateway_with_timeout(Duration::from_secs(3));
-    let all = List { bucket: BUCKET.name.into(), ..List::default() };
-    let result = gateway.objects().list(BUCKET.tenant, &all).await;
+    let (world, _) = world_with_damage(1).await;
+    let result = list_all(&world.gateway_with_timeout(Duration::from_secs(3))).await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    let reason = world.shards.members(0)[0].reason_for_stopping().await;
+    assert!(reason.contains("Damaged"), "{reason}");
 }

@@ -1,11 +1,13 @@
 //! Ranges that move between shards, against writers, stale maps and movers that stop anywhere.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
-use keelhaul_model::cluster::{ClusterMap, RangeMove};
+use keelhaul_model::cluster::{ClusterMap, RangeMove, Shard};
 use keelhaul_model::object::List;
 
 use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request, sample_rows};
@@ -359,11 +361,14 @@ async fn a_move_goes_on_once_its_source_has_given_the_range_up() {
 async fn nothing_moves_between_two_names_for_one_database() {
     let world = World::empty();
     let (keeper, mut map) = (world.gateway(), world.map());
-    map.shards[1].endpoints = map.shards[0].endpoints.clone();
+    let twin = Shard { endpoints: map.shards[0].endpoints.clone(), ..map.shards.remove(1) };
     keeper.create_map(map).await.unwrap();
+    edit_map(&keeper, |map| map.shards.push(twin)).await;
     begin(&keeper, 4).await;
-    assert_eq!(keeper.moves().advance().await, Ok(Some(Step::Marked)));
-    assert!(matches!(keeper.moves().advance().await, Err(Error::Invalid(_))));
+    // Were it to go on, the sweep would delete the only copy.
+    let mover = world.gateway_with_timeout(Duration::from_secs(5));
+    let error = mover.moves().advance().await.unwrap_err();
+    assert!(error.to_string().contains("this is a member of shard 0"), "{error}");
 }
 
 /// Its records fill several files, and the changes that are made meanwhile several pages of log.

@@ -5,8 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use keelhaul_catalog::engine::Query;
 
-use crate::calls::{Swap, get, noise};
+use crate::calls::{Swap, get, noise, soon};
 use crate::harness::{Member, Shard};
 use crate::ledger::Ledger;
 use crate::scenes::{eventually, until};
@@ -130,7 +131,33 @@ cases!(p4_f_a_bit_is_flipped_while_a_member_is_stopped:
     table_footer(Place::TableFooter, true), manifest(Place::File("MANIFEST"), true),
     current(Place::File("CURRENT"), true), options(Place::File("OPTIONS"), false),
     identity(Place::File("IDENTITY"), false), log_entry(Place::LogEntry, true),
-    log_length(Place::LogLength, false), log_owner(Place::LogOwner, false));
+    log_length(Place::LogLength, true), log_owner(Place::LogOwner, true));
+
+/// Nobody else has the writes that follow the damage, so going on would lose them without a word.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_a_a_lone_member_whose_log_is_damaged_stops_and_says_so() {
+    let mut shard = Shard::start(1, "").await;
+    let (ledger, last) = (Ledger::new(&shard), noise(32));
+    ledger.commit(Swap::set("k-last", Some(last.clone()))).await;
+    ledger.save(5).await;
+    shard.kill(&[0]);
+    let member = &mut shard.members[0];
+    // The batch after that write's begins with its length, whose first bytes are zeros.
+    let log = member.files_named(".raftlog").remove(0);
+    let bytes = fs::read(&log).unwrap();
+    let entry = bytes.windows(last.len()).position(|it| it == last).unwrap();
+    let next = entry + bytes[entry..].windows(5).position(|it| it == [0; 5]).unwrap();
+    flip_at(&log, next + 1);
+
+    // The second start finds a log that the first has cut short.
+    for _ in 0..2 {
+        member.start();
+        until("it stops or serves", || !member.is_alive() || member.metric("ready") == Some(1.0))
+            .await;
+        assert!(!member.is_alive() && !member.wait().success());
+        assert!(member.has_said(&["the data is damaged", "that were synced"]));
+    }
+}
 
 /// A shard in which the member of this rank has a damaged newer value for `k-row`, above an older
 /// one that is whole. Also gives that member's index, and the newer value.
@@ -179,7 +206,7 @@ async fn p4_f_a_damaged_file_is_refused_and_harms_no_member() {
     let shard = Shard::start(3, "").await;
     let (ledger, engine) = (Ledger::new(&shard), shard.engine());
     ledger.fill(1).await;
-    let export = async || engine.export("k".into(), "l".into(), crate::calls::soon()).await.ok();
+    let export = async || engine.read(Query::span("k".into(), "l".into(), None), soon()).await.ok();
     let mut file = eventually("the keys are exported", export).await.file.to_vec();
     file[100_000] ^= 1;
     let swap = Swap { files: vec![file.into()], ..Swap::default() };

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Engine, Query, Span};
+use keelhaul_catalog::engine::{Engine, Query};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -68,12 +68,11 @@ impl Ledger {
         loop {
             let last = rows.last_key_value().map_or(&b"k"[..], |(key, _)| key);
             let start = Bytes::from([last, b"\0"].concat());
-            let span = Some(Span { start, end: "l".into(), limit: 100_000 });
-            let query = Query { keys: Vec::new(), span };
+            let query = Query::span(start, "l".into(), Some(100_000));
             let read = async || self.engine.read(query.clone(), soon()).await.ok();
             let answer = eventually("the shard answers a read", read).await;
             rows.extend(answer.rows);
-            if !answer.more {
+            if answer.next.is_none() {
                 return count_missing(saved, &rows);
             }
         }

@@ -41,7 +41,8 @@ async fn p4_h_a_paused_member_gives_no_stale_answer(size: usize) {
             shard.members[sleeper].signal(Signal::CONT);
         };
         let reads = join_all(clients.iter().map(|client| get(client, key.clone())));
-        let (reads, _, ()) = tokio::join!(reads, overwrite.send(&clients[0]), wake);
+        let (reads, was_absent, ()) = tokio::join!(reads, overwrite.send(&clients[0]), wake);
+        assert!(!matches!(was_absent, Ok(true)), "it compared with old state");
         assert!(reads.into_iter().flatten().all(|found| found == value));
     }
     load.stop().await;
@@ -169,7 +170,8 @@ async fn long_requests_and_responses_arrive_whole(is_relayed: bool) {
     assert!(values.iter().eq(writes.iter().map(|write| &write.value)));
 
     // The keys go out as a file, are removed, and come back from that file.
-    let export = async || engine.export("k".into(), "k5".into(), soon()).await.ok();
+    let export =
+        async || engine.read(Query::span("k".into(), "k5".into(), None), soon()).await.ok();
     let files = vec![eventually("the keys are exported", export).await.file];
     ledger.commit(Swap { writes: writes.clone(), ..Swap::default() }).await;
     let removal = Swap::set(writes[0].key.clone(), None);

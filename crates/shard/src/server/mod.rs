@@ -65,7 +65,6 @@ pub(crate) struct Server {
     cache: Cache,
     workers: Handle,
     raft_thread: Handle,
-    _ends_raft_thread: DropGuard,
 }
 
 /// What lasts from one opening of the data folder until its disk fails or the member stops. Each
@@ -87,21 +86,11 @@ impl Server {
         config: Config,
         node: Node,
         members: watch::Receiver<Vec<Member>>,
+        raft_thread: Handle,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
-        let cache = Cache::new_lru_cache(config.cache.0 as usize);
-        let (raft_thread, _ends_raft_thread) = start_raft_thread().map_err(DiskError::from)?;
-        Ok(Arc::new(Self {
-            config,
-            settings,
-            node,
-            members,
-            metrics,
-            cache,
-            workers: Handle::current(),
-            raft_thread,
-            _ends_raft_thread,
-        }))
+        let (cache, workers) = (Cache::new_lru_cache(config.cache.0 as usize), Handle::current());
+        Ok(Arc::new(Self { config, settings, node, members, metrics, cache, workers, raft_thread }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
@@ -183,7 +172,7 @@ impl Server {
     }
 }
 
-fn start_raft_thread() -> std::io::Result<(Handle, DropGuard)> {
+pub(crate) fn start_raft_thread() -> std::io::Result<(Handle, DropGuard)> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (handle, ended) = (runtime.handle().clone(), Shutdown::new());
     let guard = ended.clone().drop_guard();

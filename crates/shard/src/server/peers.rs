@@ -153,12 +153,7 @@ impl Run {
             };
             *peer.connection.lock() = None;
             let Some(error) = ended else { continue };
-            let why = match &error {
-                keelhaul_mux::Error::Closed { payload, .. } if !payload.is_empty() => {
-                    String::from_utf8_lossy(payload).into_owned()
-                }
-                error => error.to_string(),
-            };
+            let why = protocol::explain(&error);
             if why != complaint {
                 tracing::warn!(member = member.name, error = why, "no link to a member");
                 complaint = why;

@@ -10,6 +10,7 @@ use keelhaul_catalog::engine::Fault;
 use keelhaul_catalog::engine::remote::protocol::{self, Found, Operation, Read, Request, Response};
 use keelhaul_mux::{Admitted, Code, Hello, Service, Stream};
 use keelhaul_node::{Peer, Role};
+use prost::Message as _;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -35,10 +36,14 @@ impl Service for Run {
         let refuse = |reason: String| (Code::UNAUTHENTICATED, Bytes::from(reason));
         let certificate = hello.certificate.as_ref().ok_or_else(|| refuse(String::new()))?;
         let peer = Peer::from_certificate(certificate).map_err(|it| refuse(it.to_string()))?;
+        let own = self.server.settings.shard;
         let session = match peer.role {
+            Role::Catalog => self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?,
+            _ if !protocol::Hello::decode(&*hello.payload).is_ok_and(|it| it.shard == own) => {
+                return Err(refuse(format!("this is a member of shard {own}")));
+            }
             Role::Gateway | Role::Keeper => Session::Writer,
             Role::Storage => Session::Reader,
-            Role::Catalog => self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?,
         };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
     }

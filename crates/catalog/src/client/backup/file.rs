@@ -26,6 +26,9 @@ pub(crate) struct Row {
     pub(crate) key: Bytes,
     #[prost(bytes = "bytes", tag = "2")]
     pub(crate) value: Bytes,
+    /// An object's age when it was read. Its stamp means nothing to another shard's clock.
+    #[prost(uint64, tag = "3")]
+    pub(crate) age_ms: u64,
 }
 
 pub(crate) struct Writer<W> {
@@ -39,8 +42,8 @@ impl<W: Write> Writer<W> {
         Ok(Self { out, rows: 0 })
     }
 
-    pub(crate) fn add(&mut self, key: Bytes, value: Bytes) -> io::Result<()> {
-        let row = Row { key, value }.encode_to_vec();
+    pub(crate) fn add(&mut self, row: Row) -> io::Result<()> {
+        let row = row.encode_to_vec();
         self.rows = self.rows.wrapping_add(1);
         self.out.write_all(&(row.len() as u32).to_be_bytes())?;
         self.out.write_all(&row)?;
@@ -48,7 +51,7 @@ impl<W: Write> Writer<W> {
     }
 
     pub(crate) fn finish(mut self) -> io::Result<()> {
-        self.add(Bytes::new(), Bytes::new())
+        self.add(Row::default())
     }
 }
 
@@ -108,7 +111,9 @@ mod tests {
     fn a_backup_that_is_cut_damaged_or_of_a_newer_format_is_refused() {
         let mut file = Vec::new();
         let mut writer = Writer::start(&mut file).unwrap();
-        ["a", "b"].into_iter().for_each(|key| writer.add(key.into(), "value".into()).unwrap());
+        for key in ["a", "b"] {
+            writer.add(Row { key: key.into(), value: "value".into(), age_ms: 7 }).unwrap();
+        }
         writer.finish().unwrap();
         assert_eq!(count(&file).unwrap(), 2);
         for at in 0..file.len() {

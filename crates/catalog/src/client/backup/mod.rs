@@ -55,7 +55,7 @@ pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, Bac
     // Last, so that it has every group that a record names.
     let mut map = ClusterMap::clone(&*router.maps.refresh().await?);
     map.restored = Some(Restored { backup_ms, audited: false });
-    writer.add(MAP, format::encode(&map))?;
+    writer.add(Row { key: MAP, value: format::encode(&map), age_ms: 0 })?;
     writer.finish()?;
     Ok(objects)
 }
@@ -70,7 +70,12 @@ async fn copy_space(
         let bounds = Bounds { space, from: &from, until: None, limit: BATCH_ROWS };
         let scan = router.scan(bounds, None, &mut router.retry()).await?;
         count += scan.rows.len() as u64;
-        scan.rows.into_iter().try_for_each(|(at, value)| writer.add(space.key(&at), value))?;
+        for (position, value) in scan.rows.iter().cloned() {
+            let record = (space == Space::Object).then(|| format::decode::<Record>(&value));
+            let age_ms =
+                record.transpose()?.map_or(0, |it| scan.age(it.stamp_ms).as_millis() as u64);
+            writer.add(Row { key: space.key(&position), value, age_ms })?;
+        }
         next = scan.next;
     }
     Ok(count)
@@ -79,7 +84,7 @@ async fn copy_space(
 /// Checks all of a backup before any of it is used. Gives its map, and its highest version.
 pub(crate) fn inspect(backup: impl Read) -> Result<(ClusterMap, u64), BackupError> {
     let (mut reader, mut map, mut highest) = (Reader::start(backup)?, None, 0);
-    while let Some(Row { key, value }) = reader.next()? {
+    while let Some(Row { key, value, .. }) = reader.next()? {
         map = (key == MAP).then(|| format::decode(&value)).transpose()?;
         if key[0] == Space::Object as u8 {
             highest = format::decode::<Record>(&value)?.info.version.max(highest);

@@ -5,7 +5,7 @@
 //! present time in microseconds. No counter gains one in each microsecond, so that is beyond them
 //! all, those that followed an earlier restore of the same backup included.
 //!
-//! The new shards' clocks have nothing to do with the old ones', so every object's age starts again.
+//! Each object goes on from the age that it had at the backup. The time since then is not counted.
 
 use std::io::{Read, Seek};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use super::file::{Reader, Row};
 use super::{BATCH_ROWS, BackupError, inspect};
 use crate::client::map::{self, Maps};
 use crate::client::routes::{Range, Routes};
-use crate::engine::{Query, Span};
+use crate::engine::Query;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Dates, Guard};
 use crate::format::keys::{
@@ -29,6 +29,8 @@ use crate::format::records::{Bucket, Counter, Record};
 use crate::{Error, format};
 
 const BATCH_BYTES: usize = 1 << 20;
+/// Where each range's time begins. It leaves room for the stamps of objects that are 100 years old.
+const START_MS: u64 = 100 * 365 * 86_400_000;
 
 pub(crate) async fn restore(
     maps: &Maps,
@@ -73,9 +75,8 @@ pub(crate) async fn restore(
 async fn reserve(maps: &Maps, routes: &Routes, backup_ms: u64) -> Result<(), BackupError> {
     let mut is_used = false;
     for range in &routes.ranges {
-        let span = Some(Span { start: Space::Guard.key(&[]), end: Space::Guard.end(), limit: 1 });
-        let answer = range.shard.read(Query { keys: Vec::new(), span }, &mut maps.retry()).await?;
-        is_used |= !answer.rows.is_empty();
+        let guards = Query::span(Space::Guard.key(&[]), Space::Guard.end(), Some(1));
+        is_used |= !range.shard.read(guards, &mut maps.retry()).await?.rows.is_empty();
     }
     let (root, mark) = (&maps.root.shard, Counter { value: backup_ms });
     if !is_used {
@@ -87,12 +88,13 @@ async fn reserve(maps: &Maps, routes: &Routes, backup_ms: u64) -> Result<(), Bac
     if is_ours { Ok(()) } else { Err(BackupError::NotEmpty) }
 }
 
-/// A guard that is to serve starts its range's time at 0, which is every restored object's stamp.
+/// A guard that is to serve starts its range's time.
 async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Error> {
     let (key, retry) = (&range.guard_key, &mut maps.retry());
     loop {
         let mut answer = range.shard.read(Query::keys([key.clone()]), retry).await?;
-        let offset_ms = if guard.epoch == 0 { 0 } else { -answer.clock.stamp_ms().cast_signed() };
+        let offset_ms = START_MS.wrapping_sub(answer.clock.stamp_ms()).cast_signed();
+        let offset_ms = if guard.epoch == 0 { 0 } else { offset_ms };
         let checks = vec![Entry { key: key.clone(), value: answer.values.pop().flatten() }];
         let writes = vec![Entry::new(key.clone(), Some(&Guard { offset_ms, ..guard.clone() }))];
         if range.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
@@ -111,7 +113,7 @@ async fn load(
     let (mut objects, mut bytes, mut writes) = (0, 0, Vec::new());
     let mut target = &routes.ranges[0];
     // The map is the last row, and so ends the last batch.
-    while let Some(Row { key, value }) = reader.next()? {
+    while let Some(Row { key, value, age_ms }) = reader.next()? {
         let is_object = key[0] == Space::Object as u8;
         // The first range is the root shard's, which has the buckets too.
         let range = if is_object { routes.range_at(&key[1..]) } else { &routes.ranges[0] };
@@ -125,7 +127,7 @@ async fn load(
             bytes = 0;
         }
         (target, objects) = (range, objects + u64::from(is_object));
-        if let Some(value) = after_restore(&key, &value, leap)? {
+        if let Some(value) = after_restore(&key, &value, age_ms, leap)? {
             bytes += key.len() + value.len();
             writes.push(Entry { key, value: Some(value) });
         }
@@ -134,10 +136,15 @@ async fn load(
 }
 
 /// What to store for a row, if anything.
-fn after_restore(key: &[u8], value: &Bytes, leap: u64) -> Result<Option<Bytes>, Error> {
+fn after_restore(
+    key: &[u8],
+    value: &Bytes,
+    age_ms: u64,
+    leap: u64,
+) -> Result<Option<Bytes>, Error> {
     if key[0] == Space::Object as u8 {
         let mut record: Record = format::decode(value)?;
-        (record.info.version, record.stamp_ms) = (leap, 0);
+        (record.info.version, record.stamp_ms) = (leap, START_MS.saturating_sub(age_ms));
         Ok(Some(format::encode(&record)))
     } else if key[0] == Space::Bucket as u8 {
         // A delete that was under way has failed. The new ranges know of no generation but 0.

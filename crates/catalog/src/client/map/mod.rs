@@ -34,7 +34,7 @@ const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
-    cluster: Arc<dyn Cluster>,
+    pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) options: Options,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,

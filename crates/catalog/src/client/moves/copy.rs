@@ -3,15 +3,14 @@
 use bytes::Bytes;
 
 use super::Mover;
-use crate::engine::{Answer, Query, Span};
+use crate::engine::{Answer, Query};
 use crate::format::commands::{Changes, Entry, KeySpan, Swap};
-use crate::format::guard::Guard;
 use crate::format::keys::{self, MoveKeys, Space};
 use crate::format::records::{Arrival, Counter};
 use crate::{Error, Result, format};
 
 /// The most log entries or closures in one delivery. The shard bounds their bytes.
-const PAGE_ROWS: usize = 4096;
+const PAGE_ROWS: u32 = 4096;
 /// Small files share a delivery, until they come to this much.
 const DELIVERY_BYTES: usize = 1 << 20;
 
@@ -64,9 +63,10 @@ impl Mover<'_> {
         let mut next = self.add_files(&mut swap, &from).await?;
         if next.is_none() {
             let KeySpan { start, end } = self.moving.closures();
-            let Answer { rows, more, .. } = self.read_source(start.max(from), end).await?;
-            next = rows.last().filter(|_| more).map(|(last, _)| keys::just_after(last).into());
-            let rows = rows.into_iter().map(|(key, value)| Entry { key, value: Some(value) });
+            let answer = self.read_source(start.max(from), end, Some(PAGE_ROWS)).await?;
+            next = answer.next;
+            let rows =
+                answer.rows.into_iter().map(|(key, value)| Entry { key, value: Some(value) });
             swap.writes.extend(rows.map(|row| self.moving.on_arrival(row)));
         }
         let (copied, next) = (next.is_none(), next.unwrap_or_default());
@@ -76,11 +76,11 @@ impl Mover<'_> {
     /// Exports records from the key `from` on. Gives the key to go on from, unless that was all.
     async fn add_files(&self, swap: &mut Swap, from: &Bytes) -> Result<Option<Bytes>> {
         for span in self.moving.records().into_iter().filter(|span| span.end > from) {
-            let span = KeySpan { start: span.start.max(from.clone()), ..span };
+            let start = span.start.max(from.clone());
             if swap.files.iter().map(Bytes::len).sum::<usize>() >= DELIVERY_BYTES {
-                return Ok(Some(span.start));
+                return Ok(Some(start));
             }
-            let export = self.source.shard.export(span, &mut self.maps.retry()).await?;
+            let export = self.read_source(start, span.end, None).await?;
             swap.files.extend(Some(export.file).filter(|file| !file.is_empty()));
             if export.next.is_some() {
                 return Ok(export.next);
@@ -95,7 +95,7 @@ impl Mover<'_> {
         let length = self.source.shard.get::<Counter>(self.keys.log_length(), retry).await?;
         while arrival.delivered < length.unwrap_or_default().value {
             let start = self.keys.log_entry(arrival.delivered);
-            let rows = self.read_source(start, self.keys.log().end).await?.rows;
+            let rows = self.read_source(start, self.keys.log().end, Some(PAGE_ROWS)).await?.rows;
             if rows.is_empty() {
                 // The log is removed once the move is over.
                 return Err(Error::Conflict);
@@ -113,9 +113,8 @@ impl Mover<'_> {
         Ok(arrival)
     }
 
-    async fn read_source(&self, start: Bytes, end: Bytes) -> Result<Answer> {
-        let query = Query { keys: Vec::new(), span: Some(Span { start, end, limit: PAGE_ROWS }) };
-        self.source.shard.read(query, &mut self.maps.retry()).await
+    async fn read_source(&self, start: Bytes, end: Bytes, limit: Option<u32>) -> Result<Answer> {
+        self.source.shard.read(Query::span(start, end, limit), &mut self.maps.retry()).await
     }
 
     /// What a move's first delivery adds, to make the destination its own.
@@ -124,11 +123,6 @@ impl Mover<'_> {
     /// any is refused, and the first delivery of such a move is refused once a later one has begun.
     async fn claim_destination(&self) -> Result<Swap> {
         let (shard, retry) = (&self.destination, &mut self.maps.retry());
-        // Were the shards one database under two names, the sweep would delete the only copy.
-        let guard = shard.get::<Guard>(self.source.guard_key.clone(), retry).await?;
-        if guard.and_then(|guard| guard.departure).is_some_and(|it| it.epoch == self.plan.epoch) {
-            return Err(Error::Invalid("the two shards of a move are the same one".into()));
-        }
         let latest = shard.get::<Counter>(MoveKeys::LATEST, retry).await?;
         if let Some(Counter { value: epoch }) = latest {
             if epoch >= self.plan.epoch {

@@ -11,10 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_mux::{Connection, Dialer, Health};
 use parking_lot::Mutex;
+use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::protocol::{Request, Response, Status};
+use super::protocol::{Hello, Request, Response, Status, explain};
 use crate::engine::Fault;
 
 /// Every member's certificate has this name, whatever its address.
@@ -31,6 +32,7 @@ const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::f
 
 pub(super) struct Members {
     dialer: Dialer,
+    hello: Bytes,
     pub(super) all: Vec<Member>,
     route: watch::Sender<Option<Route>>,
 }
@@ -72,7 +74,7 @@ impl Member {
 }
 
 impl Members {
-    pub(super) fn new(addresses: &[String], dialer: Dialer) -> Arc<Self> {
+    pub(super) fn new(shard: u32, addresses: &[String], dialer: Dialer) -> Arc<Self> {
         let member = |address: &String| Member {
             address: address.clone(),
             health: Health::new(COOLDOWNS),
@@ -81,8 +83,9 @@ impl Members {
             dial_failure: Mutex::default(),
             is_probing: AtomicBool::default(),
         };
-        let all = addresses.iter().map(member).collect();
-        Arc::new(Self { dialer, all, route: watch::Sender::default() })
+        let (all, hello) =
+            (addresses.iter().map(member).collect(), Hello { shard }.encode_to_vec());
+        Arc::new(Self { dialer, hello: hello.into(), all, route: watch::Sender::default() })
     }
 
     /// How many members the shard has, by the word of one. The list of addresses may have others.
@@ -170,8 +173,9 @@ impl Members {
         let member = &self.all[index];
         let mut probe = std::pin::pin!(async {
             if member.connection().is_none() {
-                let dialled = self.dialer.dial(&member.address, SERVER_NAME, Bytes::new()).await;
-                let dialled = dialled.map_err(|error| member.describe(&error.to_string()));
+                let dialled =
+                    self.dialer.dial(&member.address, SERVER_NAME, self.hello.clone()).await;
+                let dialled = dialled.map_err(|error| member.describe(&explain(&error)));
                 *member.dial_failure.lock() = dialled.as_ref().err().cloned();
                 let (connection, _) = dialled.map_err(|why| {
                     self.learn(index, None);

@@ -4,6 +4,7 @@ mod batcher;
 mod members;
 pub mod protocol;
 mod read;
+mod timings;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,15 +16,20 @@ use keelhaul_model::cluster;
 use keelhaul_mux::{Budget, Dialer};
 use keelhaul_turns::RequestContext;
 use parking_lot::{Mutex, RwLock};
+use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::batcher::{Batcher, Kind, Limits};
 use self::members::{Members, Route};
-use self::protocol::{Execute, Found, Operation, Request};
+use self::protocol::{Execute, Operation, Request};
 use self::read::Reader;
 pub use self::read::is_confirmed;
-use super::{Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Role, Terms, Work};
+use self::timings::Timings;
+use super::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Role, Terms, Work};
 use crate::evaluate::Clock;
+
+/// The root shard's number.
+const ROOT: u32 = 0;
 
 const READS: Limits = Limits { batches: 2, operations: 256 };
 /// Spans are apart from single keys, which should not wait for a list.
@@ -41,6 +47,7 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(50);
 /// The shards of one cluster.
 pub struct Remote {
     dialer: Dialer,
+    timings: Timings,
     configured: Vec<String>,
     root: Arc<Root>,
     others: Mutex<HashMap<u32, Arc<Shard>>>,
@@ -54,8 +61,10 @@ impl Remote {
     pub fn new(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
         let (tls, budget) = (Arc::new(tls.clone()), Budget::new(BUDGET_BYTES));
         let dialer = Dialer { tls, budget, config: protocol::transport() };
-        let root = Arc::new(Root(RwLock::new(Shard::new(root_endpoints.clone(), &dialer))));
-        Self { dialer, configured: root_endpoints, root, others: Mutex::default() }
+        let timings = Timings::default();
+        let root = Shard::new(ROOT, root_endpoints.clone(), &dialer, &timings);
+        let (root, others) = (Arc::new(Root(root.into())), Mutex::default());
+        Self { dialer, timings, configured: root_endpoints, root, others }
     }
 }
 
@@ -69,7 +78,7 @@ impl Cluster for Remote {
         if let Some(known) = others.get(&shard.id).filter(|it| it.endpoints == shard.endpoints) {
             return known.clone();
         }
-        let engine = Shard::new(shard.endpoints.clone(), &self.dialer);
+        let engine = Shard::new(shard.id, shard.endpoints.clone(), &self.dialer, &self.timings);
         others.insert(shard.id, engine.clone());
         engine
     }
@@ -79,8 +88,12 @@ impl Cluster for Remote {
         endpoints.extend(root.endpoints.iter().filter(|it| !self.configured.contains(it)).cloned());
         let mut current = self.root.0.write();
         if current.endpoints != endpoints {
-            *current = Shard::new(endpoints, &self.dialer);
+            *current = Shard::new(ROOT, endpoints, &self.dialer, &self.timings);
         }
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        self.timings.register(registry);
     }
 }
 
@@ -102,15 +115,6 @@ impl Engine for Root {
         Box::pin(async move { self.current().execute(command, terms).await })
     }
 
-    fn export(
-        &self,
-        start: Bytes,
-        end: Bytes,
-        terms: Terms,
-    ) -> BoxFuture<'_, Result<Export, Fault>> {
-        Box::pin(async move { self.current().export(start, end, terms).await })
-    }
-
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
         Box::pin(async move { self.current().members().await })
     }
@@ -130,23 +134,17 @@ struct Shard {
     reads: Arc<Batcher<Reader>>,
     scans: Arc<Batcher<Reader>>,
     commands: Arc<Batcher<Executor>>,
+    timings: Timings,
 }
 
 impl Shard {
-    fn new(endpoints: Vec<String>, dialer: &Dialer) -> Arc<Self> {
-        let members = Members::new(&endpoints, dialer.clone());
-        let reader = |limits| Batcher::new(Reader::new(members.clone()), members.clone(), limits);
+    fn new(number: u32, endpoints: Vec<String>, dialer: &Dialer, timings: &Timings) -> Arc<Self> {
+        let members = Members::new(number, &endpoints, dialer.clone());
+        let reader =
+            |limits| Batcher::new(Reader { members: members.clone() }, members.clone(), limits);
         let commands = Batcher::new(Executor(members.clone()), members.clone(), COMMANDS);
         let (reads, scans) = (reader(READS), reader(SCANS));
-        Arc::new(Self { endpoints, members, reads, scans, commands })
-    }
-
-    async fn find(&self, query: protocol::Query, terms: Terms) -> Result<Found, Fault> {
-        let (batcher, keys) =
-            (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());
-        let found = batcher.call(query, terms).await?;
-        let malformed = || Fault::Unknown("a member's response is malformed".into());
-        Some(found).filter(|found| found.values.len() == keys).ok_or_else(malformed)
+        Arc::new(Self { endpoints, members, reads, scans, commands, timings: timings.clone() })
     }
 
     /// A member's role, once it has applied the entry with this index.
@@ -165,37 +163,25 @@ impl Shard {
 
 impl Engine for Shard {
     fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
-        let span = query.span.map(|span| protocol::Span {
-            start: span.start,
-            end: span.end,
-            limit: Some(u32::try_from(span.limit).unwrap_or(u32::MAX)),
-        });
+        let (batcher, keys) =
+            (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());
         Box::pin(async move {
-            let found = self.find(protocol::Query { keys: query.keys, span }, terms).await?;
+            let found = self.timings.time(&self.timings.reads, batcher.call(query, terms)).await?;
+            if found.values.len() != keys {
+                return Err(Fault::Unknown("a member's response is malformed".into()));
+            }
             Ok(Answer {
                 values: found.values.into_iter().map(|value| value.bytes).collect(),
                 rows: found.rows.into_iter().map(|row| (row.key, row.value)).collect(),
-                more: found.next.is_some(),
+                file: found.file,
+                next: found.next,
                 clock: Clock { now_ms: found.clock_ms, period_ms: found.period_ms },
             })
         })
     }
 
     fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
-        Box::pin(self.commands.call(command, terms))
-    }
-
-    fn export(
-        &self,
-        start: Bytes,
-        end: Bytes,
-        terms: Terms,
-    ) -> BoxFuture<'_, Result<Export, Fault>> {
-        let span = Some(protocol::Span { start, end, limit: None });
-        Box::pin(async move {
-            let found = self.find(protocol::Query { keys: Vec::new(), span }, terms).await?;
-            Ok(Export { file: found.file, next: found.next })
-        })
+        Box::pin(self.timings.time(&self.timings.commits, self.commands.call(command, terms)))
     }
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
@@ -228,20 +214,6 @@ impl Engine for Shard {
 
     fn reaches_leader(&self) -> bool {
         self.members.reaches_leader()
-    }
-}
-
-impl Kind for Reader {
-    type Input = protocol::Query;
-    type Output = Found;
-
-    async fn send(
-        &self,
-        route: Route,
-        queries: Vec<protocol::Query>,
-        request: Request,
-    ) -> Result<Vec<Found>, Fault> {
-        self.read(route, queries, request).await
     }
 }
 

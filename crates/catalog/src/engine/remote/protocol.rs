@@ -32,6 +32,14 @@ pub fn transport() -> keelhaul_mux::Config {
     }
 }
 
+/// How any node but a member introduces itself.
+#[derive(Clone, PartialEq, Message)]
+pub struct Hello {
+    /// The shard that it is looking for. An address may have passed to a member of another.
+    #[prost(uint32, tag = "4")]
+    pub shard: u32,
+}
+
 /// One request to a member.
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
@@ -92,6 +100,18 @@ pub struct Query {
     /// A run of keys.
     #[prost(message, optional, tag = "2")]
     pub span: Option<Span>,
+}
+
+impl Query {
+    /// A query for single keys only.
+    pub fn keys(keys: impl IntoIterator<Item = Bytes>) -> Self {
+        Self { keys: keys.into_iter().collect(), span: None }
+    }
+
+    /// A query for a span only.
+    pub fn span(start: Bytes, end: Bytes, limit: Option<u32>) -> Self {
+        Self { keys: Vec::new(), span: Some(Span { start, end, limit }) }
+    }
 }
 
 /// The keys from `start` up to, but not including, `end`.
@@ -272,6 +292,16 @@ impl Response {
         } else if send_body(stream, &response).await.is_ok() {
             stream.finish(Code::OK, Bytes::new());
         }
+    }
+}
+
+/// Why a connection failed, in the member's own words if it refused it.
+pub fn explain(error: &keelhaul_mux::Error) -> String {
+    match error {
+        keelhaul_mux::Error::Closed { payload, .. } if !payload.is_empty() => {
+            String::from_utf8_lossy(payload).into_owned()
+        }
+        error => error.to_string(),
     }
 }
 

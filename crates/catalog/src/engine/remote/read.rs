@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 
+use super::batcher::Kind;
 use super::members::{Members, Route, SUSPECT_AFTER};
 use super::protocol::{Found, Operation, Query, Read, Request, Status};
 use crate::engine::Fault;
@@ -23,16 +24,14 @@ use crate::engine::Fault;
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(1);
 
 pub(super) struct Reader {
-    members: Arc<Members>,
+    pub(super) members: Arc<Members>,
 }
 
-impl Reader {
-    pub(super) fn new(members: Arc<Members>) -> Self {
-        Self { members }
-    }
+impl Kind for Reader {
+    type Input = Query;
+    type Output = Found;
 
-    /// `request` says how much time is left, and whether to relay.
-    pub(super) async fn read(
+    async fn send(
         &self,
         route: Route,
         queries: Vec<Query>,
@@ -51,7 +50,9 @@ impl Reader {
         }
         Ok(self.members.send(route.member, &request).await?.found)
     }
+}
 
+impl Reader {
     /// `None` if too few members vouch for the leader in time.
     async fn with_witnesses(
         &self,

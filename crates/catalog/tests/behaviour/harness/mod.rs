@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Answer, Cluster, Query, Span, Terms};
+use keelhaul_catalog::engine::{Answer, Cluster, Query, Terms};
 use keelhaul_catalog::evaluate::Clock;
 use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
@@ -73,15 +73,13 @@ impl World {
 
     /// All that a shard stores in the spaces with these letters, whether it owns that or not.
     pub(crate) async fn rows(&self, shard: usize, letters: Range<u8>) -> BTreeMap<Bytes, Bytes> {
-        let (mut rows, mut start) = (BTreeMap::new(), vec![letters.start]);
+        let (mut rows, mut start) = (BTreeMap::new(), Bytes::from(vec![letters.start]));
         loop {
-            let span = Span { start: start.into(), end: vec![letters.end].into(), limit: 1 << 20 };
-            let answer = self.read(shard, Query { keys: Vec::new(), span: Some(span) }).await;
+            let query = Query::span(start, vec![letters.end].into(), Some(u32::MAX));
+            let answer = self.read(shard, query).await;
             rows.extend(answer.rows);
-            match rows.last_key_value() {
-                Some((last, _)) if answer.more => start = [&last[..], &[0]].concat(),
-                _ => return rows,
-            }
+            let Some(next) = answer.next else { return rows };
+            start = next;
         }
     }
 

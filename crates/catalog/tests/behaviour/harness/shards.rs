@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -94,11 +94,19 @@ impl Shards {
 
     /// A new process's connections, which knows these members of the root shard.
     pub(crate) fn connect_to(&self, root_members: std::ops::Range<usize>) -> Remote {
-        Remote::new(self.map()[0].endpoints[root_members].to_vec(), &self.tls)
+        self.seek_root_at(self.map()[0].endpoints[root_members].to_vec())
+    }
+
+    pub(crate) fn seek_root_at(&self, endpoints: Vec<String>) -> Remote {
+        Remote::new(endpoints, &self.tls)
     }
 
     pub(crate) fn connect(&self) -> Remote {
         self.connect_to(0..self.size)
+    }
+
+    pub(crate) fn members(&self, shard: usize) -> &[Member] {
+        &self.members[shard]
     }
 
     /// The members of `shard`, leader first, once it has one.
@@ -149,6 +157,11 @@ impl Member {
         self.process.lock().kill();
     }
 
+    /// Waits until it has given up by itself, and says why it did.
+    pub(crate) async fn reason_for_stopping(&self) -> String {
+        eventually("the member stops", async || self.process.lock().reason.get().cloned()).await
+    }
+
     /// From now on it hears nothing from the other members, but still hears clients.
     pub(crate) fn deafen(&self) {
         self.deaf.store(true, SeqCst);
@@ -158,6 +171,7 @@ impl Member {
 /// A thread that runs one member.
 struct Process {
     runtime: Handle,
+    reason: Arc<OnceLock<String>>,
     /// The thread ends when the sender is dropped.
     thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
@@ -166,22 +180,27 @@ impl Process {
     fn start(config: Config) -> Self {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (handle, (alive, killed)) = (runtime.handle().clone(), oneshot::channel());
+        let reason = Arc::<OnceLock<_>>::default();
+        let report = reason.clone();
         let serve = async move {
-            // The threads of the member before it may not have let go of the folder yet.
-            let run = || keelhaul_shard::run(config.clone(), None, Shutdown::new());
+            // Raft shares this thread, or a pause would not stop it.
+            let run =
+                || keelhaul_shard::run_on(Handle::current(), config.clone(), None, Shutdown::new());
             let mut result = run().await;
+            // The threads of the member before it may not have let go of the folder yet.
             while let Err(keelhaul_shard::Error::InUse) = result {
                 tokio::time::sleep(Duration::from_millis(10)).await;
                 result = run().await;
             }
             println!("{} has stopped: {result:?}", config.node.name);
+            report.get_or_init(|| format!("{result:?}"));
         };
         let thread = std::thread::spawn(move || {
             runtime.block_on(async {
                 tokio::select! { () = serve => {}, _ = killed => {} }
             });
         });
-        Self { runtime: handle, thread: Some((alive, thread)) }
+        Self { runtime: handle, reason, thread: Some((alive, thread)) }
     }
 
     fn kill(&mut self) {

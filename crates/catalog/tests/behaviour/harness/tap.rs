@@ -6,9 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
-use keelhaul_catalog::engine::{
-    Answer, Cluster, Engine, Export, Fault, MemberStatus, Query, Terms, Work,
-};
+use keelhaul_catalog::engine::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Terms, Work};
 use keelhaul_model::cluster::Shard;
 use keelhaul_turns::RequestContext;
 use parking_lot::Mutex;
@@ -144,15 +142,6 @@ impl Engine for Tapped<dyn Engine> {
             self.tap.counts.lock().commits += 1;
             Ok(answer)
         })
-    }
-
-    fn export(
-        &self,
-        start: Bytes,
-        end: Bytes,
-        terms: Terms,
-    ) -> BoxFuture<'_, Result<Export, Fault>> {
-        self.inner.export(start, end, terms)
     }
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
