@@ -63,6 +63,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Which thread touches a byte](threads-and-caches.md) | A storage link stays on one thread. A second runtime for bulk made the gateway worse. |
 | [Storage nodes](storage-speed.md) | Direct writes beat buffered ones, and fan-out beat a chain. Bulk has its own threads. |
 | [A catalog member's threads](shard-threads.md) | Raft and its links have one thread, clients a pool, and the log's syncs another. |
+| [A second reading of the Raft catalog](catalog-review.md) | A damaged end of the log is told from a torn one, a caller names its shard, and a restore keeps ages. |
 | [Tuning the catalog member](catalog-node-tuning.md) | Few threads, and a tie-break that shortens elections. |
 | [Reads in one round trip](catalog-reads.md) | The leader answers, and one follower vouches for its term. |
 | [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |

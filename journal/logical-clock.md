@@ -28,7 +28,7 @@ so a record is never said to be older than it is. A wait may last two periods lo
 | **A clock in the shard** | It costs each member one sync a second, and each object's record up to 7 bytes |
 
 Only the last was built. Shards' clocks have nothing to do with each other, so a range's time is its shard's clock plus an offset in its guard. A move sets
-the offset so that the range's time goes on from what was read on the source. A restore starts the time, and every object's age, at zero.
+the offset so that the range's time goes on from what was read on the source. A restore first started every age at zero, and [now keeps it](catalog-review.md).
 
 ## Dates
 
