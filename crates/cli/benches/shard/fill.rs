@@ -62,15 +62,16 @@ fn fill(store: &RocksStore, objects: u64) {
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
 }
 
-/// How long it takes to copy a member's store to `target`, one file after another, and to sync it.
-pub(crate) fn time_copy(data_dir: &Path, target: &Path) -> Duration {
-    let began = Instant::now();
-    fs::create_dir(target).unwrap();
+/// How long it takes to copy and sync the files of a member's store, one after another.
+pub(crate) fn time_copy(data_dir: &Path) -> Duration {
+    let (target, began) = (tempfile::tempdir().unwrap(), Instant::now());
     for file in files(&store_of(data_dir)) {
+        let copy = target.path().join(file.file_name().unwrap());
         // Compaction may have removed it.
-        let _ = fs::copy(&file, target.join(file.file_name().unwrap()));
+        if fs::copy(&file, &copy).is_ok() {
+            File::open(copy).unwrap().sync_all().unwrap();
+        }
     }
-    files(target).for_each(|file| File::open(file).unwrap().sync_all().unwrap());
     began.elapsed()
 }
 

@@ -36,7 +36,8 @@ const BACKGROUND_RATE: f64 = 5000.0;
 #[derive(Parser)]
 struct Args {
     /// In order: `OPERATION` flat out, `OPERATION@RATE`, `evict` (empty the page cache), `restart`,
-    /// `failover` or `refill`. The operations are overwrite, new, one-name, get and list
+    /// `failover`, `refill` or `copy` (the leader's files, to compare a refill with). The operations
+    /// are overwrite, new, one-name, get and list
     steps: Vec<Step>,
     /// How many objects the shard is filled with
     #[arg(long, default_value_t = 5_000_000)]
@@ -64,6 +65,7 @@ struct Args {
 enum Step {
     Load(Operation, Option<f64>),
     Evict,
+    Copy,
     Restart,
     Failover,
     Refill,
@@ -77,6 +79,7 @@ impl FromStr for Step {
         let rate = rate.map(f64::from_str).transpose().map_err(|error| error.to_string())?;
         Ok(match name {
             "evict" => Self::Evict,
+            "copy" => Self::Copy,
             "restart" => Self::Restart,
             "failover" => Self::Failover,
             "refill" => Self::Refill,
@@ -132,6 +135,11 @@ impl Bench {
                 let folder = &self.shard.members[leader].data_dir;
                 return println!("a read of the disk: p99 {:.2?}", machine::cold_read_p99(folder));
             }
+            Step::Copy => {
+                let folder = &self.shard.members[leader].data_dir;
+                machine::evict(folder);
+                return println!("a copy of the store took {:.2?}", fill::time_copy(folder));
+            }
             _ => (Operation::Overwrite, Some(BACKGROUND_RATE)),
         };
         let (before, probe) = (self.cpu_times(), SyncProbe::start());
@@ -184,17 +192,11 @@ impl Bench {
         // The objects were never in the log, so the log must have been trimmed.
         sleep(self.args.duration.0).await;
         self.shard.members[member].stop(Signal::KILL);
-        let (own, leaders) =
-            (self.shard.members[member].data_dir.clone(), &self.shard.members[leader]);
-        std::fs::remove_dir_all(&own).unwrap();
-
-        machine::evict(&leaders.data_dir);
-        let copying = fill::time_copy(&leaders.data_dir, &own);
-        std::fs::remove_dir_all(&own).unwrap();
-        machine::evict(&leaders.data_dir);
+        std::fs::remove_dir_all(&self.shard.members[member].data_dir).unwrap();
+        machine::evict(&self.shard.members[leader].data_dir);
         let refilling = self.start(member).await;
         assert_eq!(self.shard.members[member].metric("catalog_refills_total"), Some(1.0));
-        println!("an empty follower has caught up in {refilling:.2?}; a copy took {copying:.2?}");
+        println!("an empty follower has caught up in {refilling:.2?}");
     }
 
     /// Starts a member, and returns how long it takes to catch up.
