@@ -65,8 +65,22 @@ The member compiled and passed its first load at once, and that meant little. Wi
 - A second reader found a read that was not linearizable, since a follower could apply an entry before its leader had, and two panics. [The simulator](shard-simulator.md) now reproduces each.
 - A third found that entries which had been cleared came back after a restart, and [seven more](shard-libraries.md).
 
-We expected the server to shrink, and it did not. SIZES
+We expected the server to shrink, and it did not. Without their tests, the catalog and its member were 12,158 lines (7,785 of Rust and 4,373 of Go), and became 12,485 of Rust. The layers that fought the race went, but the log, the store,
+refills and the commands' encoding came in their place. What did shrink is what an operator and a reader must know: one binary, one language, one transport and one engine.
 
 ## Results
 
-RESULTS
+[The benchmarks](../docs/benchmarks/catalog.md) have every run. These are medians.
+
+| | etcd | Raft shards |
+|---|---|---|
+| p99 of a put to a popular name, at the farm's rate | 930 ms | 55 ms, the same as to a new name |
+| Puts a second to one name | 6,200 | 29,000 |
+| Puts a second to many names | 18,800 | 27,600 |
+| Calls lost to a burst of 12 s | 79,000 | none |
+| One shard's p99 at 10,000 overwrites a second | 645 ms | 5.7 ms |
+| Objects in a shard | 5 million in 4.5 GiB | 250 million in 1.1 GiB |
+| A member's restart | 14 to 54 s | 0.6 s |
+
+We guessed that the new catalog would also make the farm's small operations cheaper. It did not: `farm-names` cost 714 us an operation before and 718 after, of which the catalog had 200 both times. At that rate
+a member spends its time on being woken for small batches, whatever it then does with them. That also holds `many-names` to 1.47 times, where the aim was 1.5.
