@@ -150,7 +150,8 @@ impl Client {
     }
 
     /// A view whose operations use one place in the pool, counted modulo its size, and wait for a
-    /// slot there. Only a retry of what that place's gateway turned down goes elsewhere.
+    /// slot there. Only a retry of what that place's gateway turned down goes elsewhere, and a small
+    /// operation while that gateway is far slower than the pool's others.
     #[must_use]
     pub fn on_connection(&self, index: usize) -> Self {
         Self { place: Some(index % self.connections()), ..self.clone() }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use keelhaul_model::object::{IdempotencyKey, Request, request};
 use keelhaul_model::{ErrorKind, time_left};
-use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open};
+use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Repeatable};
 use prost::Message;
 use tokio::time::timeout_at;
 
@@ -104,6 +104,11 @@ impl Operation {
         };
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
+        if opening.is_small {
+            stream.set_repeatable(Repeatable::Small);
+        } else if opening.expects_body {
+            stream.set_repeatable(Repeatable::Download);
+        }
         let key = self.key_for(&link, started);
         let mut exchange = Exchange::new(stream, &link);
         if let Some(observer) = self.client.observer.clone() {

@@ -115,6 +115,15 @@ pub enum Credit {
     Exactly(Lease),
 }
 
+/// What it costs to cancel a stream and repeat its request on another connection. Cheaper is less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Repeatable {
+    /// One round trip.
+    Small,
+    /// That, and whatever has been read ahead.
+    Download,
+}
+
 /// A connection to a server. It closes when its last clone and its last stream have gone.
 #[derive(Clone, Debug)]
 pub struct Connection(Arc<Handle>);
@@ -197,15 +206,16 @@ impl Connection {
         self.shared().with(|state| state.silence())
     }
 
-    /// How much longer than the best ever most of the last few pings have taken.
-    pub fn lag(&self) -> Duration {
-        self.shared().with(|state| state.lag())
+    /// How much longer than the best ever the latest ping has taken, or is taking. `None` unless a
+    /// ping is out, or was answered `within` this long ago.
+    pub fn lag(&self, within: Duration) -> Option<Duration> {
+        self.shared().with(|state| state.lag(within))
     }
 
-    /// Cancels the streams that were opened with their end mark, and so can be repeated elsewhere
-    /// at little cost. To their holders it looks as if the connection was lost.
-    pub fn give_up_repeatable(&self) {
-        self.shared().with(|state| state.give_up_repeatable());
+    /// Cancels the streams that are at least as cheap to repeat as `which`. To their holders it
+    /// looks as if the connection was lost.
+    pub fn give_up(&self, which: Repeatable) {
+        self.shared().with(|state| state.give_up(which));
     }
 
     /// The connection's credit ledger.

@@ -30,7 +30,7 @@ pub mod tls;
 pub use accept::{Incoming, Permit, accept};
 pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage};
 pub use config::Config;
-pub use dial::{Connection, Credit, Dialer, Open};
+pub use dial::{Connection, Credit, Dialer, Open, Repeatable};
 pub use error::{Error, Loss};
 pub use health::{Cooldown, Health, Latency};
 pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};

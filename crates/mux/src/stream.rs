@@ -170,6 +170,11 @@ impl Stream {
         self.shared.with(|state| state.end_sent(self.id))
     }
 
+    /// Lets [`Connection::give_up`](crate::Connection::give_up) cancel the stream.
+    pub fn set_repeatable(&self, repeatable: crate::Repeatable) {
+        self.shared.with(|state| state.set_repeatable(self.id, repeatable));
+    }
+
     /// Cancels the stream, as dropping it does. Nothing that is still queued will be sent.
     pub fn cancel(&self) {
         self.finish(Code::CANCELLED, Bytes::new());

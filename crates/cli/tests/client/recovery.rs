@@ -346,3 +346,28 @@ async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
     let sent: Vec<_> = uploads.into_iter().map(|it| (it.gateway, it.bytes_sent)).collect();
     assert_eq!(sent, [("gateway-1".into(), body.len() as u64)], "the upload was disturbed");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_operations_go_round_a_gateway_that_lags_a_little_and_its_connection_stays() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[1], delay) = relay(addresses[1].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 2);
+    });
+    client.ready().await.unwrap();
+    let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
+    let pinned = client.on_connection(place);
+    for (delay_ms, expected) in [(100, "gateway-0"), (0, "gateway-1")] {
+        delay.send_replace(Duration::from_millis(delay_ms));
+        let reads = async {
+            while log.take_attempts().last().is_none_or(|last| &*last.gateway != expected) {
+                pinned.head(BUCKET, "thumb", None).await.unwrap();
+                assert_eq!(log.gateway_at(place), "gateway-1");
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), reads).await.unwrap();
+    }
+}

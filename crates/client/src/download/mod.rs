@@ -14,7 +14,7 @@ use futures::{FutureExt, Stream, TryStreamExt, stream};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{Get, GetStart, request};
-use keelhaul_mux::Block;
+use keelhaul_mux::{Block, Repeatable};
 use prost::Message;
 use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
@@ -243,6 +243,8 @@ impl Fetcher {
                 may_be_small = start.end.saturating_sub(start.first_block_offset) <= small_bytes;
                 if !may_be_small && exchange.stream.is_in_reserved_slot() {
                     continue;
+                } else if !may_be_small {
+                    exchange.stream.set_repeatable(Repeatable::Download);
                 }
                 exchange.set_version(start.object.as_ref().map(|object| object.version));
             }

@@ -113,6 +113,8 @@ impl Directory {
                 }
                 Ok(Arc::new(Link {
                     connection,
+                    health: gateways.health(&address),
+                    standing: Default::default(),
                     address,
                     place,
                     gateway: welcome.gateway.into(),

@@ -1,14 +1,18 @@
 //! Which gateways there are, and which one each place in the pool should dial. No I/O.
 //!
 //! Each place has a *home*. Homes are dealt round the list of gateways, by the first gateway that
-//! the client meets, so the connections of all clients together spread evenly. A place whose home is down stays elsewhere and keeps trying to return, which is how a
-//! gateway gets its share back (P6.c) without anything ever moving for another reason.
+//! the client meets, so the connections of all clients together spread evenly. A place whose home
+//! is down stays elsewhere and keeps trying to return, which is how a gateway gets its share back
+//! (P6.c) without anything ever moving for another reason.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_mux::Health;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
+
+use super::watch::COOLDOWNS;
 
 /// More than any cluster has. It bounds what a gateway can make us remember.
 const MAX_GATEWAYS: usize = 2048;
@@ -37,6 +41,7 @@ struct Gateway {
     is_configured: bool,
     /// The first and the last of an unbroken run of failures.
     failing: Option<(Instant, Instant)>,
+    health: Arc<Health>,
 }
 
 #[derive(Clone, Default)]
@@ -103,8 +108,9 @@ impl Gateways {
                 Err(index) if self.known.len() < MAX_GATEWAYS => {
                     let address = Address::from(address);
                     added.push(address.clone());
+                    let health = Arc::new(Health::new(COOLDOWNS));
                     let gateway =
-                        Gateway { address, is_member: true, is_configured, failing: None };
+                        Gateway { address, is_member: true, is_configured, failing: None, health };
                     self.known.insert(index, gateway);
                 }
                 Err(_) => {}
@@ -131,15 +137,18 @@ impl Gateways {
     }
 
     /// The best gateway for `place` to dial, apart from those in `except`. One that has failed
-    /// comes last, even if it is home: a place that has no connection cannot afford a guess.
+    /// comes last, even if it is home: a place that has no connection cannot afford a guess. One on
+    /// the same host as those in `except` may well share their trouble.
     pub(super) fn choose(&mut self, place: usize, except: &[Address]) -> Option<Address> {
         self.places[place].at = None;
+        let now = Instant::now();
         let rank = |gateway: &Gateway| {
             let is = |address: &Option<Address>| address.as_ref() == Some(&gateway.address);
             let failed_at = gateway.failing.map(|(_, last)| last);
             let load = self.places.iter().filter(|other| is(&other.at)).count();
             let is_away = !is(&self.places[place].home);
-            (failed_at, is_away, !gateway.is_member, load)
+            let is_near = except.iter().any(|other| host(other) == host(&gateway.address));
+            (failed_at, gateway.health.is_ejected(now), is_away, !gateway.is_member, is_near, load)
         };
         let candidates = self.known.iter().filter(|gateway| !except.contains(&gateway.address));
         let ranked: Vec<_> = candidates.map(|gateway| (rank(gateway), &gateway.address)).collect();
@@ -152,6 +161,11 @@ impl Gateways {
 
     pub(super) fn count(&self) -> usize {
         self.known.len()
+    }
+
+    /// A gateway that there was no room to remember has a record of its own for each connection.
+    pub(super) fn health(&mut self, address: &str) -> Arc<Health> {
+        self.find(address).map_or_else(|| Arc::new(Health::new(COOLDOWNS)), |it| it.health.clone())
     }
 
     pub(super) fn home(&self, place: usize) -> Option<Address> {
@@ -186,6 +200,10 @@ impl Gateways {
     fn position(&self, address: &str) -> Result<usize, usize> {
         self.known.binary_search_by(|gateway| (*gateway.address).cmp(address))
     }
+}
+
+fn host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _port)| host)
 }
 
 #[cfg(test)]
@@ -257,6 +275,13 @@ mod tests {
         let moved: Vec<_> = after.iter().zip(&before).filter(|(new, old)| new != old).collect();
         assert!((350..610).contains(&moved.len()), "{} of 2400 moved", moved.len());
         assert!(moved.iter().all(|(new, _)| ***new == cluster(5)[4]));
+    }
+
+    #[test]
+    fn a_place_that_leaves_a_gateway_prefers_another_host() {
+        let mut gateways = Gateways::new(1, 0);
+        gateways.configure(["a:1", "a:2", "a:3", "a:4", "b:1"].map(String::from));
+        assert!((0..20).all(|_| gateways.choose(0, &["a:1".into()]).as_deref() == Some("b:1")));
     }
 
     #[test]

@@ -4,15 +4,15 @@ mod credentials;
 mod dial;
 mod gateways;
 mod place;
+mod watch;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_model::ErrorKind;
-use keelhaul_mux::{Budget, Connection, Open, Stream};
+use keelhaul_mux::{Budget, Connection, Health, Open, Stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
@@ -20,17 +20,15 @@ use tokio::time::{Instant, timeout_at};
 
 use self::dial::Directory;
 use self::gateways::Address;
+use self::watch::Standing;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
-
-/// New work keeps off a connection that has been silent for this long, if it has a choice.
-const DOUBTFUL_AFTER: Duration = Duration::from_millis(200);
 
 pub(crate) struct Pool {
     places: Box<[Place]>,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
-    /// Wakes waiters when a place gets a connection, or fails to.
+    /// Wakes waiters when a place gets a connection or fails to, or a connection's standing changes.
     changed: Notify,
     /// Set when a gateway has dealt the places their homes.
     dealt: SetOnce<()>,
@@ -55,13 +53,15 @@ struct Place {
     link: Mutex<Option<Arc<Link>>>,
     /// Earlier connections, which take no new streams but are finishing those they have.
     retiring: Mutex<Vec<Arc<Link>>>,
-    on_retire: Notify,
 }
 
 /// A connection that a gateway has welcomed.
 pub(crate) struct Link {
     connection: Connection,
     address: Address,
+    /// Its gateway's.
+    health: Arc<Health>,
+    standing: tokio::sync::watch::Sender<Standing>,
     pub(crate) place: usize,
     /// The gateway's name.
     pub(crate) gateway: Arc<str>,
@@ -73,6 +73,19 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    fn standing(&self) -> Standing {
+        *self.standing.borrow()
+    }
+
+    fn is_good(&self) -> bool {
+        self.standing() == Standing::Good
+    }
+
+    async fn until(&self, holds: impl Fn(Standing) -> bool) {
+        // This cannot fail: `self` holds the sender.
+        let _ = self.standing.subscribe().wait_for(|standing| holds(*standing)).await;
+    }
+
     async fn open(&self, open: Open, is_small: bool) -> Result<Stream, keelhaul_mux::Error> {
         match is_small {
             true => self.connection.open_small(open).await,
@@ -90,7 +103,7 @@ impl Link {
 /// Where an attempt may go.
 #[derive(Clone, Copy)]
 pub(crate) struct Route<'a> {
-    /// Only to this place, unless its gateway is to be avoided.
+    /// Only to this place, unless its gateway is to be avoided, or is ejected and this is small.
     pub(crate) place: Option<usize>,
     /// To this gateway only if no other has a free slot.
     pub(crate) avoid: Option<&'a str>,
@@ -118,6 +131,7 @@ impl Pool {
         for place in 0..pool.size() {
             tasks.spawn(place::keep_connected(pool.clone(), place));
         }
+        tasks.spawn(watch::watch(pool.clone()));
         Ok(pool)
     }
 
@@ -183,18 +197,34 @@ impl Pool {
     /// The connection to try without waiting, if that would pass nobody in the queue.
     fn best_link(&self, route: Route<'_>) -> Option<Arc<Link>> {
         let is_avoided = |link: &Link| route.avoid == Some(&link.gateway);
+        let will_do = |link: &Link| !is_avoided(link) && (!route.is_small || link.is_good());
         let pinned = match route.place.map(|place| self.link(place)) {
-            Some(Some(link)) if is_avoided(&link) => Some(link),
+            Some(Some(link)) if !will_do(&link) => Some(link),
             Some(pinned) => return pinned,
             None if self.queue(route).waiting.load(Relaxed) > 0 => return None,
             None => None,
         };
         let best = self.links().min_by_key(|link| {
             let connection = &link.connection;
-            let is_doubtful = connection.silence() >= DOUBTFUL_AFTER;
-            (is_doubtful, is_avoided(link), connection.free_slots() == 0, connection.open_streams())
+            let is_full = connection.free_slots() == 0;
+            (link.standing(), is_avoided(link), is_full, connection.open_streams())
         });
-        best.filter(|link| pinned.is_none() || !is_avoided(link)).or(pinned)
+        best.filter(|link| pinned.is_none() || will_do(link)).or(pinned)
+    }
+
+    /// The connections on which an attempt waits for a slot.
+    fn links_for(&self, route: Route<'_>) -> Vec<Arc<Link>> {
+        let mut links: Vec<_> = match route.place {
+            Some(place) => self.link(place).into_iter().collect(),
+            None => self.links().collect(),
+        };
+        if route.is_small && links.iter().any(|link| !link.is_good()) {
+            let good: Vec<_> = self.links().filter(|link| link.is_good()).collect();
+            if !good.is_empty() {
+                links = good;
+            }
+        }
+        links
     }
 
     fn queue(&self, route: Route<'_>) -> &Queue {
@@ -212,10 +242,7 @@ impl Pool {
         let _turn = if place.is_none() { Some(queue.turn.lock().await) } else { None };
         loop {
             let changed = self.changed.notified();
-            let links: Vec<_> = match place {
-                Some(place) => self.link(place).into_iter().collect(),
-                None => self.links().collect(),
-            };
+            let links = self.links_for(route);
             if links.is_empty() {
                 self.check_welcome()?;
             }

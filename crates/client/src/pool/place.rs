@@ -6,38 +6,29 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use keelhaul_mux::Connection;
+use keelhaul_mux::Repeatable;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::Refusal;
 use super::gateways::Address;
+use super::watch::{SILENT_AFTER, Standing};
 use super::{Link, Pool};
 use crate::retry::{at_least, backoff};
-
-/// How long a ping goes unanswered before we look for another gateway.
-const SUSPECT_AFTER: Duration = Duration::from_millis(600);
-
-/// How often a suspect connection is checked for signs of life.
-const RECHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// A paused gateway's kernel still accepts connections. After this long (and up to twice it)
 /// without a welcome, a second gateway is dialled beside the first. Any sooner, and a reconnect
 /// storm would double its own handshakes.
 const HEDGE_AFTER: Duration = Duration::from_millis(1500);
 
+/// The same when leaving a gateway, which is no storm, though others may have gone silent with it.
+/// It doubles with each dial.
+const EAGER_HEDGE_AFTER: Duration = Duration::from_millis(150);
+
 /// How often (and up to twice it) a place that is away from home tries to return.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
 
-/// A gateway is slow when its pings lag by this much, and most others' by under the second. If
-/// all lag, the trouble is at this end, or it is an overload that moving would add to.
-const SLOW_LAG: Duration = Duration::from_millis(50);
-const PROMPT_LAG: Duration = Duration::from_millis(20);
-const COMPARE_EVERY: Duration = Duration::from_millis(250);
-
-/// How long (and up to twice it) a place stays away from a slow gateway. Only work shows whether
-/// that has mended, so each return costs some requests their time, and the wait doubles.
-const SHUN_FOR: Duration = Duration::from_secs(10);
-const MAX_SHUN: Duration = Duration::from_secs(160);
+/// The least cooldown of a gateway that was slow enough to be left. Shorter returns its share sooner.
+const AWAY_FOR: Duration = Duration::from_secs(8);
 
 /// With this many connections kept by their stalled streams, a slow gateway is put up with.
 const MAX_RETIRING: usize = 3;
@@ -53,8 +44,7 @@ const DEAL_PATIENCE: Duration = Duration::from_millis(500);
 const SHORT_LIVED: Duration = Duration::from_millis(500);
 
 pub(super) async fn keep_connected(pool: Arc<Pool>, index: usize) {
-    let connector = Connector { pool: &pool, index };
-    tokio::join!(connector.supply(), connector.see_off_retired());
+    Connector { pool: &pool, index }.supply().await;
 }
 
 /// Looks after the place at `index`.
@@ -68,7 +58,7 @@ impl Connector<'_> {
     async fn supply(self) {
         self.pool.directory.look_up_names().await;
         let mut next = self.connect_first().await;
-        let (mut short_lives, mut exile) = (0, Exile::default());
+        let mut short_lives = 0;
         loop {
             let link = self.publish(next);
             let replacement = tokio::select! {
@@ -79,22 +69,24 @@ impl Connector<'_> {
                     }
                     None
                 }
-                other = self.escape(&link) => {
+                other = self.leave_silent(&link) => {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a silent gateway");
                     link.connection.abort();
                     Some(other)
                 }
-                other = self.sidestep(&link, exile) => {
+                other = self.leave_slow(&link) => {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a slow gateway");
-                    link.connection.give_up_repeatable();
-                    exile.begin();
                     Some(other)
                 }
-                home = self.go_home(&link, exile) => Some(home),
+                home = self.go_home(&link) => Some(home),
             };
             let is_short_lived = link.welcomed_at.elapsed() < SHORT_LIVED;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
-            self.retire(link);
+            self.retire(&link);
+            // Stalled downloads would keep the old connection open for ever.
+            if replacement.as_ref().is_some_and(|next| next.address != link.address) {
+                link.connection.give_up(Repeatable::Download);
+            }
             next = match replacement {
                 Some(link) => link,
                 None => {
@@ -140,12 +132,11 @@ impl Connector<'_> {
         link
     }
 
-    fn retire(self, link: Arc<Link>) {
+    fn retire(self, link: &Arc<Link>) {
         let place = &self.pool.places[self.index];
         *place.link.lock() = None;
         if link.connection.open_streams() > 0 {
-            place.retiring.lock().push(link);
-            place.on_retire.notify_one();
+            place.retiring.lock().push(link.clone());
         }
         if let Some(observer) = &self.pool.observer {
             observer.disconnected(self.index);
@@ -178,6 +169,7 @@ impl Connector<'_> {
         let mut tried = Vec::from_iter(except.cloned());
         let mut dials = FuturesUnordered::new();
         let mut refused: Option<Refusal> = None;
+        let mut hedge_after = if except.is_some() { EAGER_HEDGE_AFTER } else { HEDGE_AFTER };
         loop {
             // A cluster that says it is full gains nothing from being asked at every door.
             let is_full = refused.as_ref().is_some_and(|refusal| !refusal.retry_after.is_zero());
@@ -190,7 +182,9 @@ impl Connector<'_> {
                 }
                 None => true,
             };
-            match timeout(at_least(HEDGE_AFTER), dials.next()).await {
+            let patience = if is_exhausted { HEDGE_AFTER } else { hedge_after };
+            hedge_after = HEDGE_AFTER.min(2 * hedge_after);
+            match timeout(at_least(patience), dials.next()).await {
                 Ok(Some(Ok(link))) => return Ok(link),
                 Ok(Some(Err(refusal))) => {
                     refused = refused.into_iter().chain([refusal]).reduce(Refusal::and)
@@ -208,69 +202,55 @@ impl Connector<'_> {
     /// Silence alone proves little: this machine, or the network, may be what is slow. So the
     /// link is given up only if a whole handshake with another gateway completes while its ping
     /// is still unanswered. With nowhere else to go, it is never given up here.
-    async fn escape(self, link: &Link) -> Arc<Link> {
-        let connection = &link.connection;
+    async fn leave_silent(self, link: &Link) -> Arc<Link> {
         loop {
-            gone_silent(connection).await;
+            link.until(|standing| standing == Standing::Silent).await;
             tokio::select! {
-                other = self.connect(Some(&link.address)) => if is_silent(connection) {
-                    self.pool.directory.gateways.lock().failed(&link.address);
-                    return other;
-                },
-                () = spoken(connection) => {}
+                other = self.connect(Some(&link.address)) => {
+                    if link.connection.silence() >= SILENT_AFTER {
+                        self.pool.directory.gateways.lock().failed(&link.address);
+                        return other;
+                    }
+                    link.until(|standing| standing != Standing::Silent).await;
+                }
+                () = link.until(|standing| standing != Standing::Silent) => {}
             }
             self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
         }
     }
 
-    /// Returns a connection to another gateway, once `link`'s is far slower than the pool's others.
-    /// Uploads that are under way stay where they are, so a false alarm costs little.
-    ///
-    /// It goes by pings, since a slow shard or a hot name would make requests late anywhere. A
-    /// place moves on only once during its `exile`: its own bulk may be what delays its pings.
-    async fn sidestep(self, link: &Link, exile: Exile) -> Arc<Link> {
+    /// Returns a connection to another gateway, once `link`'s has stayed far slower than the pool's
+    /// others. A place leaves only its home for this: its own bulk may be what delays its pings.
+    async fn leave_slow(self, link: &Link) -> Arc<Link> {
         loop {
-            sleep(COMPARE_EVERY).await;
-            let has_moved_on = exile.holds() && exile.length > SHUN_FOR;
-            if has_moved_on || !self.is_slow(link) {
-                continue;
+            link.until(|standing| standing == Standing::Slow).await;
+            let home = self.pool.directory.gateways.lock().home(self.index);
+            let retiring = self.pool.places[self.index].retiring.lock().len();
+            let other = self.recall(|address| *address != link.address);
+            if home.as_ref() == Some(&link.address) && (other.is_some() || retiring < MAX_RETIRING)
+            {
+                link.health.eject(AWAY_FOR, Instant::now());
+                return match other {
+                    Some(other) => other,
+                    None => self.connect(Some(&link.address)).await,
+                };
             }
-            self.pool.directory.gateways.lock().failed(&link.address);
-            if let Some(other) = self.recall(|address| *address != link.address) {
-                return other;
-            }
-            if self.pool.places[self.index].retiring.lock().len() < MAX_RETIRING {
-                return self.connect(Some(&link.address)).await;
-            }
+            sleep(RETURN_EVERY).await;
         }
-    }
-
-    fn is_slow(self, link: &Link) -> bool {
-        if link.connection.lag() < SLOW_LAG {
-            return false;
-        }
-        let others = self.pool.links().filter(|other| other.address != link.address);
-        let (prompt, late): (Vec<_>, Vec<_>) =
-            others.partition(|other| other.connection.lag() < PROMPT_LAG);
-        prompt.len() > late.len()
     }
 
     /// A retired connection that could be taken up again, to a gateway that is `wanted`.
     fn recall(self, wanted: impl Fn(&Address) -> bool) -> Option<Arc<Link>> {
         let token = self.pool.directory.credentials.token();
-        let is_fit = |link: &Link| {
-            link.token == token
-                && link.connection.is_usable()
-                && link.connection.lag() < SLOW_LAG
-                && !is_silent(&link.connection)
-        };
+        let is_fit =
+            |link: &Link| link.token == token && link.connection.is_usable() && link.is_good();
         let retiring = self.pool.places[self.index].retiring.lock();
         retiring.iter().find(|link| wanted(&link.address) && is_fit(link)).cloned()
     }
 
-    /// Returns a connection to this place's home, once `link` is elsewhere or old, and any exile
-    /// has ended; or one that shows a new token, once there is one.
-    async fn go_home(self, link: &Link, exile: Exile) -> Arc<Link> {
+    /// Returns a connection to this place's home, once `link` is elsewhere or old, unless home is
+    /// ejected; or one that shows a new token, once there is one.
+    async fn go_home(self, link: &Link) -> Arc<Link> {
         let directory = &self.pool.directory;
         let renew_at = link.welcomed_at + at_least(RENEW_AFTER);
         loop {
@@ -280,13 +260,12 @@ impl Connector<'_> {
             {
                 return link;
             }
-            if exile.holds() {
+            let Some(home) = directory.gateways.lock().home(self.index) else { continue };
+            if directory.gateways.lock().health(&home).is_ejected(Instant::now()) {
                 continue;
             }
-            let away_from = directory.gateways.lock().home(self.index);
-            let away_from = away_from.filter(|home| *home != link.address);
-            if let Some(at_home) = self.recall(|address| Some(address) == away_from.as_ref()) {
-                directory.gateways.lock().answered(&at_home.address);
+            if let Some(at_home) = self.recall(|address| *address == home && home != link.address) {
+                directory.gateways.lock().answered(&home);
                 return at_home;
             }
             // A stalled stream can keep a connection for ever. One of those is enough.
@@ -297,90 +276,11 @@ impl Connector<'_> {
             if is_old {
                 directory.look_up_names().await;
             }
-            let Some(home) = directory.gateways.lock().home(self.index) else { continue };
             if (is_old || home != link.address)
                 && let Ok(link) = directory.dial(self.index, home).await
             {
                 return link;
             }
-        }
-    }
-
-    /// Lets go of retired connections as their streams end, and cuts off any that goes silent.
-    async fn see_off_retired(self) {
-        let place = &self.pool.places[self.index];
-        loop {
-            if place.retiring.lock().is_empty() {
-                place.on_retire.notified().await;
-            }
-            sleep(SUSPECT_AFTER).await;
-            let has_successor =
-                self.pool.link(self.index).is_some_and(|link| link.connection.silence().is_zero());
-            place.retiring.lock().retain(|link| {
-                let connection = &link.connection;
-                let is_dead = has_successor && is_silent(connection);
-                if is_dead {
-                    connection.abort();
-                }
-                !is_dead && connection.open_streams() > 0
-            });
-        }
-    }
-}
-
-/// A place's time away from home, after it has left a slow gateway.
-#[derive(Clone, Copy, Default)]
-struct Exile {
-    until: Option<Instant>,
-    length: Duration,
-}
-
-impl Exile {
-    fn holds(self) -> bool {
-        self.until.is_some_and(|until| Instant::now() < until)
-    }
-
-    fn begin(&mut self) {
-        let now = Instant::now();
-        let is_again = self.until.is_some_and(|until| now < until + MAX_SHUN);
-        self.length = if is_again { (2 * self.length).min(MAX_SHUN) } else { SHUN_FOR };
-        self.until = Some(now + at_least(self.length));
-    }
-}
-
-fn is_silent(connection: &Connection) -> bool {
-    connection.silence() >= SUSPECT_AFTER
-}
-
-async fn gone_silent(connection: &Connection) {
-    while !is_silent(connection) {
-        // Silence grows no faster than time, so there is no need to look sooner.
-        sleep(SUSPECT_AFTER.saturating_sub(connection.silence())).await;
-    }
-}
-
-async fn spoken(connection: &Connection) {
-    while is_silent(connection) {
-        sleep(RECHECK_EVERY).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::time::advance;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn exile_doubles_while_the_trouble_keeps_coming_back() {
-        let mut exile = Exile::default();
-        for (quiet_s, expected_s) in [(0, 10), (5, 20), (5, 40), (200, 10)] {
-            advance(Duration::from_secs(quiet_s)).await;
-            exile.begin();
-            assert!(exile.holds());
-            assert_eq!(exile.length.as_secs(), expected_s);
-            advance(2 * exile.length).await;
-            assert!(!exile.holds());
         }
     }
 }

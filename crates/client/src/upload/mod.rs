@@ -65,6 +65,7 @@ impl Client {
         let size = source.size();
         let mut operation = Operation::write(self, options.key);
         let mut body = Body::new(source, self, options.resume);
+        let mut is_small = false;
         loop {
             let (resume, salt) = (body.should_resume(), rand::random());
             let start_over = body.checkpoint == Checkpoint::Useless;
@@ -87,6 +88,9 @@ impl Client {
                 opening.map_err(|stop| operation.give_up(stop.into_fault().into_error()))?;
             // Blocks that are not the whole body begin its first stripe.
             let first_blocks = opening.end.is_none().then(|| mem::take(&mut opening.body));
+            // A retry may hold its body back (O-78), but is no larger for that.
+            is_small |= opening.is_small;
+            opening.is_small = is_small;
 
             let mut exchange = operation.open(request, opening).await?;
             let sender = Sender::new(&mut operation, &mut body, &mut exchange);

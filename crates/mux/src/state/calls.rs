@@ -53,10 +53,13 @@ impl State {
         }
         if let Some(trailer) = open.end {
             self.wire.end(id, trailer);
-            self.entry(id).was_opened_whole = true;
         }
         self.wake_driver();
         Ok(id)
+    }
+
+    pub(crate) fn set_repeatable(&mut self, id: StreamId, repeatable: crate::Repeatable) {
+        self.entry(id).repeatable = Some(repeatable);
     }
 
     /// Counts callers that start or stop waiting for a slot, and returns how many there are.

@@ -34,8 +34,7 @@ pub(super) struct Entry {
     /// How the stream ended; a successful answer is `Closed` with the code OK.
     pub(super) ending: Option<Error>,
     pub(super) end_sent: bool,
-    /// Its end mark came with its request.
-    pub(super) was_opened_whole: bool,
+    pub(super) repeatable: Option<crate::Repeatable>,
     pub(super) is_reserved: bool,
     pub(super) label: Option<Label>,
 
@@ -59,7 +58,7 @@ impl Entry {
             trailer: None,
             ending: None,
             end_sent: false,
-            was_opened_whole: false,
+            repeatable: None,
             is_reserved: false,
             label: None,
             low_water: 0,

@@ -21,14 +21,13 @@ pub(super) struct Liveness {
     waiting_since: Option<Instant>,
     /// The shortest round trip so far.
     pub(super) round_trip: Option<Duration>,
-    /// The last three, newest first.
-    recent: [Duration; 3],
+    /// When the last answer came, and its round trip.
+    latest: Option<(Instant, Duration)>,
 }
 
 impl Liveness {
     pub(super) fn new(now: Instant) -> Self {
-        let recent = Default::default();
-        Self { heard_at: now, pinged_at: now, waiting_since: None, round_trip: None, recent }
+        Self { heard_at: now, pinged_at: now, waiting_since: None, round_trip: None, latest: None }
     }
 
     pub(super) fn heard(&mut self, now: Instant) {
@@ -45,7 +44,7 @@ impl Liveness {
         if !more {
             let sample = now - self.pinged_at;
             self.round_trip = Some(self.round_trip.map_or(sample, |best| best.min(sample)));
-            self.recent = [sample, self.recent[0], self.recent[1]];
+            self.latest = Some((now, sample));
         }
         self.waiting_since = more.then_some(now);
     }
@@ -62,14 +61,13 @@ impl Liveness {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since.max(self.heard_at))
     }
 
-    /// The median of three round trips, so one hiccup does not count. A ping that is still out may
-    /// stand in for the oldest.
-    pub(super) fn lag(&self, now: Instant) -> Duration {
-        let [newest, middle, oldest] = self.recent;
-        let waiting = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
-        let mut times = [newest, middle, oldest.max(waiting)];
-        times.sort();
-        times[1].saturating_sub(self.round_trip.unwrap_or_default())
+    pub(super) fn lag(&self, within: Duration, now: Instant) -> Option<Duration> {
+        let is_news =
+            self.waiting_since.is_some() || self.latest.is_some_and(|(at, _)| now - at <= within);
+        let waiting = self.waiting_since.map(|since| now - since);
+        let longest =
+            waiting.max(self.latest.map(|(_, round_trip)| round_trip)).filter(|_| is_news)?;
+        Some(longest.saturating_sub(self.round_trip?))
     }
 
     /// T-52.

@@ -29,7 +29,7 @@ use self::entry::Entry;
 use self::liveness::Liveness;
 use self::window::Bounds;
 use crate::budget::{Account, Block, Budget, Class, PAGE_BYTES, Ticket};
-use crate::{Config, Error, Loss};
+use crate::{Config, Error, Loss, Repeatable};
 
 type Wire = keelhaul_wire::Connection<Block>;
 
@@ -225,18 +225,22 @@ impl State {
         self.liveness.silence(Instant::now())
     }
 
-    pub(crate) fn lag(&self) -> Duration {
-        self.liveness.lag(Instant::now())
+    pub(crate) fn lag(&self, within: Duration) -> Option<Duration> {
+        self.liveness.lag(within, Instant::now())
     }
 
-    pub(crate) fn give_up_repeatable(&mut self) {
+    pub(crate) fn give_up(&mut self, which: Repeatable) {
+        let mut has_closed = false;
         for (&id, entry) in &mut self.streams {
-            if entry.was_opened_whole && entry.ending.is_none() {
+            if entry.repeatable.is_some_and(|it| it <= which) && entry.ending.is_none() {
+                has_closed = true;
                 entry.end(Error::Lost(Loss::Closed), true, &mut self.wakes);
                 self.wire.close(id, Code::CANCELLED, Bytes::new());
             }
         }
-        self.wake_driver();
+        if has_closed {
+            self.wake_driver();
+        }
     }
 
     pub(crate) fn balance(&self) -> Balance {

@@ -1,0 +1,112 @@
+//! Judges the pool's gateways by their pings, and takes work away from those that are outliers.
+//!
+//! It goes by pings, since a slow shard or a hot name would make requests late on any gateway. There
+//! are two responses. The cheap one is prompt: small operations use the pool's other connections
+//! while a gateway is *ejected*. The dear one, a new connection, is for a gateway that is silent or
+//! stays slow, because the old connection lingers for as long as it has uploads.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_mux::Repeatable;
+use tokio::time::{Instant, sleep};
+
+use super::gateways::Address;
+use super::{Link, Pool};
+
+/// How often pings are looked at. A ping that stays unanswered is late at each look, so this sets
+/// how soon a stuck gateway is ejected. Shorter would eject gateways for shorter hiccups.
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// A ping is late when it lags by this much more than so many times another gateway's.
+const LATE_LAG: Duration = Duration::from_millis(50);
+const LATE_RATIO: u32 = 3;
+
+/// An ejected gateway is left when its pings have lagged by this much on average, for this long.
+/// Less would free large transfers sooner, but would move connections off merely busy machines.
+const SLOW_LAG: Duration = Duration::from_millis(150);
+const SLOW_FOR: Duration = Duration::from_secs(2);
+
+/// How long a ping goes unanswered, with nothing else heard, before we look for another gateway.
+pub(super) const SILENT_AFTER: Duration = Duration::from_millis(600);
+
+/// Each return to a gateway that has not mended delays some requests by about half a second.
+pub(super) const COOLDOWNS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(64);
+
+/// What the pool makes of a connection. Better is less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    #[default]
+    Good,
+    Ejected,
+    Slow,
+    Silent,
+}
+
+pub(super) async fn watch(pool: Arc<Pool>) {
+    let mut slow_since = HashMap::new();
+    loop {
+        sleep(PERIOD).await;
+        let now = Instant::now();
+        let retiring = pool.places.iter().flat_map(|place| place.retiring.lock().clone());
+        let links: Vec<_> = pool.links().chain(retiring).collect();
+        let slow = judge_gateways(&links, now);
+        slow_since = slow.map(|it| (it.clone(), *slow_since.get(it).unwrap_or(&now))).collect();
+        for link in &links {
+            let standing = if link.connection.silence() >= SILENT_AFTER {
+                Standing::Silent
+            } else if slow_since.get(&link.address).is_some_and(|since| now >= *since + SLOW_FOR) {
+                Standing::Slow
+            } else if link.health.is_ejected(now) {
+                Standing::Ejected
+            } else {
+                Standing::Good
+            };
+            if link.standing.send_if_modified(|old| std::mem::replace(old, standing) != standing) {
+                tracing::debug!(gateway = %link.gateway, ?standing, "a connection's standing changed");
+                pool.changed.notify_waiters();
+            }
+        }
+        let has_alternative = pool.links().any(|link| link.is_good());
+        for link in links.iter().filter(|link| has_alternative && !link.is_good()) {
+            link.connection.give_up(Repeatable::Small);
+        }
+        for (index, place) in pool.places.iter().enumerate() {
+            let has_successor = pool.link(index).is_some_and(|link| link.is_good());
+            place.retiring.lock().retain(|link| {
+                let is_dead = has_successor && link.standing() == Standing::Silent;
+                if is_dead {
+                    link.connection.abort();
+                }
+                !is_dead && link.connection.open_streams() > 0
+            });
+        }
+    }
+}
+
+/// Gives each gateway's health its worst ping since the last look, and returns those that are slow.
+fn judge_gateways(links: &[Arc<Link>], now: Instant) -> impl Iterator<Item = &Address> {
+    let mut gateways = HashMap::new();
+    for link in links {
+        let (_, lag) = gateways.entry(&link.address).or_insert((&link.health, None));
+        *lag = link.connection.lag(PERIOD).max(*lag);
+    }
+    // A gateway with no work is not pinged, and counts as prompt.
+    let usual = |health: &keelhaul_mux::Health| health.latency(SLOW_FOR, now).unwrap_or_default();
+    let lags = gateways.values().map(|(health, lag)| usual(health).max(lag.unwrap_or_default()));
+    let late = LATE_LAG + LATE_RATIO * lags.min().unwrap_or_default();
+    for (health, lag) in gateways.values() {
+        let Some(lag) = *lag else { continue };
+        health.record(lag, now);
+        if lag > late { health.was_late(now) } else { health.was_timely() }
+    }
+    // If most are ejected, it is an overload, which moving connections would add to.
+    let count = gateways.len();
+    gateways.retain(|_, (health, _)| health.is_ejected(now));
+    let are_few = 2 * gateways.len() <= count;
+    gateways.retain(|_, (health, _)| are_few && usual(health) >= SLOW_LAG);
+    gateways.into_keys()
+}
