@@ -206,7 +206,7 @@ func (r *Reader) open() error {
 	// Only the head tells whether a download is small. One that is not leaves its reserved slot,
 	// and waits for an ordinary one (O-57).
 	r.large = head.End-head.FirstBlockOffset > firstWindow*blockSize
-	if r.large && r.op.stream.InReservedSlot() {
+	if r.large && r.op.stream.TurnedOutLarge() {
 		r.op.hangUp()
 		return r.open()
 	}

@@ -9,7 +9,7 @@ func init() { partUnit = PartUnit }
 func (c *Client) Addresses() (addresses []string) {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	for _, conn := range c.pool.connections {
+	for _, conn := range c.pool.open {
 		if conn.State().Usable {
 			addresses = append(addresses, conn.gateway.address)
 		}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelhaul/sdk/go/internal/budget"
+	"keelhaul/sdk/go/internal/health"
 	"keelhaul/sdk/go/internal/mux"
 	"keelhaul/sdk/go/internal/pb"
 )
@@ -23,8 +24,9 @@ const (
 	dialTimeout = 10 * time.Second
 	// slowDial is when a dial stops counting as a connection to be, so that another gateway is tried.
 	slowDial = 300 * time.Millisecond
-	// A connection is replaced after one to two of these, which in time gives a restarted gateway
-	// its share again.
+	// A gateway that lacks its share of our connections is dialled after one to two of these (P6.c).
+	returnEvery = 2 * time.Second
+	// A connection is replaced after one to two of these, since only a welcome tells of new gateways.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
 )
@@ -36,11 +38,19 @@ type gateway struct {
 	failures  int
 	notBefore time.Time
 	err       error // why the last dial failed, if it did
+	health    health.Health
 }
 
 type connection struct {
 	*mux.Conn
 	gateway *gateway
+
+	// The rest is guarded by pool.mu.
+	standing standing
+	promptAt time.Time // when its gateway was last seen not to be slow
+	// refuge means that it took the place of a slow one. It is not left for being slow too, since
+	// its own bulk may be what delays its pings.
+	refuge bool
 }
 
 // pool keeps a few connections, spread over the gateways. It dials only when there is work.
@@ -51,13 +61,15 @@ type pool struct {
 	life        context.Context // ends when the client is closed
 	close       context.CancelFunc
 	stripe      stripeSize
+	watching    sync.Once
 	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
 
-	mu          sync.Mutex
-	gateways    []*gateway
-	connections []connection
-	undealt     bool          // no gateway has said yet where our connections belong
-	dialled     chan struct{} // closed and replaced whenever a dial ends
+	mu       sync.Mutex
+	gateways []*gateway
+	open     []*connection // retired ones too, until their streams end
+	returnAt time.Time
+	undealt  bool          // no gateway has said yet where our connections belong
+	dialled  chan struct{} // closed and replaced whenever a dial ends
 }
 
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
@@ -68,31 +80,32 @@ func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
 }
 
 // get returns the best connection for a new stream, on another gateway than avoid if it can.
-func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (connection, error) {
+func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (*connection, error) {
 	for waited := false; ; waited = true {
 		if p.life.Err() != nil {
-			return connection{}, ErrClosed
+			return nil, ErrClosed
 		}
 		p.mu.Lock()
 		best, ideal := p.choose(avoid)
 		if !ideal {
 			p.grow(avoid)
 		}
+		usable := best != nil && (waited || best.standing < silent)
 		dialled := p.dialled
 		cause, hopeless := p.dialFailure()
 		p.mu.Unlock()
 
 		switch {
-		case best.Conn != nil && (waited || !best.State().Suspect):
+		case usable:
 			return best, nil
-		case best.Conn == nil && hopeless && waited:
-			return connection{}, cause
+		case best == nil && hopeless && waited:
+			return nil, cause
 		case waited && time.Now().After(deadline):
-			return connection{}, fmt.Errorf("%w: no gateway can be reached: %w", ErrTimeout, cause)
+			return nil, fmt.Errorf("%w: no gateway can be reached: %w", ErrTimeout, cause)
 		}
 		select {
 		case <-ctx.Done():
-			return connection{}, ctx.Err()
+			return nil, ctx.Err()
 		case <-dialled:
 		case <-time.After(slowDial / 3):
 		}
@@ -100,47 +113,61 @@ func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (con
 }
 
 // choose returns the best connection, if any, and whether a new one could be no better.
-func (p *pool) choose(avoid *gateway) (best connection, ideal bool) {
-	const avoided, suspect = 1 << 20, 1 << 21
-	p.connections = slices.DeleteFunc(p.connections, func(c connection) bool { return !c.State().Usable })
+func (p *pool) choose(avoid *gateway) (best *connection, ideal bool) {
+	const avoided, perStanding = 1 << 20, 1 << 21
 	lowest := -1
-	for _, c := range p.connections {
+	for _, c := range p.open {
 		state := c.State()
-		cost := state.Streams
+		cost := state.Streams + int(c.standing)*perStanding
 		if c.gateway == avoid {
 			cost += avoided
 		}
-		if state.Suspect {
-			cost += suspect
-		}
-		if lowest < 0 || cost < lowest {
+		if state.Usable && (lowest < 0 || cost < lowest) {
 			best, lowest = c, cost
 		}
 	}
 	return best, lowest == 0
 }
 
+// usable returns the connections that take new streams, oldest first, and by how many each gateway's
+// exceed its share.
+func (p *pool) usable() (connections []*connection, excess map[*gateway]int) {
+	excess = map[*gateway]int{}
+	for _, g := range p.gateways {
+		excess[g] = -g.homes
+	}
+	for _, c := range p.open {
+		if c.State().Usable {
+			connections = append(connections, c)
+			excess[c.gateway]++
+		}
+	}
+	return connections, excess
+}
+
 // grow dials the gateway that is shortest of its share of our connections, unless the pool is
-// full. If all of a full pool is on the gateway to avoid, it takes one connection more, and dial
-// retires the oldest.
+// full. Slow and silent connections do not count. A full pool takes one connection more if all of it
+// is on the gateway to avoid, or if a gateway lacks its share, and dial then retires the worst.
 func (p *pool) grow(avoid *gateway) {
 	now, live, elsewhere := time.Now(), 0, 0
-	count := map[*gateway]int{}
+	connections, excess := p.usable()
 	tally := func(g *gateway) {
 		if live++; g != avoid {
 			elsewhere++
 		}
 	}
-	for _, c := range p.connections {
-		if count[c.gateway]++; c.State().Suspect {
-			count[c.gateway] += 2 * p.config.Connections
+	for _, c := range connections {
+		if c.standing >= slow {
+			excess[c.gateway] += 2 * p.config.Connections
 		} else {
 			tally(c.gateway)
 		}
 	}
 	var candidates []*gateway
 	for _, g := range p.gateways {
-		count[g] -= g.homes
+		if g.health.Ejected(now) {
+			excess[g] += 2 * p.config.Connections
+		}
 		if g.dialSince.IsZero() && !now.Before(g.notBefore) {
 			candidates = append(candidates, g)
 		} else if !g.dialSince.IsZero() && now.Sub(g.dialSince) < slowDial {
@@ -151,17 +178,19 @@ func (p *pool) grow(avoid *gateway) {
 		return // the first welcome will say where the other connections belong
 	}
 	if live >= p.config.Connections {
-		if elsewhere > 0 {
+		// A stalled upload can keep a retired connection for ever, so their number is bounded.
+		if elsewhere > 0 && (now.Before(p.returnAt) || len(p.open) >= 2*p.config.Connections) {
 			return
 		}
-		candidates = slices.DeleteFunc(candidates, func(g *gateway) bool { return g == avoid })
+		p.returnAt = now.Add(returnEvery + rand.N(returnEvery))
+		candidates = slices.DeleteFunc(candidates, func(g *gateway) bool { return g == avoid || (elsewhere > 0 && excess[g] >= 0) })
 	}
 	if len(candidates) == 0 {
 		return
 	}
-	count[avoid] += 2 * p.config.Connections
+	excess[avoid] += 2 * p.config.Connections
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(count[a]-count[b], a.failures-b.failures) })
+	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(excess[a]-excess[b], a.failures-b.failures) })
 	chosen.dialSince = now
 	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label, ReservedSlots: true}
 	if p.undealt {
@@ -208,13 +237,21 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	if p.undealt {
 		p.deal(welcome.Gateways)
 	}
-	p.connections = slices.DeleteFunc(p.connections, func(c connection) bool { return !c.State().Usable })
-	if len(p.connections) >= p.config.Connections {
-		worst := max(0, slices.IndexFunc(p.connections, func(c connection) bool { return c.State().Suspect }))
-		p.connections[worst].Retire()
+	now := time.Now()
+	added := &connection{Conn: conn, gateway: g, promptAt: now}
+	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
+		worst := slices.MaxFunc(connections, func(a, b *connection) int {
+			return cmp.Or(int(max(a.standing, ejected)-max(b.standing, ejected)), excess[a.gateway]-excess[b.gateway])
+		})
+		added.refuge = worst.standing == slow
+		worst.Retire()
+		if worst.gateway != g {
+			worst.GiveUp(true) // stalled downloads would keep it open for ever
+		}
 	}
-	p.connections = append(p.connections, connection{conn, g})
-	go p.tend(conn)
+	p.open, p.returnAt = append(p.open, added), now.Add(returnEvery+rand.N(returnEvery))
+	p.watching.Do(func() { go p.watch() })
+	go p.tend(added)
 }
 
 func (p *pool) greet(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
@@ -236,13 +273,16 @@ func (p *pool) greet(address string, hello []byte) (*mux.Conn, *pb.Welcome, erro
 }
 
 // tend retires a connection when it is old, and closes it with the client.
-func (p *pool) tend(conn *mux.Conn) {
-	defer time.AfterFunc(connectionLife+rand.N(connectionLife), conn.Retire).Stop()
+func (p *pool) tend(c *connection) {
+	defer time.AfterFunc(connectionLife+rand.N(connectionLife), c.Retire).Stop()
 	select {
-	case <-conn.Done():
+	case <-c.Done():
 	case <-p.life.Done():
-		conn.Close()
+		c.Close()
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.open = slices.DeleteFunc(p.open, func(other *connection) bool { return other == c })
 }
 
 func (p *pool) learn(addresses []string) {

@@ -74,6 +74,7 @@ type upload struct {
 	// commitBegun is set once an attempt may have got as far as its commit. From then on even a
 	// small body waits to hear what became of that, before it is sent again (O-78).
 	commitBegun bool
+	small       bool // an attempt has had the whole body
 	written     pb.Written
 }
 
@@ -138,6 +139,7 @@ func (u *upload) attempt(body source, resume, startOver bool) error {
 	}
 	u.put.Salt, u.put.Resume, u.put.StartOver = rand.Uint64(), resume && whole == nil, startOver
 	if whole != nil {
+		u.small = true
 		err = u.open(mux.Opening{Body: whole.bind(u.put.Salt), Trailer: whole.trailer(), Small: true})
 	} else {
 		err = u.send(body)
@@ -150,7 +152,7 @@ func (u *upload) attempt(body source, resume, startOver bool) error {
 
 // send opens a stream and sends the body, from where the gateway wants it, and END.
 func (u *upload) send(body source) error {
-	if err := u.open(mux.Opening{}); err != nil {
+	if err := u.open(mux.Opening{Small: u.small}); err != nil {
 		return err
 	}
 	start := &pb.PutStart{Salt: u.put.Salt}

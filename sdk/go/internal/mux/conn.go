@@ -8,6 +8,7 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -31,7 +32,7 @@ const (
 const (
 	tick          = 250 * time.Millisecond
 	idlePingTicks = 12
-	suspectTicks  = 3
+	silenceTicks  = 3
 	deadTicks     = 16
 )
 
@@ -40,6 +41,8 @@ var ErrStalled = errors.New("the gateway made no progress")
 
 // ErrNoSlot means that it waited so long to be opened.
 var ErrNoSlot = fmt.Errorf("%w: every stream slot is taken", ErrStalled)
+
+var errGivenUp = errors.New("another gateway is quicker")
 
 var errSilent = errors.New("the gateway has gone silent")
 
@@ -106,11 +109,13 @@ type Conn struct {
 	recvForfeited uint64
 	unsettled     uint64 // T-28
 
-	pingSent, pingAnswered uint64
-	pingDue                bool
-	pongDue                uint64
-	quietTicks             int // since anything was heard
-	silentTicks            int // those of them with a ping unanswered
+	pingSent, pingAnswered   uint64
+	pingDue                  bool
+	pongDue                  uint64
+	pingedAt, pongedAt       time.Time // pingedAt is zero unless a timed ping is out
+	roundTrip, bestRoundTrip time.Duration
+	quietTicks               int // since anything was heard
+	silentTicks              int // those of them with a ping unanswered
 }
 
 func newConn(link net.Conn, memory *budget.Budget) *Conn {
@@ -130,7 +135,7 @@ func newConn(link net.Conn, memory *budget.Budget) *Conn {
 // State is what a pool needs to choose a connection.
 type State struct {
 	Usable  bool
-	Suspect bool // a ping is overdue
+	Silent  bool // a ping is overdue, and nothing else has been heard
 	Streams int
 }
 
@@ -138,7 +143,30 @@ type State struct {
 func (c *Conn) State() State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return State{c.err == nil && !c.retired, c.silentTicks >= suspectTicks, c.load()}
+	return State{c.err == nil && !c.retired, c.silentTicks >= silenceTicks, c.load()}
+}
+
+// Lag is how much longer than the best ever the latest ping has taken, or is taking. It is known
+// only if a ping is out, or was answered within this long ago.
+func (c *Conn) Lag(within time.Duration) (lag time.Duration, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pingedAt.IsZero() {
+		return c.roundTrip - c.bestRoundTrip, time.Since(c.pongedAt) <= within
+	}
+	return max(c.roundTrip, time.Since(c.pingedAt)) - c.bestRoundTrip, !c.pongedAt.IsZero()
+}
+
+// GiveUp cancels the small streams, and perhaps the downloads, so that they are repeated elsewhere.
+// To their holders it looks as if the connection was lost.
+func (c *Conn) GiveUp(downloads bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range slices.AppendSeq(slices.Clone(c.unopened), maps.Values(c.streams)) {
+		if s.small || (downloads && s.window > 0) {
+			s.cancel(&Lost{errGivenUp}, codeCancelled)
+		}
+	}
 }
 
 // Done is closed when the connection has ended.
@@ -200,7 +228,7 @@ func (c *Conn) refuseUnopened(err error) {
 	}
 }
 
-// watch pings a quiet gateway, and gives up on one that does not answer (T-52).
+// watch pings a gateway that has work or is quiet, and gives up on one that does not answer (T-52).
 func (c *Conn) watch() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -217,12 +245,16 @@ func (c *Conn) watch() {
 			if c.silentTicks++; c.silentTicks >= deadTicks {
 				c.fail(errSilent, codeTimedOut)
 			}
-		case c.quietTicks >= idlePingTicks, c.quietTicks > 1 && c.load() > 0:
-			c.pingDue = true
-			signal(c.wake)
+		case c.quietTicks >= idlePingTicks, c.load() > 0:
+			c.timePing()
 		}
 		c.mu.Unlock()
 	}
+}
+
+func (c *Conn) timePing() {
+	c.pingDue, c.pingedAt = true, time.Now()
+	signal(c.wake)
 }
 
 func signal(ch chan struct{}) {

@@ -3,6 +3,7 @@ package mux
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"keelhaul/sdk/go/internal/budget"
 	"keelhaul/sdk/go/internal/frame"
@@ -144,6 +145,13 @@ func (c *Conn) onPong(number uint64) error {
 		return frame.BadPong
 	}
 	c.pingAnswered = number
+	if !c.pingedAt.IsZero() {
+		c.roundTrip = time.Since(c.pingedAt)
+		if c.pongedAt.IsZero() || c.roundTrip < c.bestRoundTrip {
+			c.bestRoundTrip = c.roundTrip
+		}
+		c.pingedAt, c.pongedAt = time.Time{}, time.Now()
+	}
 	for _, s := range c.streams {
 		if s.reclaimPing == 0 || s.reclaimPing > number {
 			continue

@@ -58,14 +58,14 @@ type Stream struct {
 	conn     *Conn
 	request  []byte
 	patience time.Duration
-	small    bool
 	unwatch  func() bool
 	changed  chan struct{}
 	done     chan struct{}
 
 	// The rest is guarded by conn.mu.
 	id            uint32 // 0 until OPEN is written
-	reserved      bool   // it was opened in a reserved slot
+	small         bool
+	reserved      bool // it was opened in a reserved slot
 	ended         bool
 	err           error
 	dirty, queued bool // it is in the writer's lists
@@ -181,11 +181,12 @@ func (s *Stream) Sent() (open, end bool) {
 	return s.id != 0, s.endSent
 }
 
-// InReservedSlot reports whether the stream was opened in a reserved slot. If it turns out not to
-// be small, close it.
-func (s *Stream) InReservedSlot() bool {
+// TurnedOutLarge says that the stream is not small after all. It reports whether the stream is in a
+// reserved slot, and so should be closed.
+func (s *Stream) TurnedOutLarge() (reserved bool) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
+	s.small = false
 	return s.reserved
 }
 

@@ -1,0 +1,71 @@
+//go:build unix
+
+package keelhaul_test
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	keelhaul "keelhaul/sdk/go"
+	"keelhaul/sdk/go/internal/frame"
+)
+
+// workUntil keeps every connection busy, since the pool dials only when there is work.
+func (s store) workUntil(what string, holds func(addresses []string) bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(s.Addresses()); {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("gave up waiting until %s: %v", what, s.Addresses())
+		}
+		var stats sync.WaitGroup
+		for range 8 {
+			stats.Go(func() { must(s.Stat(s.t.Context(), s.bucket, "a", nil)) })
+		}
+		stats.Wait()
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func spread(addresses []string) bool { return len(addresses) == 2 && addresses[0] != addresses[1] }
+
+func TestDownloadsLeaveAGatewayThatStaysSlow(t *testing.T) {
+	var isSlow atomic.Bool
+	var relay string
+	s, data := newStore(t, func(c *keelhaul.Config) {
+		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, _ *frame.Frame) bool {
+			if !fromClient && isSlow.Load() {
+				time.Sleep(200 * time.Millisecond) // too short for it to seem silent
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery, c.Connections = []string{c.Gateways[0], relay}, true, 2
+	}), random(24*mib)
+	s.put("a", data)
+	s.workUntil("both gateways are used", spread)
+	// Each goes to the connection with fewer streams.
+	downloads := []*keelhaul.Reader{must(s.Get(t.Context(), s.bucket, "a", nil)), must(s.Get(t.Context(), s.bucket, "a", nil))}
+	isSlow.Store(true)
+	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
+	for _, download := range downloads { // through the relay, this would take five minutes
+		limit := time.AfterFunc(30*time.Second, func() { download.Close() })
+		if got, err := io.ReadAll(download); !limit.Stop() || !bytes.Equal(got, data) {
+			t.Errorf("got %d bytes: %v", len(got), err)
+		}
+	}
+}
+
+func TestP6cAGatewayThatReturnsGetsItsShareBack(t *testing.T) {
+	s := newStore(t, func(c *keelhaul.Config) { c.Connections = 2 })
+	s.put("a", nil)
+	s.workUntil("both gateways are used", spread)
+	t.Run("while it is dead", func(t *testing.T) {
+		cluster.Kill(t, s.gateway())
+		s.workUntil("the other has both", func(addresses []string) bool { return len(addresses) == 2 && !spread(addresses) })
+	})
+	s.workUntil("its share is back", spread)
+}

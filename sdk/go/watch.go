@@ -1,0 +1,106 @@
+package keelhaul
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// The pool judges its gateways by their pings. Small operations leave an ejected gateway at once, and
+// the connection is replaced only if that gateway is silent or stays slow. The policy and its
+// numbers are those of crates/client/src/pool/watch.rs, which says what each trades.
+const (
+	watchPeriod = 100 * time.Millisecond
+	lateLag     = 50 * time.Millisecond
+	lateRatio   = 3
+	slowLag     = 150 * time.Millisecond
+	slowFor     = 2 * time.Second
+	awayFor     = 8 * time.Second
+)
+
+// standing is what the pool makes of a connection. Better is less.
+type standing int
+
+const (
+	good standing = iota
+	ejected
+	slow
+	silent
+)
+
+// watch runs from the first connection until the client is closed.
+func (p *pool) watch() {
+	ticker := time.NewTicker(watchPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.life.Done():
+			return
+		case <-ticker.C:
+		}
+		p.mu.Lock()
+		p.judge(time.Now())
+		p.relieve()
+		p.mu.Unlock()
+	}
+}
+
+// judge gives each gateway's health its worst ping since the last look, and sets every standing.
+func (p *pool) judge(now time.Time) {
+	const noPing = -1
+	lags := map[*gateway]time.Duration{}
+	for _, c := range p.open {
+		if _, seen := lags[c.gateway]; !seen {
+			lags[c.gateway] = noPing
+		}
+		if lag, ok := c.Lag(watchPeriod); ok {
+			lags[c.gateway] = max(lags[c.gateway], lag)
+		}
+	}
+	least, ejections := time.Duration(math.MaxInt64), 0
+	for g, lag := range lags {
+		least = min(least, max(lag, g.health.Latency(slowFor, now)))
+	}
+	for g, lag := range lags {
+		if lag != noPing {
+			g.health.Record(lag, lag > lateLag+lateRatio*least, now)
+		}
+		if g.health.Ejected(now) {
+			ejections++
+		}
+	}
+	for _, c := range p.open {
+		health := &c.gateway.health
+		// If most are ejected, it is an overload, which moving connections would add to.
+		if !health.Ejected(now) || health.Latency(slowFor, now) < slowLag || 2*ejections > len(lags) {
+			c.promptAt = now
+		}
+		switch {
+		case c.State().Silent:
+			c.standing = silent
+		case now.Sub(c.promptAt) >= slowFor && !c.refuge:
+			c.standing = slow
+			health.Eject(awayFor, now)
+		case health.Ejected(now):
+			c.standing = ejected
+		default:
+			c.standing = good
+		}
+	}
+}
+
+// relieve takes work away from the connections that are not good, if there is somewhere better.
+func (p *pool) relieve() {
+	alternative := slices.ContainsFunc(p.open, func(c *connection) bool { return c.standing == good && c.State().Usable })
+	for _, c := range p.open {
+		switch usable := c.State().Usable; {
+		case alternative && c.standing == silent && !usable:
+			c.Close()
+		case alternative && c.standing != good:
+			c.GiveUp(false)
+		}
+		if c.standing >= slow && c.State().Usable {
+			p.grow(nil)
+		}
+	}
+}
