@@ -91,7 +91,7 @@ def endure(options: argparse.Namespace, rig: Rig) -> int:
 
 
 def drill(options: argparse.Namespace, rig: Rig) -> int:
-    """8 GB through pipes, a reconnect storm on one gateway, a long link, or too much work."""
+    """8 GB through pipes, a reconnect storm, a long or slow link, too much work, and so on."""
     figures = drills.DRILLS[options.name](rig)
     print(faults.line(options.name, figures))
     return 1 if figures["wrong"] else 0

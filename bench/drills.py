@@ -14,6 +14,7 @@ from pathlib import Path
 
 from . import sizes, usage
 from .figures import MIB
+from .health import lost_machine, noisy, slow_link
 from .overload import greedy, overload
 from .plans import PLANS
 from .processes import Failed, pinned, run
@@ -139,4 +140,7 @@ DRILLS = {
     "far": far,
     "overload": overload,
     "greedy": greedy,
+    "slow-link": slow_link,
+    "lost-machine": lost_machine,
+    "noisy": noisy,
 }

@@ -13,7 +13,7 @@ from .common import Cluster, Setup
 TITLE = "Keelhaul"
 NOTE = "6 storage nodes, 2 catalog shards of 3 members, 3 copies, TLS on every hop, synced."
 
-STORAGE_NODES = 6
+STORAGE_NODES = Setup.storage_nodes
 
 COLLECTED = re.compile(r"^keelhaul_keeper_collected_chunks_total (\d+)", re.MULTILINE)
 
@@ -39,7 +39,7 @@ def collected(keepers: list[dict]) -> int:
 def start(setup: Setup) -> Iterator[Cluster]:
     folder = setup.folder / "cluster"
     up = [setup.keelhaul, "cluster", "up", folder, "--detach", f"--catalog-shards={setup.shards}"]
-    up += [f"--storage={STORAGE_NODES}"]
+    up += [f"--storage={setup.storage_nodes}"]
     up += [f"--gateways={setup.gateways}", f"--gateway-memory={setup.gateway_memory}"]
     up += [f"--set={setting}" for setting in setup.settings]
     try:
