@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use keelhaul_model::Error;
 use keelhaul_model::chunk::Status;
+use keelhaul_model::column::Holder;
 
 use crate::fleet::Fleet;
 use crate::survey::{agree, digest_of};
@@ -23,29 +24,26 @@ const MAX_IN_FLIGHT: usize = 256;
 pub(crate) struct Comparison<'a>(Walk<'a>);
 
 impl<'a> Comparison<'a> {
-    pub(crate) async fn start(
-        fleet: &'a Fleet,
-        group: u32,
-        nodes: &'a [u32],
-    ) -> Result<Self, Error> {
+    pub(crate) async fn start(fleet: &'a Fleet, holders: &'a [Holder]) -> Result<Self, Error> {
         let mut from_ms = 0;
         for skip_from_ms in AGES_MS.map(|age| crate::now_ms().saturating_sub(age)) {
-            let older = Status {
+            let older = |holder: Holder| Status {
                 digests: true,
-                groups: vec![group],
+                groups: vec![holder.column.number()],
                 skip_from_ms,
                 skip_to_ms: u64::MAX,
                 ..Status::default()
             };
-            let digest = async |&node: &u32| {
-                Ok::<_, Error>((node, digest_of(&fleet.status(node, older.clone()).await?, group)))
+            let digest = async |&holder: &Holder| {
+                let status = fleet.status(holder.node, older(holder)).await?;
+                Ok::<_, Error>((holder, digest_of(&status, holder.column)))
             };
-            if agree(&try_join_all(nodes.iter().map(digest)).await?) {
+            if agree(&try_join_all(holders.iter().map(digest)).await?) {
                 from_ms = skip_from_ms;
                 break;
             }
         }
-        Ok(Self(Walk::new(fleet, group, nodes, from_ms)))
+        Ok(Self(Walk::new(fleet, holders, from_ms)))
     }
 
     /// The chunks of the next stretch that are `short`, and still are after each of the `pauses`.

@@ -19,6 +19,10 @@ pub struct Config {
     pub catalog: CatalogConfig,
     /// The nodes that the cluster map should list, unless it has had a later revision.
     pub roster: Roster,
+    /// Whether large uploads are erasure-coded, once there are seven failure domains. If not, new
+    /// chunks are kept as copies, and those that are coded stay so. Default: true.
+    #[serde(default = "yes")]
+    pub erasure_coding: bool,
     /// How long a replaced or deleted version stays readable by downloads that have it pinned.
     /// Default: 2 minutes.
     #[serde(default = "seconds::<120>")]
@@ -46,7 +50,8 @@ pub struct Config {
     #[serde(default = "seconds::<86_400>")]
     pub retention: Time,
     /// The most that repairs and moves write to any one storage node. Clients' traffic on that
-    /// node counts against it, down to a quarter, unless a chunk has only one copy left.
+    /// node counts against it, down to a quarter, unless a chunk has no copy or piece to spare.
+    /// A piece that is computed counts as all that is read for it.
     /// Default: 100 MB/s.
     #[serde(default = "repair_rate")]
     pub repair_rate: Rate,
@@ -59,6 +64,10 @@ pub struct Config {
 
 fn seconds<const COUNT: u64>() -> Time {
     Time::secs(COUNT)
+}
+
+fn yes() -> bool {
+    true
 }
 
 fn repair_rate() -> Rate {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::column::Holder;
 
 /// The failure domain of each storage node.
 pub(crate) struct Domains(HashMap<u32, String>);
@@ -16,9 +17,19 @@ impl Domains {
         self.0.get(&node).map(String::as_str)
     }
 
-    /// How many different domains these nodes are in.
-    pub(crate) fn count(&self, nodes: impl Iterator<Item = u32>) -> usize {
-        nodes.filter_map(|node| self.get(node)).collect::<HashSet<_>>().len()
+    /// How many copies or different pieces these holders have, if no domain counts for two.
+    ///
+    /// While a coded group moves, a position may be held in two domains, and a domain may hold two
+    /// positions. So this is the largest matching of the one with the other.
+    pub(crate) fn spread(&self, holders: impl Iterator<Item = Holder>) -> usize {
+        let pair = |it: Holder| Some((it.column.position.ok_or(it.node), self.get(it.node)?));
+        let pairs: Vec<_> = holders.filter_map(pair).collect();
+        let parts: HashSet<_> = pairs.iter().map(|(part, _)| *part).collect();
+        let mut matched = HashMap::new();
+        parts
+            .into_iter()
+            .filter(|&part| assign(part, &pairs, &mut matched, &mut HashSet::new()))
+            .count()
     }
 
     /// Those of `nodes` that share their domain with another of them.
@@ -33,6 +44,24 @@ impl Domains {
     pub(crate) fn crowded_groups(&self, map: &ClusterMap) -> usize {
         map.groups.iter().filter(|group| self.sharers(&group.members).next().is_some()).count()
     }
+}
+
+/// Finds `part` a domain that it is paired with, if need be by moving the part that has it to another.
+fn assign<'a, P: Copy + Eq>(
+    part: P,
+    pairs: &[(P, &'a str)],
+    matched: &mut HashMap<&'a str, P>,
+    tried: &mut HashSet<&'a str>,
+) -> bool {
+    for &(_, domain) in pairs.iter().filter(|(paired, _)| *paired == part) {
+        if tried.insert(domain)
+            && matched.get(domain).copied().is_none_or(|other| assign(other, pairs, matched, tried))
+        {
+            matched.insert(domain, part);
+            return true;
+        }
+    }
+    false
 }
 
 /// Fails, and says what to do, if a catalog shard would lose its majority with one failure domain
@@ -60,6 +89,19 @@ pub fn check_shard_domains<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::walk::tests::{copies_on, pieces_on};
+
+    #[test]
+    fn p1_h_a_piece_counts_only_with_a_position_and_a_domain_of_its_own() {
+        let domains = Domains((1..=5).map(|node| (node, node.min(4).to_string())).collect());
+        let spread = |pieces: &[(u32, u8)]| {
+            domains.spread(pieces.iter().map(|&(node, position)| pieces_on(node, position)))
+        };
+        assert_eq!(spread(&[(1, 0), (2, 0), (1, 1), (3, 2)]), 3);
+        assert_eq!(spread(&[(1, 0), (1, 1), (2, 2), (3, 2)]), 2);
+        assert_eq!(spread(&[(4, 0), (5, 1)]), 1);
+        assert_eq!(domains.spread([1, 4, 5].into_iter().map(copies_on)), 2);
+    }
 
     #[test]
     fn p1_h_a_shard_must_keep_its_majority_without_any_one_domain_if_it_can() {

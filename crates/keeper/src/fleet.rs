@@ -13,6 +13,7 @@ use keelhaul_model::chunk::{
     InventoryPage, Layout, NodeStatus, Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::column::{Column, Holder};
 use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
@@ -110,13 +111,20 @@ impl Fleet {
         self.ask(node, Operation::Inventory(page), TIMEOUT).await
     }
 
-    /// Whether the node has an undamaged copy of each of at most [`CHUNKS_PER_FIND`] chunks.
+    /// Whether the node has, in the column given, an undamaged copy or piece of each of at most [`CHUNKS_PER_FIND`] chunks.
     pub(crate) async fn find(
         &self,
         node: u32,
-        chunks: impl Iterator<Item = Chunk>,
+        chunks: impl Iterator<Item = (Column, Chunk)>,
     ) -> Result<Vec<bool>, Error> {
-        let chunks = chunks.map(|chunk| Chunk { salt: 0, origin: 0, ..chunk }).collect();
+        let brief = |(column, Chunk { id, size, checksum, .. }): (Column, _)| Chunk {
+            id,
+            group: column.number(),
+            size,
+            checksum,
+            ..Chunk::default()
+        };
+        let chunks = chunks.map(brief).collect();
         Ok(self.ask::<Found>(node, Operation::Find(Find { chunks }), TIMEOUT).await?.held)
     }
 
@@ -135,14 +143,15 @@ impl Fleet {
     /// Deletes up to [`IDS_PER_REMOVE`] chunks.
     pub(crate) async fn remove(
         &self,
-        node: u32,
-        group: u32,
+        Holder { node, column }: Holder,
         ids: Vec<ChunkId>,
     ) -> Result<(), Error> {
+        let group = column.number();
         self.ask(node, Operation::Remove(Remove { group, ids }), TIMEOUT).await
     }
 
-    pub(crate) async fn drop_group(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {
+    pub(crate) async fn drop_group(&self, holder: Holder, epoch: u64) -> Result<(), Error> {
+        let (node, group) = (holder.node, holder.column.number());
         self.ask(node, Operation::DropGroup(DropGroup { group, epoch }), FETCH_TIMEOUT).await
     }
 

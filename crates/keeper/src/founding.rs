@@ -15,6 +15,7 @@ use keelhaul_node::Node;
 use tokio::sync::watch;
 
 use crate::fleet::Fleet;
+use crate::placement::Standing;
 use crate::survey::Survey;
 use crate::{Config, Error, placement};
 
@@ -41,7 +42,9 @@ pub(crate) async fn establish_map(
     node: &Node,
     catalog: &Catalog,
 ) -> Result<watch::Receiver<Arc<ClusterMap>>, Error> {
-    let first = Arc::new(placement::first_map(&config.node.cluster_id, &config.roster)?);
+    let mut first = placement::first_map(&config.node.cluster_id, &config.roster)?;
+    placement::choose_scheme(&mut first, config.erasure_coding, |_| Standing::Fit);
+    let first = Arc::new(first);
     let (_sender, only_first) = watch::channel(first.clone());
     let fleet = Fleet::new(node, only_first);
     let mut explained = Instant::now();

@@ -46,8 +46,12 @@ impl Metrics {
             for (name, help, counter) in [
                 ("audits", "Complete audits of the catalog against the disks", &metrics.audits),
                 ("audited_chunks", "Chunks that audits have looked for", &metrics.audited_chunks),
-                ("repaired_chunks", "Copies made by repairs and moves", &metrics.repaired_chunks),
-                ("repaired_bytes", "The size of those copies", &metrics.repaired_bytes),
+                (
+                    "repaired_chunks",
+                    "Copies and pieces made by repairs and moves",
+                    &metrics.repaired_chunks,
+                ),
+                ("repaired_bytes", "The size of those", &metrics.repaired_bytes),
                 ("collected_chunks", "Chunks deleted for garbage notes", &metrics.collected_chunks),
                 ("orphan_chunks", "Chunks deleted that had no note", &metrics.orphan_chunks),
                 ("expired_uploads", "Unfinished uploads given up on", &metrics.expired_uploads),
@@ -73,7 +77,7 @@ impl Metrics {
             ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
             ("groups_to_repair", "Groups whose nodes differ", &self.groups_to_repair),
             ("groups_moving", "Groups that still have leavers", &self.groups_moving),
-            ("lost_chunks", "Chunks of which no copy is left", &self.lost_chunks),
+            ("lost_chunks", "Chunks with no copy, or too few pieces", &self.lost_chunks),
             ("old_records", "Records that have outlived retry_window by half", &self.old_records),
         ]
     }

@@ -1,7 +1,11 @@
 //! Which nodes keep which groups. These are pure functions on the cluster map.
+//!
+//! The groups of each scheme are spread and evened out by themselves, since a node's part of a coded
+//! group and its part of a group of copies hold very different amounts.
 
 use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
 
+use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Group};
 
 use crate::domains::Domains;
@@ -41,7 +45,7 @@ pub(crate) fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap,
     let too_few = || Error::Roster(format!("{copies} copies need {copies} failure domains"));
     let staying = map.storage_nodes.iter().filter(|node| !node.draining).map(|node| node.id);
     let staying: HashSet<_> = staying.collect();
-    let mut loads = Loads::of(&map);
+    let mut loads = Loads::of(&map, Scheme::Copies);
     for _ in 0..groups_for(staying.len(), copies) {
         map.groups
             .push(loads.new_group(copies, |node| staying.contains(&node)).ok_or_else(too_few)?);
@@ -53,20 +57,53 @@ fn groups_for(nodes: usize, copies: usize) -> usize {
     (nodes * GROUPS_PER_NODE).div_ceil(copies).max(1)
 }
 
+/// Sets the scheme for new chunks, and makes its first groups. It is the widest that leaves a failure
+/// domain to spare, so that writes go on being coded while one is down, and repair has somewhere to go.
+pub(crate) fn choose_scheme(
+    map: &mut ClusterMap,
+    is_coding: bool,
+    standing: impl Fn(u32) -> Standing,
+) {
+    let staying = || map.storage_nodes.iter().filter(|node| !node.draining);
+    let fit = || staying().filter(|node| standing(node.id) == Standing::Fit);
+    let domains = staying().map(|node| &node.domain).collect::<HashSet<_>>().len();
+    let mut widest_first = [Scheme::Rs6Plus3, Scheme::Rs4Plus2].into_iter().filter(|_| is_coding);
+    let scheme = widest_first.find(|scheme| scheme.pieces() < domains).unwrap_or(Scheme::Copies);
+    if !map.groups.iter().any(|group| group.scheme() == scheme) {
+        let fit_domains = fit().map(|node| &node.domain).collect::<HashSet<_>>().len();
+        if fit_domains <= scheme.pieces() || staying().any(|it| standing(it.id) == Standing::Silent)
+        {
+            return;
+        }
+        let fit: HashSet<_> = fit().map(|node| node.id).collect();
+        let mut loads = Loads::of(map, scheme);
+        let groups =
+            std::iter::from_fn(|| loads.new_group(scheme.pieces(), |it| fit.contains(&it)));
+        map.groups.extend(groups.take(groups_for(fit.len(), scheme.pieces())));
+    }
+    map.set_scheme(scheme);
+}
+
 /// Begins the moves that are due: all of those off dead nodes, and then, if the cluster is calm, a
 /// few that separate members which share a failure domain, drain nodes, or even out their loads.
 ///
 /// To begin a move is to swap a member for a newcomer, list it as a leaver, and raise the epoch.
 /// The repair job does the rest.
 pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(u32) -> Standing) {
-    let mut loads = Loads::of(map);
+    let schemes: BTreeSet<_> = map.groups.iter().map(Group::scheme).collect();
+    schemes.into_iter().for_each(|scheme| begin_moves_of(map, scheme, &standing));
+}
+
+fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, standing: impl Fn(u32) -> Standing) {
+    let mut loads = Loads::of(map, scheme);
+    let mut groups: Vec<_> = map.groups.iter_mut().filter(|it| it.scheme() == scheme).collect();
     let answers = |node| !matches!(standing(node), Standing::Silent | Standing::Dead);
     let fit = |node| standing(node) == Standing::Fit;
     // When half the nodes seem gone, the trouble is more likely with the network or the keeper.
     if 2 * map.storage_nodes.iter().filter(|node| answers(node.id)).count() <= loads.groups.len() {
         return;
     }
-    for group in map.groups.iter_mut().filter(|group| group.members.iter().any(|&m| answers(m))) {
+    for group in groups.iter_mut().filter(|group| group.members.iter().any(|&m| answers(m))) {
         for dead in group.members.clone().into_iter().filter(|&m| standing(m) == Standing::Dead) {
             if let Some(newcomer) = loads.best_partner(&others(group, dead), fit) {
                 loads.replace(group, dead, newcomer);
@@ -77,22 +114,23 @@ pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(u32) -> Standi
     if map.storage_nodes.iter().any(|node| standing(node.id) == Standing::Silent) {
         return;
     }
-    separate(&mut map.groups, &mut loads, &standing);
-    even_out(&mut map.groups, &mut loads, &standing);
+    separate(&mut groups, &mut loads, &standing);
+    even_out(&mut groups, &mut loads, &standing);
 
     // A cluster that has grown needs more groups. They are made last, and empty, so that new nodes
     // first take their share of the old data.
-    let copies = map.groups.first().map_or(1, |group| group.members.len());
+    let (copies, count) = (groups.first().map_or(1, |group| group.members.len()), groups.len());
     let wanted = groups_for(map.storage_nodes.iter().filter(|node| fit(node.id)).count(), copies);
-    if 3 * map.groups.len() < 2 * wanted && map.groups.iter().all(|it| it.leavers.is_empty()) {
-        let missing = wanted - map.groups.len();
+    let is_written = scheme == Scheme::Copies || scheme as i32 == map.scheme;
+    if is_written && 3 * count < 2 * wanted && groups.iter().all(|it| it.leavers.is_empty()) {
+        let missing = wanted - count;
         map.groups.extend(std::iter::from_fn(|| loads.new_group(copies, fit)).take(missing));
     }
 }
 
 /// Replaces members that share a failure domain, as they may after the roster has changed a node's
 /// domain. A group that has all three in one domain takes two moves, one after the other.
-fn separate(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
+fn separate(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
     let mut room = loads.room_for_moves(groups);
     for group in groups.iter_mut().filter(|group| group.leavers.is_empty()) {
         if room == 0 {
@@ -112,7 +150,7 @@ fn separate(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> S
 
 /// Takes groups from the heaviest nodes. A move costs a look at one node's groups, not at all of
 /// them.
-fn even_out(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
+fn even_out(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
     let weight = |loads: &Loads, node| match standing(node) {
         Standing::Draining => usize::MAX,
         _ => loads.groups.get(&node).copied().unwrap_or(0),
@@ -142,7 +180,7 @@ fn even_out(groups: &mut [Group], loads: &mut Loads, standing: impl Fn(u32) -> S
             Some((weight(loads, to), number, to))
         });
         if let Some((_, number, to)) = swaps.min().filter(|(load, ..)| helps(*load)) {
-            loads.replace(&mut groups[number], from, to);
+            loads.replace(groups[number], from, to);
             heaviest.push((weight(loads, from), from));
             room -= 1;
         }
@@ -153,8 +191,9 @@ fn others(group: &Group, member: u32) -> Vec<u32> {
     group.members.iter().copied().filter(|&other| other != member).collect()
 }
 
-/// How many groups each node is a member of, and how many each pair of nodes shares.
+/// How many groups of one scheme each node is a member of, and how many each pair of nodes shares.
 struct Loads {
+    scheme: Scheme,
     domains: Domains,
     groups: HashMap<u32, usize>,
     by_load: BTreeSet<(usize, u32)>,
@@ -162,15 +201,16 @@ struct Loads {
 }
 
 impl Loads {
-    fn of(map: &ClusterMap) -> Self {
+    fn of(map: &ClusterMap, scheme: Scheme) -> Self {
         let nodes = || map.storage_nodes.iter();
         let mut loads = Self {
+            scheme,
             domains: Domains::of(map),
             groups: nodes().map(|node| (node.id, 0)).collect(),
             by_load: nodes().map(|node| (0, node.id)).collect(),
             shared: HashMap::new(),
         };
-        for Group { members, .. } in &map.groups {
+        for Group { members, .. } in map.groups.iter().filter(|it| it.scheme() == scheme) {
             for (place, &member) in members.iter().enumerate() {
                 loads.join(member, &members[..place]);
             }
@@ -179,7 +219,7 @@ impl Loads {
     }
 
     /// How many more moves may begin, so that about one is under way for each node.
-    fn room_for_moves(&self, groups: &[Group]) -> usize {
+    fn room_for_moves(&self, groups: &[&mut Group]) -> usize {
         let moving = groups.iter().filter(|group| !group.leavers.is_empty()).count();
         self.groups.len().max(8).saturating_sub(moving)
     }
@@ -209,7 +249,7 @@ impl Loads {
             self.join(next, &members);
             members.push(next);
         }
-        Some(Group { epoch: 1, members, ..Group::default() })
+        Some(Group { epoch: 1, members, scheme: self.scheme.into(), ..Group::default() })
     }
 
     fn join(&mut self, node: u32, members: &[u32]) {
@@ -227,14 +267,24 @@ impl Loads {
     }
 
     fn replace(&mut self, group: &mut Group, leaver: u32, newcomer: u32) {
+        let Some(position) = group.members.iter().position(|&it| it == leaver) else { return };
         group.members = others(group, leaver);
         self.change_load(leaver, -1);
         for &member in &group.members {
             self.shared.entry(pair(leaver, member)).and_modify(|shared| *shared -= 1);
         }
         self.join(newcomer, &group.members);
-        group.members.push(newcomer);
-        group.leavers.retain(|&earlier| earlier != newcomer);
+        if self.scheme.is_coded() {
+            // A newcomer that left another position is still the leaver of that one.
+            group.members.insert(position, newcomer);
+            let earlier = group.leavers.iter().copied().zip(group.leaver_positions.iter().copied());
+            (group.leavers, group.leaver_positions) =
+                earlier.filter(|&it| it != (newcomer, position as u32)).unzip();
+            group.leaver_positions.push(position as u32);
+        } else {
+            group.members.push(newcomer);
+            group.leavers.retain(|&earlier| earlier != newcomer);
+        }
         group.leavers.push(leaver);
         group.epoch += 1;
     }
@@ -251,10 +301,14 @@ mod tests {
 
     /// Checks that copies are apart, and gives each node's load.
     fn loads(map: &ClusterMap) -> Vec<usize> {
-        let loads = Loads::of(map);
-        for group in &map.groups {
+        loads_of(map, Scheme::Copies, 3)
+    }
+
+    fn loads_of(map: &ClusterMap, scheme: Scheme, width: usize) -> Vec<usize> {
+        let loads = Loads::of(map, scheme);
+        for group in map.groups.iter().filter(|group| group.scheme() == scheme) {
             let domains: HashSet<_> = group.members.iter().map(|&m| loads.domains.get(m)).collect();
-            assert_eq!((group.members.len(), domains.len()), (3, 3), "{group:?}");
+            assert_eq!((group.members.len(), domains.len()), (width, width), "{group:?}");
         }
         map.storage_nodes.iter().map(|node| loads.groups[&node.id]).collect()
     }
@@ -264,6 +318,7 @@ mod tests {
         let mut moves = 0;
         loop {
             begin_moves(map, standing);
+            map.groups.iter_mut().for_each(|group| group.leaver_positions.clear());
             match map.groups.iter_mut().map(|group| group.leavers.drain(..).count()).sum() {
                 0 => return moves,
                 begun => moves += begun,
@@ -281,7 +336,8 @@ mod tests {
         for (nodes, domains) in [(3, 3), (4, 4), (7, 7), (12, 3), (60, 20)] {
             let map = first_map("c", &roster(nodes, domains)).unwrap();
             assert_eq!(loads(&map), vec![GROUPS_PER_NODE; nodes]);
-            let partners = Loads::of(&map).shared.keys().filter(|pair| pair.0 == 1).count();
+            let partners =
+                Loads::of(&map, Scheme::Copies).shared.keys().filter(|pair| pair.0 == 1).count();
             assert!(partners >= (nodes - nodes / domains).min(GROUPS_PER_NODE), "{partners}");
         }
         assert!(first_map("c", &roster(8, 2)).is_err());
@@ -333,6 +389,54 @@ mod tests {
                 assert!(loads.iter().all(|load| load.abs_diff(GROUPS_PER_NODE) <= 1), "{loads:?}");
             }
         }
+    }
+
+    #[test]
+    fn the_scheme_follows_the_failure_domains_and_groups_keep_theirs() {
+        use Scheme::*;
+        let mut map = first_map("c", &roster(6, 20)).unwrap();
+        for (nodes, scheme) in
+            [(6, Copies), (7, Rs4Plus2), (9, Rs4Plus2), (10, Rs6Plus3), (9, Rs4Plus2)]
+        {
+            let before: Vec<_> = map.groups.iter().map(Group::scheme).collect();
+            roster(nodes, 20).enrol(&mut map);
+            let standing =
+                move |id| if id as usize > nodes { Standing::Draining } else { Standing::Fit };
+            choose_scheme(&mut map, true, standing);
+            settle(&mut map, standing);
+            assert_eq!(map.scheme(), scheme);
+            assert!(
+                map.groups.iter().map(Group::scheme).zip(before).all(|(now, then)| now == then)
+            );
+            for coded in [Rs4Plus2, Rs6Plus3] {
+                let loads = loads_of(&map, coded, coded.pieces());
+                assert!(
+                    loads[..nodes].iter().all(|load| load.abs_diff(loads[0]) <= 1),
+                    "{loads:?}"
+                );
+                assert!(loads[nodes..].iter().all(|load| *load == 0));
+            }
+        }
+        assert!(roster(9, 20).check(&map).is_ok() && roster(8, 20).check(&map).is_err());
+        choose_scheme(&mut map, false, |_| Standing::Fit);
+        assert_eq!(map.scheme(), Copies);
+    }
+
+    #[test]
+    fn a_newcomer_takes_the_leavers_position_and_may_be_the_leaver_of_another() {
+        let mut map = first_map("c", &roster(7, 7)).unwrap();
+        choose_scheme(&mut map, true, |_| Standing::Fit);
+        let number = map.groups.len() - 1;
+        let before = map.groups[number].members.clone();
+        let spare = (1..=7).find(|node| !before.contains(node)).unwrap();
+        begin_moves(&mut map, only(before[1], Standing::Dead));
+        begin_moves(&mut map, only(before[4], Standing::Dead));
+        let Group { members, leavers, leaver_positions, .. } = &map.groups[number];
+        assert_eq!(*members, [before[0], spare, before[2], before[3], before[1], before[5]]);
+        assert_eq!(
+            (&leavers[..], &leaver_positions[..]),
+            (&[before[1], before[4]][..], &[1, 4][..])
+        );
     }
 
     #[test]

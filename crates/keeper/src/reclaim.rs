@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::Garbage;
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
+use keelhaul_model::column::Holder;
 use parking_lot::Mutex;
 
 use crate::fleet::IDS_PER_REMOVE;
@@ -30,7 +31,7 @@ pub(crate) struct Condemned {
     group: u32,
     key: Key,
     /// Nodes on which it was seen. They may have no part in the group.
-    seen_on: Vec<u32>,
+    seen_on: Vec<Holder>,
 }
 
 impl From<&Chunk> for Condemned {
@@ -137,7 +138,7 @@ impl Keeper {
         let condemn = |Copies { key, held }| Condemned {
             group,
             key,
-            seen_on: held.iter().map(|(node, _)| *node).collect(),
+            seen_on: held.iter().map(|(holder, _)| *holder).collect(),
         };
         self.delete(orphans.into_iter().map(condemn).collect()).await;
         others
@@ -229,23 +230,23 @@ impl Keeper {
         let map = self.map();
         let down: Vec<_> = map.storage_nodes.iter().filter(|n| n.down).map(|n| n.id).collect();
         let mut orders = BTreeMap::<_, Vec<_>>::new();
-        for Condemned { group, key, seen_on: mut nodes } in chunks {
+        for Condemned { group, key, seen_on: mut holders } in chunks {
             let listed = map.groups.get(group as usize).into_iter();
-            nodes.extend(listed.flat_map(|group| group.members.iter().chain(&group.leavers)));
-            nodes.sort_unstable();
-            nodes.dedup();
-            for node in nodes.into_iter().filter(|node| !down.contains(node)) {
+            holders.extend(listed.flat_map(|listed| listed.holders_of(group)));
+            holders.sort_unstable();
+            holders.dedup();
+            for holder in holders.into_iter().filter(|holder| !down.contains(&holder.node)) {
                 // By group first, so that a chunk's copies go at nearly the same moment.
-                orders.entry((group, node)).or_default().push(key.id());
+                orders.entry((group, holder)).or_default().push(key.id());
             }
         }
         let mut requests = Vec::new();
-        for (&(group, node), ids) in &orders {
-            requests.extend(ids.chunks(IDS_PER_REMOVE).map(|ids| (node, group, ids.to_vec())));
+        for (&(_, holder), ids) in &orders {
+            requests.extend(ids.chunks(IDS_PER_REMOVE).map(|ids| (holder, ids.to_vec())));
         }
-        let remove = async |(node, group, ids): (u32, u32, Vec<ChunkId>)| {
-            if let Err(error) = self.fleet.remove(node, group, ids).await {
-                tracing::debug!(node, group, %error, "chunks are left for later");
+        let remove = async |(holder, ids): (Holder, Vec<ChunkId>)| {
+            if let Err(error) = self.fleet.remove(holder, ids).await {
+                tracing::debug!(?holder, %error, "chunks are left for later");
             }
         };
         futures::stream::iter(requests).for_each_concurrent(PARALLEL_REMOVES, remove).await;

@@ -45,13 +45,13 @@ const MAX_GAP_TO_LIST: u64 = 200;
 
 #[derive(Default, Serialize)]
 pub(crate) struct Report {
-    /// Every node is up and caught up, and every chunk has all its copies, each in its own
-    /// failure domain. A keeper leads, and has audited the storage nodes that run now.
+    /// Every node is up and caught up, and every chunk has all its copies or pieces, each in
+    /// its own failure domain. A keeper leads, and has audited the storage nodes that run now.
     healthy: bool,
     /// Copies on nodes that are down do not count, and those in one failure domain count as one.
     /// When it is large, it is an estimate.
     under_replicated_chunks: u64,
-    /// Those of them that have no undamaged copy at all.
+    /// Those of them that have no undamaged copy at all, or too few pieces to be read.
     lost_chunks: u64,
     /// The objects that those belong to, or the first of them if there are many.
     lost_objects: Vec<LostObject>,
@@ -65,6 +65,10 @@ pub(crate) struct Report {
     chunks: u64,
     bytes: u64,
     copies: usize,
+    /// How large uploads are kept: `copies`, `4+2` or `6+3`.
+    scheme: String,
+    /// Those of `bytes` that are erasure-coded.
+    coded_bytes: u64,
     groups: usize,
     moving_groups: usize,
     map_epoch: u64,
@@ -160,7 +164,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     let lenience = if problems.is_empty() { LENIENCE } else { Duration::ZERO };
     let (short, unverified) = count_short(keeper, &domains, &sightings, lenience).await;
     if short > 0 {
-        problems.push(format!("{short} chunks are short of copies"));
+        problems.push(format!("{short} chunks are short of copies or pieces"));
     }
     if unverified > 0 {
         problems.push(format!("{unverified} groups could not be compared"));
@@ -179,11 +183,16 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
         bytes: fullest().map(|(_, digest)| digest.bytes).sum(),
         copies: map.groups.first().map_or(0, |group| group.members.len()),
+        scheme: map.scheme().to_string(),
+        coded_bytes: fullest()
+            .filter(|(it, _)| it.column.position.is_some())
+            .map(|(_, digest)| digest.bytes)
+            .sum(),
         groups: map.groups.len(),
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,
         roster_revision: map.roster_revision,
-        changes: roster::changes_under_way(&map, groups_are_due(&survey)),
+        changes: roster::changes_under_way(&map, groups_are_due(keeper, &survey)),
         reported_by: keeper.node.name().to_owned(),
         shards,
         nodes,
@@ -195,7 +204,7 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
     if let lost @ 1.. = survey.map.lost_chunks {
         problems.push(format!(
-            "{lost} chunks have no undamaged copy left; bring back their disks, or write again or \
+            "{lost} chunks have no undamaged copy left, or too few pieces; bring back their disks, or write again or \
              delete the objects in lost_objects"
         ));
     }
@@ -219,7 +228,7 @@ fn disk_warnings(survey: &Survey) -> Vec<String> {
 }
 
 /// Whether the leader is about to move or add groups.
-fn groups_are_due(survey: &Survey) -> bool {
+fn groups_are_due(keeper: &Keeper, survey: &Survey) -> bool {
     let standing = |node: &StorageNode| match survey.status(node.id) {
         _ if node.draining || node.broken => Standing::Draining,
         Some(status) if status.health() == Health::Good => Standing::Fit,
@@ -228,8 +237,10 @@ fn groups_are_due(survey: &Survey) -> bool {
     let nodes = &survey.map.storage_nodes;
     let standings: HashMap<_, _> = nodes.iter().map(|node| (node.id, standing(node))).collect();
     let mut next = ClusterMap::clone(&survey.map);
-    placement::begin_moves(&mut next, |id| *standings.get(&id).unwrap_or(&Standing::Unfit));
-    next.groups != survey.map.groups
+    let standing = |id| *standings.get(&id).unwrap_or(&Standing::Unfit);
+    placement::choose_scheme(&mut next, keeper.config.erasure_coding, standing);
+    placement::begin_moves(&mut next, standing);
+    next != *survey.map
 }
 
 impl NodeReport {
@@ -352,7 +363,7 @@ async fn list_short(
 ) -> Result<u64, keelhaul_model::Error> {
     let wanted = sighting.group.members.len();
     let counted = ids(sighting.members.iter().chain(&sighting.leavers));
-    if domains.count(counted.iter().copied()) < wanted || estimate > MAX_GAP_TO_LIST {
+    if domains.spread(counted.iter().copied()) < wanted || estimate > MAX_GAP_TO_LIST {
         return Ok(estimate);
     }
     let holders: Vec<_> = sighting.holders().copied().collect();
@@ -360,14 +371,16 @@ async fn list_short(
         return Ok(0);
     }
     let holders = ids(&holders);
-    let is_short =
-        |copies: &Copies| domains.count(copies.intact().filter(|n| counted.contains(n))) < wanted;
+    let is_short = |copies: &Copies| {
+        domains.spread(copies.intact().filter(|it| counted.contains(it))) < wanted
+            && !copies.is_remnant()
+    };
     let pauses = || {
         let [first, rest @ ..] = PAUSES;
         std::iter::once(first)
             .chain(rest.into_iter().take_while(|_| Instant::now() < lenient_until))
     };
-    let mut comparison = Comparison::start(&keeper.fleet, sighting.number, &holders).await?;
+    let mut comparison = Comparison::start(&keeper.fleet, &holders).await?;
     let mut short = 0;
     while let Some(chunks) = comparison.next(is_short, pauses()).await? {
         short += chunks.len() as u64;
@@ -376,18 +389,17 @@ async fn list_short(
 }
 
 /// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
-/// failure domains that are needed.
+/// failure domains, or of the positions, that are needed.
 fn estimate_short(domains: &Domains, sighting: &Sighting) -> u64 {
     let most = sighting.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
-    let mut by_domain = HashMap::new();
-    for (node, digest) in sighting.members.iter().chain(&sighting.leavers) {
-        let fullest = by_domain.entry(domains.get(*node)).or_default();
-        *fullest = digest.chunks.max(*fullest);
-    }
-    let mut counts: Vec<_> = by_domain.into_values().collect();
-    counts.sort_unstable_by(|a, b| b.cmp(a));
-    let least = counts.get(sighting.group.members.len().saturating_sub(1));
-    most.unwrap_or(0) - least.unwrap_or(&0)
+    let counted = || sighting.members.iter().chain(&sighting.leavers);
+    let is_spread = |chunks: &u64| {
+        let holders = counted().filter(|(_, digest)| digest.chunks >= *chunks);
+        domains.spread(holders.map(|(holder, _)| *holder)) >= sighting.group.members.len()
+    };
+    let mut counts: Vec<_> = counted().map(|(_, digest)| digest.chunks).collect();
+    counts.sort_unstable();
+    most.unwrap_or(0) - counts.into_iter().rfind(is_spread).unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -397,6 +409,7 @@ mod tests {
 
     use super::*;
     use crate::roster::tests::roster;
+    use crate::walk::tests::copies_on;
 
     #[test]
     fn a_disk_with_unreadable_files_is_named() {
@@ -412,7 +425,8 @@ mod tests {
         // Nodes 1 and 4 share a domain, and so do 3 and 6. Member 3 is new, and has nothing yet.
         let domains = Domains::of(&placement::first_map("c", &roster(6, 3)).unwrap());
         let short_with = |leaver| {
-            let holds = |node, chunks| (node, GroupDigest { chunks, ..GroupDigest::default() });
+            let holds =
+                |node, chunks| (copies_on(node), GroupDigest { chunks, ..GroupDigest::default() });
             let group = Group {
                 epoch: 2,
                 members: vec![1, 2, 3],

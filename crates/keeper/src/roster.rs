@@ -42,7 +42,7 @@ pub struct Roster {
 pub struct Storage {
     /// `host:port`.
     pub address: String,
-    /// No two copies of a chunk go to nodes that share this.
+    /// No two copies or pieces of a chunk go to nodes that share this.
     pub domain: String,
     /// Move its groups to other nodes, and give it no more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -55,12 +55,18 @@ impl Roster {
         let staying = self.storage.values().filter(|node| !node.drain);
         let domains: HashSet<_> = staying.map(|node| &node.domain).collect();
         let copies = map.groups.first().map_or(self.copies, |group| group.members.len());
+        let widest = map.groups.iter().map(|group| group.scheme()).max().unwrap_or_default();
         let problem = if self.revision < map.roster_revision {
             format!("it is revision {}, and {} is in force", self.revision, map.roster_revision)
         } else if self.copies != copies {
             format!("the cluster keeps {copies} copies, and that cannot be changed")
         } else if domains.len() < copies {
             format!("{copies} copies need {copies} failure domains")
+        } else if domains.len() < widest.pieces() {
+            format!(
+                "the cluster has groups that are coded as {widest}, and those need {} failure domains",
+                widest.pieces()
+            )
         } else if self.gateways.is_empty() || self.keepers.is_empty() {
             "a cluster needs a gateway and a keeper".to_owned()
         } else if self.shards.iter().any(Vec::is_empty) {

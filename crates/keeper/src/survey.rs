@@ -7,6 +7,7 @@ use futures::future::join_all;
 use keelhaul_model::Error;
 use keelhaul_model::chunk::{GroupDigest, NodeStatus, Status};
 use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::column::{Column, Holder};
 
 use crate::fleet::Fleet;
 
@@ -25,11 +26,12 @@ pub(crate) struct Survey {
 pub(crate) struct Sighting {
     pub(crate) number: u32,
     pub(crate) group: Group,
-    pub(crate) members: Vec<(u32, GroupDigest)>,
-    pub(crate) leavers: Vec<(u32, GroupDigest)>,
+    pub(crate) members: Vec<(Holder, GroupDigest)>,
+    pub(crate) leavers: Vec<(Holder, GroupDigest)>,
     /// Nodes that have no part in the group, and yet hold chunks of it: they were away when it
-    /// moved, or have come back with an old disk.
-    pub(crate) strays: Vec<(u32, GroupDigest)>,
+    /// moved, or have come back with an old disk. A member is a stray too, if it still holds the
+    /// pieces of a position that it had before.
+    pub(crate) strays: Vec<(Holder, GroupDigest)>,
 }
 
 impl Survey {
@@ -80,22 +82,21 @@ impl Survey {
     /// One for each group, in order.
     pub(crate) fn sightings(&self) -> Vec<Sighting> {
         let sight = |(number, group): (u32, &Group)| {
-            let digests = |nodes: &[u32]| {
-                let digest = |&node: &u32| Some((node, digest_of(self.status(node)?, number)));
-                nodes.iter().filter_map(digest).collect()
-            };
-            let (members, leavers) = (digests(&group.members), digests(&group.leavers));
+            let digest = |it: Holder| Some((it, digest_of(self.status(it.node)?, it.column)));
+            let members = group.members_of(number).filter_map(digest).collect();
+            let leavers = group.leavers_of(number).filter_map(digest).collect();
             Sighting { number, group: group.clone(), members, leavers, strays: Vec::new() }
         };
         let mut sightings: Vec<_> = (0..).zip(&self.map.groups).map(sight).collect();
         for (&node, status) in &self.statuses {
             for digest in status.iter().flat_map(|status| &status.digests) {
-                if let Some(Sighting { group, strays, .. }) =
-                    sightings.get_mut(digest.group as usize)
+                let holder = Holder { node, column: Column::from_number(digest.group) };
+                if let Some(Sighting { number, group, strays, .. }) =
+                    sightings.get_mut(holder.column.group as usize)
                     && digest.chunks + digest.damaged_chunks > 0
-                    && !(group.members.contains(&node) || group.leavers.contains(&node))
+                    && !group.holders_of(*number).any(|listed| listed == holder)
                 {
-                    strays.push((node, *digest));
+                    strays.push((holder, *digest));
                 }
             }
         }
@@ -116,31 +117,35 @@ impl Sighting {
 
     /// A write is saved on two of three. So if all but one of the nodes that were members at any
     /// time since the last move ended can be heard, each saved chunk is on one that can.
+    ///
+    /// A coded chunk is saved on all members but one. So with as many unheard as there are pieces of
+    /// parity, enough are fenced to stop any write, and enough are heard to show every chunk.
     pub(crate) fn can_finish_move(&self) -> bool {
+        let unheard = self.group.scheme().parity().max(1);
         self.members.len() == self.group.members.len()
-            && self.leavers.len() + 1 >= self.group.leavers.len()
+            && self.leavers.len() + unheard >= self.group.leavers.len()
     }
 
     /// The members, then the leavers, then the strays.
-    pub(crate) fn holders(&self) -> impl Iterator<Item = &(u32, GroupDigest)> {
+    pub(crate) fn holders(&self) -> impl Iterator<Item = &(Holder, GroupDigest)> {
         self.members.iter().chain(&self.leavers).chain(&self.strays)
     }
 }
 
-/// A node leaves out the groups of which it holds nothing.
-pub(crate) fn digest_of(status: &NodeStatus, group: u32) -> GroupDigest {
-    let found = status.digests.binary_search_by_key(&group, |digest| digest.group);
+/// A node leaves out the columns of which it holds nothing.
+pub(crate) fn digest_of(status: &NodeStatus, column: Column) -> GroupDigest {
+    let found = status.digests.binary_search_by_key(&column.number(), |digest| digest.group);
     found.map(|at| status.digests[at]).unwrap_or_default()
 }
 
 /// Whether these nodes hold the same chunks, none of them damaged.
-pub(crate) fn agree(digests: &[(u32, GroupDigest)]) -> bool {
+pub(crate) fn agree(digests: &[(Holder, GroupDigest)]) -> bool {
     let content = |digest: &GroupDigest| (digest.chunks, digest.bytes, digest.digest);
     digests.iter().all(|(_, d)| d.damaged_chunks == 0 && content(d) == content(&digests[0].1))
 }
 
-pub(crate) fn ids<'a>(digests: impl IntoIterator<Item = &'a (u32, GroupDigest)>) -> Vec<u32> {
-    digests.into_iter().map(|(node, _)| *node).collect()
+pub(crate) fn ids<'a>(digests: impl IntoIterator<Item = &'a (Holder, GroupDigest)>) -> Vec<Holder> {
+    digests.into_iter().map(|(holder, _)| *holder).collect()
 }
 
 #[cfg(test)]

@@ -1,10 +1,13 @@
 //! Several nodes' inventories of a group, merged in order of chunk id, a stretch at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use futures::future::try_join_all;
 use keelhaul_model::Error;
-use keelhaul_model::chunk::{Chunk, ChunkId, Holding, Inventory, InventoryPage, Owner, UploadId};
+use keelhaul_model::chunk::{
+    Chunk, ChunkId, Holding, Inventory, InventoryPage, Owner, Scheme, UploadId,
+};
+use keelhaul_model::column::Holder;
 
 use crate::fleet::Fleet;
 
@@ -42,11 +45,11 @@ impl Key {
     }
 }
 
-/// What each node holds of one chunk.
+/// What each node holds of one chunk: a copy, or a piece.
 #[derive(Clone, Debug)]
 pub(crate) struct Copies {
     pub(crate) key: Key,
-    pub(crate) held: Vec<(u32, Holding)>,
+    pub(crate) held: Vec<(Holder, Holding)>,
 }
 
 impl Copies {
@@ -62,20 +65,44 @@ impl Copies {
         good().find(|one| 2 * good().filter(|other| other.chunk == one.chunk).count() > count)
     }
 
-    /// The nodes whose copies are undamaged, and right in id, size and checksum.
-    pub(crate) fn intact(&self) -> impl Iterator<Item = u32> {
+    /// The holders whose copies or pieces are undamaged, and right in id, size and checksum.
+    pub(crate) fn intact(&self) -> impl Iterator<Item = Holder> {
         let model = self.model().map(|model| model.chunk);
         let intact = self.held.iter().filter(move |(_, it)| !it.damaged && Some(it.chunk) == model);
-        intact.map(|(node, _)| *node)
+        intact.map(|(holder, _)| *holder)
     }
 
-    pub(crate) fn is_intact_on(&self, node: u32) -> bool {
-        self.intact().any(|holder| holder == node)
+    pub(crate) fn is_intact_on(&self, holder: Holder) -> bool {
+        self.intact().any(|intact| intact == holder)
+    }
+
+    pub(crate) fn scheme(&self) -> Scheme {
+        let chunk = self.model().or(self.held.first().map(|(_, it)| it)).and_then(|it| it.chunk);
+        chunk.map_or(Scheme::Copies, |chunk| chunk.scheme())
+    }
+
+    /// Whether it could still be read without any one of its intact copies or pieces.
+    pub(crate) fn has_spare(&self) -> bool {
+        distinct(self.intact()) > self.scheme().data()
+    }
+
+    /// Whether it has too few pieces to be read, and that is not for damage. Repair can do nothing
+    /// for it. Nearly always its upload failed half way through the seals, or the collector could
+    /// not reach all of it. If the catalog does name it, it is for the audit to report as lost.
+    pub(crate) fn is_remnant(&self) -> bool {
+        self.held.iter().all(|(_, holding)| !holding.damaged)
+            && distinct(self.held.iter().map(|(holder, _)| *holder)) < self.scheme().data()
     }
 
     pub(crate) fn owner(&self) -> Option<&Owner> {
         self.model()?.owner.as_ref()
     }
+}
+
+/// How many copies, or different pieces, these holders have between them.
+pub(crate) fn distinct(holders: impl Iterator<Item = Holder>) -> usize {
+    let part = |Holder { node, column }| column.position.ok_or(node);
+    holders.map(part).collect::<HashSet<_>>().len()
 }
 
 /// How much to learn of each chunk.
@@ -89,17 +116,16 @@ pub(crate) enum Detail {
 
 pub(crate) struct Walk<'a> {
     fleet: &'a Fleet,
-    group: u32,
-    nodes: &'a [u32],
+    holders: &'a [Holder],
     after: Option<Key>,
     ended: bool,
 }
 
 impl<'a> Walk<'a> {
     /// Covers the chunks whose uploads started at `from_ms` or later.
-    pub(crate) fn new(fleet: &'a Fleet, group: u32, nodes: &'a [u32], from_ms: u64) -> Self {
+    pub(crate) fn new(fleet: &'a Fleet, holders: &'a [Holder], from_ms: u64) -> Self {
         let after = Key { started_ms: from_ms, random: 0, sequence: 0 }.before();
-        Self { fleet, group, nodes, after, ended: false }
+        Self { fleet, holders, after, ended: false }
     }
 
     /// The next stretch, of a few thousand chunks at most, in brief.
@@ -139,24 +165,24 @@ impl<'a> Walk<'a> {
         detail: Detail,
     ) -> Result<(Vec<Copies>, Option<Key>), Error> {
         let (after, brief) = (after.map(Key::id), detail == Detail::Brief);
-        let request = Inventory { group: self.group, after, limit, brief };
-        let pages =
-            try_join_all(self.nodes.iter().map(|&node| self.fleet.inventory(node, request)));
-        Ok(merge(self.nodes.iter().copied().zip(pages.await?).collect()))
+        let pages = try_join_all(self.holders.iter().map(|&Holder { node, column }| {
+            self.fleet.inventory(node, Inventory { group: column.number(), after, limit, brief })
+        }));
+        Ok(merge(self.holders.iter().copied().zip(pages.await?).collect()))
     }
 }
 
 /// Joins pages as far as the horizon: the end of the shortest that has more to come. Beyond it, a
 /// chunk's absence from that page would mean nothing.
-fn merge(pages: Vec<(u32, InventoryPage)>) -> (Vec<Copies>, Option<Key>) {
+fn merge(pages: Vec<(Holder, InventoryPage)>) -> (Vec<Copies>, Option<Key>) {
     let key = |holding: &Holding| Key::of(&holding.chunk.unwrap_or_default());
     let cut_short = pages.iter().filter(|(_, page)| page.more);
     let horizon = cut_short.filter_map(|(_, page)| page.holdings.last().map(key)).min();
     let mut chunks = BTreeMap::<_, Vec<_>>::new();
-    for (node, page) in pages {
+    for (holder, page) in pages {
         for holding in page.holdings {
             if horizon.is_none_or(|horizon| key(&holding) <= horizon) {
-                chunks.entry(key(&holding)).or_default().push((node, holding));
+                chunks.entry(key(&holding)).or_default().push((holder, holding));
             }
         }
     }
@@ -164,8 +190,20 @@ fn merge(pages: Vec<(u32, InventoryPage)>) -> (Vec<Copies>, Option<Key>) {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use keelhaul_model::column::Column;
+
     use super::*;
+
+    /// A node that has copies of group 0.
+    pub(crate) fn copies_on(node: u32) -> Holder {
+        Holder { node, column: Column::default() }
+    }
+
+    /// A node that has the pieces of a position of group 0.
+    pub(crate) fn pieces_on(node: u32, position: u8) -> Holder {
+        Holder { node, column: Column { group: 0, position: Some(position) } }
+    }
 
     fn holding(started_ms: u64, checksum: u64, damaged: bool) -> Holding {
         let id = Some(Key { started_ms, random: 0, sequence: 0 }.id());
@@ -179,10 +217,10 @@ mod tests {
             holdings: times.iter().map(|&time| holding(time, 0, false)).collect(),
             more,
         };
-        let pages =
-            vec![(1, page(&[1, 2, 3], true)), (2, page(&[1, 3, 4], true)), (3, page(&[], false))];
-        let (stretch, horizon) = merge(pages);
-        let holders: Vec<Vec<_>> = stretch.iter().map(|it| it.intact().collect()).collect();
+        let pages = [page(&[1, 2, 3], true), page(&[1, 3, 4], true), page(&[], false)];
+        let (stretch, horizon) = merge((1..).map(copies_on).zip(pages).collect());
+        let holders: Vec<Vec<_>> =
+            stretch.iter().map(|it| it.intact().map(|it| it.node).collect()).collect();
         assert_eq!(holders, [vec![1, 2], vec![1], vec![1, 2]]);
         assert_eq!(horizon.map(|key| key.started_ms), Some(3));
     }
@@ -197,11 +235,30 @@ mod tests {
     }
 
     #[test]
+    fn p1_h_two_holders_of_one_position_have_one_piece() {
+        let pieces = |positions: &[u8], damaged| {
+            let mut holding = holding(1, 7, damaged);
+            holding.chunk.iter_mut().for_each(|chunk| chunk.set_scheme(Scheme::Rs4Plus2));
+            let held =
+                (1..).zip(positions).map(|(node, &at)| (pieces_on(node, at), holding.clone()));
+            let copies = Copies { key: Key::of(&Chunk::default()), held: held.collect() };
+            (copies.has_spare(), copies.is_remnant())
+        };
+        assert_eq!(pieces(&[0, 1, 2, 3, 5], false), (true, false));
+        assert_eq!(pieces(&[0, 1, 2, 3, 3, 0], false), (false, false));
+        assert_eq!(pieces(&[0, 1, 2, 2, 2, 2], false), (false, true));
+        assert_eq!(pieces(&[0, 1], true), (false, false));
+    }
+
+    #[test]
     fn p4_f_a_damaged_or_outvoted_copy_is_no_copy() {
         let intact = |copies: &[(u64, bool)]| {
-            let held = (1..).zip(copies).map(|(node, &(sum, bad))| (node, holding(1, sum, bad)));
+            let held = (1..)
+                .map(copies_on)
+                .zip(copies)
+                .map(|(node, &(sum, bad))| (node, holding(1, sum, bad)));
             let key = Key { started_ms: 1, random: 0, sequence: 0 };
-            Copies { key, held: held.collect() }.intact().collect::<Vec<_>>()
+            Copies { key, held: held.collect() }.intact().map(|it| it.node).collect::<Vec<_>>()
         };
         assert_eq!(intact(&[(7, true), (7, false), (7, false)]), [2, 3]);
         assert_eq!(intact(&[(8, false), (7, false), (7, false)]), [2, 3]);

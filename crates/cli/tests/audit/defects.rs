@@ -172,6 +172,91 @@ fn p1_b_a_member_that_votes_with_an_old_disk_is_caught() {
     });
 }
 
+/// Each object is one stripe of 4+2, and its prefill writes every key once.
+const WRITE_STRIPES: &str = r#"
+    name = "write-stripes"
+    duration = "100ms"
+    keys = [{ name = "k", count = 24, prefill = true, size = { fixed = "1MiB" } }]
+    class = [{ name = "list", keys = "k", op = "list", streams = 1, rate = 1.0 }]
+"#;
+
+/// As [`catches`], on seven storage nodes.
+fn catches_when_coded(defect: &str, broken: &str, scenario: impl Fn(&Cluster, &mut Trial)) {
+    let builder = Cluster::builder().gateways(1).storage(7).set("keeper.dead_after=1s");
+    let judge = |builder: Builder| {
+        let cluster = builder.start();
+        let mut trial = Trial::on(&cluster);
+        trial.run(WRITE_STRIPES);
+        assert!(cluster.metric("gateway-0", "keelhaul_coded_bytes_total") > 0.0);
+        scenario(&cluster, &mut trial);
+        trial.judge()
+    };
+    assert_passes(&judge(builder.clone()));
+    let report = judge(builder.env("KEELHAUL_DEFECT", defect));
+    assert!(report["cases"][broken].as_u64() > Some(0), "{broken} is not named: {report:#}");
+}
+
+fn stop_repair(cluster: &Cluster) {
+    cluster.names("keeper").iter().for_each(|keeper| cluster.kill(keeper));
+}
+
+#[test]
+fn p4_g_a_piece_under_the_wrong_index_is_caught() {
+    catches_when_coded("wrong-index", "P4.f", |_, _| {});
+}
+
+#[test]
+fn p1_b_parity_that_was_not_zeroed_is_caught() {
+    catches_when_coded("dirty-parity", "P1.f", |cluster, trial| {
+        // By now the gateway's free pages have all held something.
+        trial.run(WRITE_STRIPES);
+        stop_repair(cluster);
+        cluster.wipe("storage-0");
+    });
+}
+
+#[test]
+fn p1_c_success_with_no_piece_to_spare_is_caught() {
+    catches_when_coded("no-spare-piece", "P1.f", |cluster, trial| {
+        stop_repair(cluster);
+        let commits = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
+        let (absent, before) = (["storage-0", "storage-1"], commits());
+        // The gateway must not know in advance, or it would write copies.
+        absent.iter().for_each(|node| cluster.pause(node));
+        let mut bench = trial.start(WRITE_STRIPES);
+        wait_until("stripes are on their way", || commits() > before);
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        absent.iter().for_each(|node| cluster.kill(node));
+        bench.wait().unwrap();
+        cluster.wipe("storage-2");
+    });
+}
+
+#[test]
+fn p4_g_a_node_that_passes_old_pieces_off_at_another_position_is_caught() {
+    catches_when_coded("any-position", "P4.f", |cluster, _| {
+        let down = |count: usize| {
+            let keepers = cluster.names("keeper");
+            let marked =
+                keepers.iter().map(|it| cluster.metric(it, "keelhaul_keeper_storage_nodes_down"));
+            marked.sum::<f64>() == count as f64
+        };
+        cluster.kill("storage-0");
+        cluster.wait_status("its groups have moved", |status| {
+            down(1) && status["under_replicated_chunks"] == 0 && status["moving_groups"] == 0
+        });
+        // No coded group has a node to spare now, until the first is back with its old pieces.
+        cluster.kill("storage-1");
+        wait_until("the second is given up", || down(2));
+        cluster.start_node("storage-0");
+        cluster.wait_status("its groups have moved too", |status| {
+            down(1) && status["under_replicated_chunks"] == 0 && status["moving_groups"] == 0
+        });
+        stop_repair(cluster);
+        cluster.wipe("storage-2");
+    });
+}
+
 /// `make build` runs the same script on the release programs.
 #[test]
 fn the_check_for_defects_in_a_release_can_fail() {

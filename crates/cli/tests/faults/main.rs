@@ -2,6 +2,7 @@
 //! short run of the fault suite; `make soak` is the long one.
 
 mod catalog;
+mod coded;
 mod files;
 mod growth;
 mod seals;

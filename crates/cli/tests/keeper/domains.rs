@@ -46,7 +46,9 @@ fn refusal_of_roster(cluster: &Cluster, edit: impl FnOnce(&mut Value)) -> String
 
 #[test]
 fn p1_h_after_domains_change_it_is_unhealthy_until_each_copy_has_its_own() {
-    let cluster = Harness::start(Cluster::builder().storage(9).set("keeper.repair_rate=4MB/s"));
+    // Three racks are too few for coded groups, so a cluster that had some would refuse them.
+    let copies_only = Cluster::builder().storage(9).set("keeper.erasure_coding=false");
+    let cluster = Harness::start(copies_only.set("keeper.repair_rate=4MB/s"));
     cluster.fill("objects", 300);
     cluster.wait_healthy();
     relabel_as_three_racks(&cluster);

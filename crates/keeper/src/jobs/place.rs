@@ -43,7 +43,9 @@ impl Place {
             node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
             standings.insert(node.id, self.standing(node, seen, config));
         }
-        placement::begin_moves(map, |id| *standings.get(&id).unwrap_or(&Standing::Silent));
+        let standing = |id| *standings.get(&id).unwrap_or(&Standing::Silent);
+        placement::choose_scheme(map, config.erasure_coding, standing);
+        placement::begin_moves(map, standing);
     }
 
     fn standing(

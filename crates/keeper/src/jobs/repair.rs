@@ -11,6 +11,7 @@ use super::Job;
 use super::restore::Restore;
 use super::watch::{Observation, Observations};
 use crate::survey::{Sighting, agree};
+use crate::walk::distinct;
 use crate::{Error, Keeper};
 
 /// Groups restored at once: this many, or one for each storage node if that is more.
@@ -50,7 +51,7 @@ impl Repair {
         self.resting.retain(|_, until| *until > Instant::now());
         let busy: HashSet<_> = self.resting.keys().chain(self.running.values()).collect();
         self.waiting.retain(|sighting| !busy.contains(&sighting.number));
-        self.waiting.sort_by_key(|sighting| std::cmp::Reverse(full_holders(sighting)));
+        self.waiting.sort_by_key(|sighting| std::cmp::Reverse(spares(sighting)));
     }
 }
 
@@ -89,9 +90,11 @@ fn needs_work(sighting: &Sighting) -> bool {
     !agree(&holders) || sighting.is_moving() && sighting.can_finish_move()
 }
 
-/// How many nodes seem to hold all that the fullest does: the copies that the group has left.
-fn full_holders(sighting: &Sighting) -> usize {
-    sighting.holders().filter(|(_, digest)| digest.chunks == sighting.chunks()).count()
+/// How many more copies or pieces the group seems to have than it needs to be read. Only nodes that
+/// hold as many chunks as the fullest count.
+fn spares(sighting: &Sighting) -> usize {
+    let full = sighting.holders().filter(|(_, digest)| digest.chunks == sighting.chunks());
+    distinct(full.map(|(holder, _)| *holder)).saturating_sub(sighting.group.scheme().data())
 }
 
 #[cfg(test)]
@@ -100,13 +103,17 @@ mod tests {
     use keelhaul_model::cluster::Group;
 
     use super::*;
+    use crate::walk::tests::copies_on;
 
     /// Members 1 to 3 and then leavers, each with its count of chunks, or `None` if it is silent.
     fn sighting(nodes: &[Option<u64>]) -> Sighting {
         let ids: Vec<_> = (1..).take(nodes.len()).collect();
         let digest = |chunks| GroupDigest { chunks, digest: chunks, ..GroupDigest::default() };
-        let seen = ids.iter().zip(nodes).filter_map(|(&id, &chunks)| Some((id, digest(chunks?))));
-        let (members, leavers) = seen.partition(|(id, _)| *id <= 3);
+        let seen = ids
+            .iter()
+            .zip(nodes)
+            .filter_map(|(&id, &chunks)| Some((copies_on(id), digest(chunks?))));
+        let (members, leavers) = seen.partition(|(holder, _)| holder.node <= 3);
         let group = Group {
             epoch: 2,
             members: ids[..3].into(),
@@ -119,7 +126,7 @@ mod tests {
     #[test]
     fn a_group_with_one_copy_left_is_worse_than_one_with_two() {
         let worse = sighting(&[Some(9), Some(0), None]);
-        assert!(full_holders(&worse) < full_holders(&sighting(&[Some(9), Some(9), Some(0)])));
+        assert!(spares(&worse) < spares(&sighting(&[Some(9), Some(9), Some(0)])));
         assert!(needs_work(&worse));
         assert!(!needs_work(&sighting(&[Some(9), Some(9), None])));
     }

@@ -1,7 +1,8 @@
 //! Makes one group whole. Repairs and moves are the same work:
 //!
 //! 1. If the group is moving, fence its nodes, so that no write under an older epoch can succeed.
-//! 2. Give each member every chunk that any node holds. Absence never deletes.
+//! 2. Give each member every chunk that any node holds: a copy, or the piece for its position.
+//!    Absence never deletes.
 //! 3. If that left nothing out, take the leavers off the map, and free their disks.
 //!
 //! No step records that it was done, and each can be done twice. After a crash, start again.
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, Holding};
+use keelhaul_model::column::Holder;
 use prost::Message;
 
 use super::crash_point;
@@ -35,7 +37,7 @@ pub(super) struct Restore {
 impl Restore {
     /// Says whether it left nothing to do.
     pub(super) async fn run(&self) -> Result<bool, Error> {
-        let (fleet, number) = (&self.keeper.fleet, self.sighting.number);
+        let fleet = &self.keeper.fleet;
         let (members, holders) = (ids(&self.sighting.members), ids(self.sighting.holders()));
         let fenced = if self.sighting.is_moving() { Some(self.fence().await) } else { None };
         if fenced.is_some() {
@@ -43,10 +45,10 @@ impl Restore {
         }
 
         let is_short = |copies: &Copies| {
-            members.iter().any(|&node| !copies.is_intact_on(node))
+            members.iter().any(|&member| !copies.is_intact_on(member))
                 && !self.keeper.deleting.contains(copies.key)
         };
-        let mut comparison = Comparison::start(fleet, number, &holders).await?;
+        let mut comparison = Comparison::start(fleet, &holders).await?;
         let mut whole = true;
         while let Some(short) = comparison.next(is_short, [SECOND_LOOK]).await? {
             whole &= self.copy(comparison.describe(&short).await?, &members).await?;
@@ -61,8 +63,7 @@ impl Restore {
         crash_point("GroupRetired");
         // If this is cut short, the rest are strays, and get the same treatment again.
         let outsiders = ids(fenced.leavers.iter().chain(&fenced.strays)).into_iter();
-        try_join_all(outsiders.map(|node| fleet.drop_group(node, number, fenced.group.epoch)))
-            .await?;
+        try_join_all(outsiders.map(|holder| fleet.drop_group(holder, fenced.group.epoch))).await?;
         Ok(true)
     }
 
@@ -70,26 +71,26 @@ impl Restore {
     /// record a fence is still worth copying from, but proves nothing.
     async fn fence(&self) -> Sighting {
         let Sighting { number, group, .. } = &self.sighting;
-        let fence = async |node| {
-            let fenced = self.keeper.fleet.fence(node, *number, group.epoch).await;
+        let fence = async |holder: Holder| {
+            let fenced = self.keeper.fleet.fence(holder.node, *number, group.epoch).await;
             fenced
                 .inspect_err(|error| tracing::warn!(group = number, %error, "cannot fence"))
                 .ok()?;
-            Some(node)
+            Some(holder)
         };
         let done = join_all(ids(self.sighting.holders()).into_iter().map(fence)).await;
         let mut fenced = self.sighting.clone();
-        for nodes in [&mut fenced.members, &mut fenced.leavers, &mut fenced.strays] {
-            nodes.retain(|(node, _)| done.contains(&Some(*node)));
+        for holders in [&mut fenced.members, &mut fenced.leavers, &mut fenced.strays] {
+            holders.retain(|(holder, _)| done.contains(&Some(*holder)));
         }
         fenced
     }
 
     /// Says whether every member now has each of these chunks, garbage aside.
-    async fn copy(&self, short: Vec<Copies>, members: &[u32]) -> Result<bool, Error> {
+    async fn copy(&self, short: Vec<Copies>, members: &[Holder]) -> Result<bool, Error> {
         // A lone copy may be one that the collector could not reach. To copy it would undo that
         // work, so ask. If it is not garbage, it is the most urgent.
-        let (lone, rest) = short.into_iter().partition(|copies| copies.intact().count() <= 1);
+        let (lone, rest) = short.into_iter().partition(|copies| !copies.has_spare());
         // A collected version leaves no fence, but its upload is older than the grace time.
         let old_ms = now_ms().saturating_sub(millis(self.keeper.config.grace.0));
         let is_old = |key: Key| key.started_ms <= old_ms;
@@ -101,7 +102,7 @@ impl Restore {
         results.into_iter().try_fold(true, |whole, filled| Ok(filled? && whole))
     }
 
-    async fn fill(&self, member: u32, short: &[Copies]) -> Result<bool, Error> {
+    async fn fill(&self, member: Holder, short: &[Copies]) -> Result<bool, Error> {
         let mut whole = true;
         let mut batch = Batch::default();
         for copies in short.iter().filter(|copies| !copies.is_intact_on(member)) {
@@ -110,6 +111,15 @@ impl Restore {
                 whole = false;
                 continue;
             };
+            if copies.scheme() != self.sighting.group.scheme() {
+                // The catalog was restored, and the group's number has since been given to another.
+                whole = false;
+                continue;
+            }
+            // A remnant's pieces move with their positions, in case the rest should turn up.
+            if copies.is_remnant() && copies.held.iter().all(|(it, _)| it.column != member.column) {
+                continue;
+            }
             if !batch.has_room_for(model) {
                 whole &= self.fetch(member, std::mem::take(&mut batch)).await?;
             }
@@ -118,7 +128,7 @@ impl Restore {
         Ok(self.fetch(member, batch).await? && whole)
     }
 
-    async fn fetch(&self, member: u32, batch: Batch) -> Result<bool, Error> {
+    async fn fetch(&self, member: Holder, batch: Batch) -> Result<bool, Error> {
         let Keeper { fleet, metrics, config, .. } = &*self.keeper;
         let count = batch.holdings.len() as u64;
         if count == 0 {
@@ -129,21 +139,30 @@ impl Restore {
         // A different first source for each group spreads the reads.
         let first = self.sighting.number as usize % sources.len().max(1);
         sources.rotate_left(first);
+        let position = |holder: &Holder| holder.column.position.map(u32::from);
         let fetch = Fetch {
             holdings: batch.holdings,
-            sources,
+            sources: sources.iter().map(|source| source.node).collect(),
+            source_positions: sources.iter().filter_map(position).collect(),
+            position: position(&member).unwrap_or(0),
             epoch: self.sighting.group.epoch,
             bytes_a_second: config.repair_rate.0.max(1),
-            urgent: batch.has_last_copy,
-            ..Fetch::default()
+            urgent: batch.lacks_spare,
         };
-        let failures = fleet.fetch(member, fetch).await?.failures;
+        let failures = fleet.fetch(member.node, fetch).await?.failures;
         metrics.repaired_chunks.inc_by(count.saturating_sub(failures.len() as u64));
+        let written = batch.bytes / self.sighting.group.scheme().data() as u64;
         match failures.first() {
-            None => drop(metrics.repaired_bytes.inc_by(batch.bytes)),
+            None => drop(metrics.repaired_bytes.inc_by(written)),
             Some(first) => {
                 let (group, count) = (self.sighting.number, failures.len());
-                tracing::warn!(group, member, count, first.reason, "chunks could not be copied");
+                tracing::warn!(
+                    group,
+                    member.node,
+                    count,
+                    first.reason,
+                    "chunks could not be copied"
+                );
             }
         }
         Ok(failures.is_empty())
@@ -160,6 +179,7 @@ impl Restore {
                     map.groups.get_mut(number as usize).filter(|it| it.epoch == epoch)
                 {
                     group.leavers.clear();
+                    group.leaver_positions.clear();
                 }
             }
             let now = map.groups.get(*number as usize);
@@ -173,10 +193,10 @@ impl Restore {
 #[derive(Default)]
 struct Batch {
     holdings: Vec<Holding>,
-    sources: BTreeSet<u32>,
+    sources: BTreeSet<Holder>,
     encoded: usize,
     bytes: u64,
-    has_last_copy: bool,
+    lacks_spare: bool,
 }
 
 impl Batch {
@@ -188,8 +208,8 @@ impl Batch {
         // With its tag and its length.
         self.encoded += model.encoded_len() + 3;
         self.bytes += model.chunk.map_or(0, |chunk| u64::from(chunk.size));
-        self.has_last_copy |= copies.intact().count() <= 1;
+        self.lacks_spare |= !copies.has_spare();
         self.holdings.push(Holding { damaged: false, ..model.clone() });
-        self.sources.extend(copies.held.iter().map(|(node, _)| *node));
+        self.sources.extend(copies.held.iter().map(|(holder, _)| *holder));
     }
 }

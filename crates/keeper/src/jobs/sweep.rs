@@ -72,7 +72,7 @@ async fn sweep_group(
     room: &mut usize,
 ) -> Result<(), Error> {
     let holders = ids(sighting.holders());
-    let mut walk = Walk::new(&keeper.fleet, sighting.number, &holders, 0);
+    let mut walk = Walk::new(&keeper.fleet, &holders, 0);
     while let Some(mut chunks) = walk.next().await? {
         chunks.retain(&is_suspect);
         let chunks = walk.revisit(&chunks, Detail::Full).await?;

@@ -1,4 +1,4 @@
-//! The audit holds the catalog against the disks, to find chunks of which no copy is left (P1.h).
+//! The audit holds the catalog against the disks, to find chunks that cannot be read (P1.h).
 //!
 //! Comparing nodes with each other cannot find them: the nodes agree perfectly about a chunk that
 //! none of them has. So the audit reads the whole catalog, and looks for each chunk that it names.

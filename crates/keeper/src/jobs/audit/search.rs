@@ -1,6 +1,7 @@
-//! Asks storage nodes whether any of them has an undamaged copy of a chunk.
+//! Asks storage nodes whether a chunk can be read: whether they have an undamaged copy of it, or
+//! as many different pieces as it has pieces of data.
 //!
-//! One copy is enough here. Chunks that have too few show in the digests that nodes are compared by.
+//! That is enough here. Chunks that have too few show in the digests that nodes are compared by.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use keelhaul_model::chunk::{Chunk, Status};
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::column::Holder;
 
 use crate::fleet::{CHUNKS_PER_FIND, Fleet};
 use crate::survey::{Survey, ids};
@@ -18,21 +20,21 @@ const PARALLEL_FINDS: usize = 32;
 #[derive(Clone, PartialEq)]
 pub(super) enum Presence {
     Held,
-    /// Every node that could have it has said that it does not.
+    /// Every node that could have it has answered, and they have too little.
     Absent,
-    /// It is on none of the nodes that answered, and this is why another did not.
+    /// The nodes that answered have too little, and this is why another did not.
     Unknown(keelhaul_model::Error),
 }
 
 /// The presence of each of `chunks`, in order.
 pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presence>, Error> {
-    // Nearly every chunk is on the first member that is asked, and its checksum spreads that work.
+    // Nearly every chunk is on the first members that are asked, and its checksum spreads that work.
     let map = keeper.map();
     let down: HashSet<_> = map.storage_nodes.iter().filter(|it| it.down).map(|it| it.id).collect();
     let members = |chunk: &Chunk| {
         let group = map.groups.get(chunk.group as usize);
-        let mut nodes = group.map_or_else(Vec::new, |group| group.members.clone());
-        nodes.retain(|node| !down.contains(node));
+        let members = group.into_iter().flat_map(|group| group.members_of(chunk.group));
+        let mut nodes: Vec<_> = members.filter(|member| !down.contains(&member.node)).collect();
         let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
         nodes.rotate_left(first as usize);
         nodes
@@ -53,27 +55,34 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
 
 /// For each group, every node that may hold its chunks. The members come last: a chunk leaves the
 /// others only when the members have it, so one that moves while they are asked is not missed.
-async fn all_holders(keeper: &Keeper, map: Arc<ClusterMap>) -> Vec<Vec<u32>> {
+async fn all_holders(keeper: &Keeper, map: Arc<ClusterMap>) -> Vec<Vec<Holder>> {
     let digests = Status { digests: true, ..Status::default() };
     let sightings = Survey::take(&keeper.fleet, map, &digests).await.sightings().into_iter();
-    sightings.map(|it| [ids(&it.strays), it.group.leavers, it.group.members].concat()).collect()
+    sightings
+        .map(|it| {
+            let listed = it.group.leavers_of(it.number).chain(it.group.members_of(it.number));
+            ids(&it.strays).into_iter().chain(listed).collect()
+        })
+        .collect()
 }
 
-/// Asks each chunk's `nodes` one after another until one has it. In each round, the chunks that are
+/// Asks each chunk's `nodes` one after another until they have enough. In each round, the chunks that are
 /// for the same node share requests.
 async fn ask_in_turn(
     fleet: &Fleet,
     chunks: &[Chunk],
-    nodes: impl Fn(&Chunk) -> Vec<u32>,
+    nodes: impl Fn(&Chunk) -> Vec<Holder>,
 ) -> Vec<Presence> {
     let mut presences = vec![Presence::Absent; chunks.len()];
+    // A bit for each position whose piece has been found.
+    let mut found = vec![0u32; chunks.len()];
     for round in 0.. {
         let mut by_node = HashMap::<_, Vec<_>>::new();
         for (at, chunk) in chunks.iter().enumerate() {
             if presences[at] != Presence::Held
-                && let Some(&node) = nodes(chunk).get(round)
+                && let Some(&Holder { node, column }) = nodes(chunk).get(round)
             {
-                by_node.entry(node).or_default().push(at);
+                by_node.entry(node).or_default().push((at, column));
             }
         }
         if by_node.is_empty() {
@@ -82,18 +91,27 @@ async fn ask_in_turn(
         let mut requests = Vec::new();
         for (&node, places) in &by_node {
             requests.extend(places.chunks(CHUNKS_PER_FIND).map(|places| async move {
-                (places, fleet.find(node, places.iter().map(|&at| chunks[at])).await)
+                (
+                    places,
+                    fleet.find(node, places.iter().map(|&(at, column)| (column, chunks[at]))).await,
+                )
             }));
         }
         let mut answers = futures::stream::iter(requests).buffer_unordered(PARALLEL_FINDS);
         while let Some((places, answer)) = answers.next().await {
             match answer {
                 Ok(held) => {
-                    let found = places.iter().zip(held).filter(|(_, held)| *held);
-                    found.for_each(|(&at, _)| presences[at] = Presence::Held);
+                    for (&(at, column), _) in places.iter().zip(held).filter(|(_, held)| *held) {
+                        found[at] |= 1u32.unbounded_shl(column.position.unwrap_or(0).into());
+                        if found[at].count_ones() as usize >= chunks[at].scheme().data() {
+                            presences[at] = Presence::Held;
+                        }
+                    }
                 }
                 Err(error) => {
-                    places.iter().for_each(|&at| presences[at] = Presence::Unknown(error.clone()));
+                    places
+                        .iter()
+                        .for_each(|&(at, _)| presences[at] = Presence::Unknown(error.clone()));
                 }
             }
         }

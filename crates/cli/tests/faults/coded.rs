@@ -1,0 +1,38 @@
+//! The same faults, on clusters that are large enough to erasure-code.
+
+use keelhaul_faults::{Kind, Plan, Suite};
+
+use crate::briefly;
+
+fn coded(storage_nodes: usize) -> Plan {
+    let plan = crate::plan();
+    Plan { cluster: plan.cluster.storage(storage_nodes), loads: vec!["striped".into()], ..plan }
+}
+
+fn assert_coded(suite: &Suite) {
+    let status = suite.lab().admin_status();
+    assert!(status["coded_bytes"].as_u64() > Some(0), "{status:#}");
+}
+
+#[test]
+fn p1_c_no_error_reaches_an_application_when_a_node_goes_in_the_middle_of_stripes() {
+    use Kind::*;
+    Suite::run(&Plan { min_success: 1.0, ..coded(7) }, |suite| {
+        for (kind, node) in [Kill, Pause, Isolation, Mute, SlowDisk].into_iter().zip(0..) {
+            suite.endure(&[briefly(kind, &format!("storage-{node}"))]);
+        }
+        assert_coded(suite);
+    });
+}
+
+#[test]
+fn p1_a_b_e_p4_f_hold_for_coded_chunks_through_faults_of_power_and_disks() {
+    use Kind::*;
+    Suite::run(&coded(10), |suite| {
+        let kinds = [FullDisk, FailedSync, PowerCut, FlippedBits, OldDisk, LostDisk, Blackout];
+        for (kind, node) in kinds.into_iter().zip(0..) {
+            suite.endure(&[briefly(kind, &format!("storage-{node}"))]);
+        }
+        assert_coded(suite);
+    });
+}
