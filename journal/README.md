@@ -19,6 +19,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | | |
 |---|---|
 | [Credit and replication](credit-and-replication.md) | Bounded appends share the client's pages. A late third copy gets a short margin, then is left behind. |
+| [Erasure coding](erasure-coding.md) | Stripes are coded as they pass. Each position of a group is a column of its own, and a stripe takes over the pages of an ordinary window. |
 | [The storage layout](storage-layout.md) | Blocks in order of arrival; segments with a table at the front, and no log to replay. |
 | [The catalog on Raft and RocksDB](catalog-on-raft.md) | Why etcd was chosen, why it lost, and what we now have to test ourselves. |
 | [The catalog and its receipts](catalog-receipts.md) | A commit is a pure function of the keys that it read, and its receipt lives in the record. |
@@ -42,7 +43,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Collection](collection.md) | Fence the upload first, then look for references. No clock decides. |
 | [One name must not hold up collection](fair-collection.md) | One proof for each name in a pass, and expiry rules take turns. |
 | [Starting with an unreadable sector](unreadable-sectors.md) | A storage node treats it as damage, and destroys nothing that it may name. |
-| [The checker](checker.md) | Rules first, then a search. It catches all six planted defects, and its audit closed two holes. |
+| [The checker](checker.md) | Rules first, then a search. It catches every planted defect, and its audit closed two holes. |
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
 | [Creep](creep.md) | Abandonment is counted in the catalog too. Its own growth was receipts that the purge passed over, and fences. |

@@ -82,12 +82,12 @@ groups:
         for: 60m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $value }} groups are still short of copies"
+          summary: "{{ $value }} groups are still short of copies or pieces"
       - alert: KeelhaulChunksLost
         expr: max(keelhaul_keeper_lost_chunks) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} chunks have no copy left; keelhaul admin status names their objects"
+          summary: "{{ $value }} chunks have no copy left, or too few pieces; keelhaul admin status names their objects"
 
   - name: keelhaul-catalog
     rules:

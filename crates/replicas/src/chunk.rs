@@ -17,11 +17,11 @@ use keelhaul_model::cluster::Group;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
-use keelhaul_mux::Block;
+use keelhaul_mux::{Block, Lease};
 use keelhaul_turns::overloaded;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::coded::{Pieces, Stripe};
+use crate::coded::Pieces;
 use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
 use crate::quorum::Terms;
@@ -226,16 +226,22 @@ impl OpenChunk {
         self.cut_short = true;
     }
 
-    /// Adds a stripe to a coded chunk, and sends each node its cell.
-    pub(crate) fn append_stripe(&mut self, stripe: Stripe) {
+    /// Adds a stripe to a coded chunk, and sends each node its cell. `lease` is for the parity, and
+    /// `guard` is kept until the nodes have answered.
+    pub(crate) fn append_stripe(
+        &mut self,
+        blocks: Vec<Block>,
+        lease: Lease,
+        guard: impl Clone + Send + 'static,
+    ) {
         let before = self.chunk.size;
-        grow(&mut self.chunk, &stripe.blocks);
+        grow(&mut self.chunk, &blocks);
         let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
         let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
-        let mut cells = pieces.add(&coded, stripe);
+        let mut cells = pieces.add(&coded, blocks, lease);
         let Replicas { shared, caller } = &self.destination.replicas;
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
-        self.copies.append(caller, cells.reservation, |node| {
+        self.copies.append(caller, guard, |node| {
             let index = coded.index_at(position_of(&self.nodes, node));
             let append = append_request(&coded.piece(index), cells.first_row, None);
             (append, mem::take(&mut cells.blocks[index]))

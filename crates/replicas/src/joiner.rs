@@ -1,6 +1,7 @@
 //! Joining layouts end to end, without touching the bytes that they name.
 
 use std::mem;
+use std::sync::Arc;
 
 use keelhaul_model::Error;
 use keelhaul_model::chunk::{Extent, Layout};
@@ -14,7 +15,7 @@ use crate::{Replicas, Upload, for_client};
 /// It counts as a number is written: a level that fills is folded into a manifest, which is carried
 /// to the next. So the tree stays shallow even if the layouts differ in depth.
 pub struct Joiner {
-    destination: Destination,
+    destination: Arc<Destination>,
     /// The latest extents are in the first.
     levels: Vec<Vec<Extent>>,
 }
@@ -22,7 +23,10 @@ pub struct Joiner {
 impl Joiner {
     /// A joiner whose manifests belong to `upload`.
     pub fn new(replicas: &Replicas, upload: Upload) -> Self {
-        Self { destination: Destination::new(replicas.clone(), upload), levels: Vec::new() }
+        Self {
+            destination: Arc::new(Destination::new(replicas.clone(), upload)),
+            levels: Vec::new(),
+        }
     }
 
     /// Adds `layout` to the end.

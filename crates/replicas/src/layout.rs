@@ -7,15 +7,16 @@
 pub(crate) mod fuzzing;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use keelhaul_model::checksum::Position;
-use keelhaul_model::chunk::{Chunk, Encoding, Extent, Layout};
+use keelhaul_model::chunk::{Chunk, Encoding, Extent, Layout, Scheme};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Account;
 use prost::Message;
 
 use crate::Replicas;
-use crate::chunk::Destination;
+use crate::chunk::{Destination, OpenChunk};
 
 /// An extent takes under 100 bytes, so a manifest always fits in one block.
 pub(crate) const MAX_EXTENTS: usize = 64;
@@ -27,7 +28,7 @@ const MANIFEST_ACCOUNT: &str = "";
 pub(crate) async fn push(
     layout: &mut Layout,
     chunk: Chunk,
-    destination: &Destination,
+    destination: &Arc<Destination>,
 ) -> Result<(), Error> {
     layout.extents.push(Extent { chunk: Some(chunk), depth: 0, span: 0 });
     if let Some(run) = run_to_fold(&layout.extents) {
@@ -60,15 +61,26 @@ fn folded(extents: &[Extent], chunk: Chunk) -> Extent {
 
 pub(crate) async fn write_manifest(
     extents: &[Extent],
-    destination: &Destination,
+    destination: &Arc<Destination>,
 ) -> Result<Extent, Error> {
     let bytes = Layout { extents: extents.to_vec(), ..Layout::default() }.encode_to_vec();
     let account =
         destination.replicas.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
-    let mut page = account.lease(1).await.page().ok_or_else(|| malformed("no page to hold it"))?;
+    // It must survive whatever its chunks do.
+    let has_coded = extents.iter().filter_map(|it| it.chunk).any(|it| it.scheme().is_coded());
+    let scheme =
+        if has_coded { destination.replicas.topology().map.scheme() } else { Scheme::Copies };
+    let mut lease = account.lease_units(1 + scheme.parity() as u32, 1).await;
+    let mut page = lease.page().ok_or_else(|| malformed("no page to hold it"))?;
     page.extend(&bytes);
     let origin = Position { salt: rand::random(), offset: 0 };
     let block = page.into_block(origin.checksum(&bytes));
+    if let Some(mut open) = OpenChunk::coded(destination.clone(), scheme, origin) {
+        open.append_stripe(vec![block.clone()], lease, ());
+        if let Ok(chunk) = open.seal().await {
+            return Ok(folded(extents, chunk));
+        }
+    }
     // A whole stream waits for this one block, whatever its own priority.
     let chunk = destination.write_whole(origin, vec![block], Priority::Small, false).await?;
     Ok(folded(extents, chunk))

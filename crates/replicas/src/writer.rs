@@ -12,7 +12,7 @@ use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block};
 
 use crate::chunk::{Destination, OpenChunk};
-use crate::coded::{Batch, Striper};
+use crate::coded::{Batch, Stripe, Striper};
 use crate::{Replicas, for_client, layout};
 
 /// One attempt to write a body.
@@ -236,8 +236,9 @@ impl Writer {
                 let Some(open) = &mut self.open else {
                     return self.place(Batch::Copies(stripe.blocks));
                 };
-                stripe.blocks.iter().for_each(|block| self.sum.update(block));
-                open.append_stripe(*stripe);
+                let Stripe { blocks, lease, reservation, .. } = *stripe;
+                blocks.iter().for_each(|block| self.sum.update(block));
+                open.append_stripe(blocks, lease, Arc::new(reservation));
                 Ok(None)
             }
         }

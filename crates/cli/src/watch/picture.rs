@@ -50,6 +50,9 @@ pub(super) struct Report {
     pub(super) problems: Vec<String>,
     pub(super) under_replicated_chunks: u64,
     pub(super) moving_groups: u64,
+    pub(super) scheme: String,
+    pub(super) bytes: u64,
+    pub(super) coded_bytes: u64,
     pub(super) shards: Vec<Shard>,
     pub(super) nodes: Vec<Node>,
 }

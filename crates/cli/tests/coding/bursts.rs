@@ -100,7 +100,7 @@ fn o_27_a_checkpoint_that_is_wanted_within_a_stripe_does_not_wait_for_it() {
         }
         upload.send(&blocks[sent..]).await;
     });
-    assert_eq!((coded, cluster.gateway_metric("stalled_stripes_total")), (3 * MIB - 2 * BLOCK, 0));
+    assert_eq!((coded, cluster.gateway_metric("stalled_stripes_total")), (3 * MIB, 0));
 }
 
 /// The client here has no retries that could hide a failed attempt.

@@ -22,11 +22,7 @@ fn sizes_survive_the_loss_of_all_parity(k: usize, m: usize) {
     let cluster = Harness::start(nodes(k + m + 1));
     let sizes = boundaries(k);
     cluster.save("edge", sizes.iter().copied());
-    // No more than a small object's worth is ever copies: a whole object, or its last chunk.
-    let chunk = 32 * MIB / (k * CELL) * k * CELL;
-    let coded =
-        sizes.iter().map(|size| if size % chunk <= CELL { size - size % chunk } else { *size });
-    let (coded, total) = (coded.sum::<usize>(), sizes.iter().sum::<usize>());
+    let (coded, total) = (sizes.range(CELL + 1..).sum::<usize>(), sizes.iter().sum::<usize>());
     assert_eq!(cluster.coded_bytes(), coded);
     let status = cluster.wait_status("it is healthy", |status| status["healthy"] == true);
     assert_eq!(status["scheme"], format!("{k}+{m}"));
@@ -44,7 +40,7 @@ fn sizes_survive_the_loss_of_all_parity(k: usize, m: usize) {
     verify();
     // Three failures may take all the copies of something small.
     if m > 2 {
-        for size in [CELL - 1, CELL, chunk + 1] {
+        for size in [CELL - 1, CELL] {
             cluster.delete(&format!("edge/{size}"));
         }
     }

@@ -3,7 +3,7 @@
 use keelhaul_client::CopyOptions;
 use keelhaul_testkit::Cluster;
 
-use crate::harness::{BUCKET, Harness, MIB, has_problem, held_bytes, is_whole};
+use crate::harness::{BUCKET, Harness, MIB, body, has_problem, held_bytes, is_whole};
 use crate::{CELL, nodes, storage};
 
 fn stored_metric(cluster: &Cluster, name: &str) -> f64 {
@@ -99,6 +99,31 @@ fn a_cluster_grows_into_coding_and_cannot_be_drained_below_it() {
     assert!(!refusal.status.success() && said.contains("need 6 failure domains"), "{said}");
     cluster.wait_healthy();
     cluster.stop_repair();
+    (0..3).for_each(|node| cluster.wipe(&storage(node)));
+    cluster.verify();
+}
+
+#[test]
+fn p1_b_the_manifest_of_coded_parts_survives_what_they_do() {
+    const PART: usize = CELL + 1;
+    const PARTS: usize = 70;
+    let cluster = Harness::start(nodes(10));
+    let whole = body(5, PARTS * PART);
+    cluster.runtime.block_on(async {
+        let upload =
+            cluster.client.create_multipart(BUCKET, "joined", Default::default()).await.unwrap();
+        let mut parts = Vec::new();
+        for (number, start) in (1..).zip((0..whole.len()).step_by(PART)) {
+            parts.push(
+                upload.put_part(number, whole.slice(start..start + PART), None).await.unwrap(),
+            );
+        }
+        upload.complete(&parts, Default::default()).await.unwrap();
+    });
+    cluster.record("joined", 5, whole.len());
+    let status = cluster.wait_status("it is healthy", |status| status["healthy"] == true);
+    assert!(status["bytes"].as_u64() > Some(whole.len() as u64), "there is no manifest");
+    assert_eq!(status["coded_bytes"], status["bytes"]);
     (0..3).for_each(|node| cluster.wipe(&storage(node)));
     cluster.verify();
 }

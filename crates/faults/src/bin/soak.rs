@@ -58,6 +58,9 @@ struct Args {
     /// How many gateways the cluster begins with
     #[arg(long, value_name = "N", default_value_t = 2)]
     gateways: usize,
+    /// How many storage nodes it begins with. From 7 it erasure-codes
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    storage: usize,
     /// How many members each catalog shard has
     #[arg(long, value_name = "3|5", default_value_t = 3)]
     catalog_members: usize,
@@ -77,7 +80,7 @@ fn main() -> ExitCode {
 
     let mut plan = Plan { seed, out: Some(out), round: args.round, ..Plan::default() };
     let cluster = plan.cluster.catalog_shards(SHARDS).gateways(args.gateways);
-    let cluster = cluster.catalog_members(args.catalog_members);
+    let cluster = cluster.catalog_members(args.catalog_members).storage(args.storage);
     plan.cluster = args.set.iter().fold(cluster, |cluster, setting| cluster.set(setting));
     if !args.load.is_empty() {
         plan.loads = args.load.clone();

@@ -1,7 +1,5 @@
 //! Turning a stripe of a body into a cell for each piece.
 
-use std::sync::Arc;
-
 use keelhaul_coding::{CELL_BLOCKS, CodedChunk, stripe_blocks};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::{ChunkSum, Position};
@@ -16,8 +14,8 @@ use super::rows::{Rows, parity_of};
 pub(crate) struct Stripe {
     pub(crate) scheme: Scheme,
     pub(crate) blocks: Vec<Block>,
-    pub(super) lease: Lease,
-    pub(super) reservation: Reservation,
+    pub(crate) lease: Lease,
+    pub(crate) reservation: Reservation,
 }
 
 impl Stripe {
@@ -51,7 +49,6 @@ pub(crate) struct Cells {
     pub(crate) first_row: u32,
     /// By index.
     pub(crate) blocks: Vec<Vec<Block>>,
-    pub(crate) reservation: Arc<Reservation>,
 }
 
 impl Pieces {
@@ -59,13 +56,17 @@ impl Pieces {
         Self { checksums: vec![ChunkSum::default(); scheme.pieces()], row_sums: Vec::new() }
     }
 
-    /// Codes `stripe`, which is the last that `coded` has so far.
-    pub(crate) fn add(&mut self, coded: &CodedChunk, stripe: Stripe) -> Cells {
-        let Stripe { scheme, blocks, mut lease, reservation } = stripe;
-        let (chunk, geometry) = (coded.chunk(), coded.geometry());
+    /// Codes the `blocks` of the last stripe that `coded` has so far. `lease` is for the parity.
+    pub(crate) fn add(
+        &mut self,
+        coded: &CodedChunk,
+        blocks: Vec<Block>,
+        mut lease: Lease,
+    ) -> Cells {
+        let (chunk, geometry, scheme) = (coded.chunk(), coded.geometry(), coded.chunk().scheme());
         let first_row = self.row_sums.len() as u32;
         // Parity is never rewritten, so a stripe can follow only full ones.
-        assert!(scheme == geometry.scheme && first_row.is_multiple_of(CELL_BLOCKS));
+        assert!(first_row.is_multiple_of(CELL_BLOCKS));
         let first_block = first_row * scheme.data() as u32;
         assert_eq!(first_block + blocks.len() as u32, chunk.size.div_ceil(BLOCK_SIZE as u32));
 
@@ -86,7 +87,7 @@ impl Pieces {
         for (sum, cell) in self.checksums.iter_mut().zip(&blocks) {
             cell.iter().for_each(|block| sum.update(block.checksum()));
         }
-        Cells { first_row, blocks, reservation: Arc::new(reservation) }
+        Cells { first_row, blocks }
     }
 
     /// The description of one piece, for its seal.

@@ -42,7 +42,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(2);
 const FIRST_BACKOFF: Duration = Duration::from_secs(2);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
 
-/// No more than this is worth a coded chunk of its own.
+/// An upload begins to be coded only for more than this. Once it has begun, even its smallest tail
+/// is coded, or that would be lost to failures which the rest survives.
 const SMALL_BLOCKS: usize = SMALL_BYTES as usize / BLOCK_SIZE;
 
 /// The next blocks of a body, and how they are to be kept.
@@ -71,6 +72,7 @@ pub(crate) struct Striper {
     announced: u32,
     /// No more blocks may come until those that are here are durable.
     is_flushing: bool,
+    has_coded: bool,
     ignore_bursts_until: Instant,
     backoff: Duration,
 }
@@ -95,6 +97,7 @@ impl Striper {
             recent: (now, 0),
             announced: 0,
             is_flushing: false,
+            has_coded: false,
             ignore_bursts_until: now,
             backoff: FIRST_BACKOFF,
         }
@@ -139,7 +142,7 @@ impl Striper {
 
     /// Gives back all its blocks, if they are too few to code and in no stripe yet.
     pub(crate) fn take_if_small(&mut self) -> Option<Vec<Block>> {
-        let is_small = self.held.len() <= SMALL_BLOCKS && !matches!(self.state, State::Filling(..));
+        let is_small = self.is_small(self.held.len()) && !matches!(self.state, State::Filling(..));
         is_small.then(|| mem::take(&mut self.held))
     }
 
@@ -151,12 +154,11 @@ impl Striper {
         (open, has_room): (Option<Scheme>, bool),
         context: &mut Context<'_>,
     ) -> Poll<Batch> {
-        let is_coding = open.is_some_and(Scheme::is_coded);
         loop {
             let is_burst = self.recent.1.saturating_add(self.announced) >= BURST_BLOCKS;
-            let is_little = self.is_flushing && !is_coding && self.held.len() <= SMALL_BLOCKS;
+            let is_little = self.is_flushing && self.is_small(self.held.len());
             match &mut self.state {
-                State::Filling(..) => return self.poll_filling(replicas, is_coding, context),
+                State::Filling(..) => return self.poll_filling(replicas, context),
                 State::Waiting(stripe) => match ready!(stripe.poll_unpin(context)) {
                     Some(mut stripe) => {
                         stripe.fill_from(&mut self.held);
@@ -204,12 +206,7 @@ impl Striper {
         })
     }
 
-    fn poll_filling(
-        &mut self,
-        replicas: &Replicas,
-        is_coding: bool,
-        context: &mut Context<'_>,
-    ) -> Poll<Batch> {
+    fn poll_filling(&mut self, replicas: &Replicas, context: &mut Context<'_>) -> Poll<Batch> {
         let State::Filling(stripe, timer) = &mut self.state else { return Poll::Pending };
         let is_stalled = stripe.room() > 0 && !self.is_flushing;
         if is_stalled && !stripe.reservation.is_late() {
@@ -234,10 +231,15 @@ impl Striper {
                 self.back_off();
             }
         }
-        Poll::Ready(match is_coding || stripe.blocks.len() > SMALL_BLOCKS {
-            true => Batch::Stripe(stripe),
-            false => Batch::Copies(stripe.blocks),
-        })
+        if self.is_small(stripe.blocks.len()) {
+            return Poll::Ready(Batch::Copies(stripe.blocks));
+        }
+        self.has_coded = true;
+        Poll::Ready(Batch::Stripe(stripe))
+    }
+
+    fn is_small(&self, blocks: usize) -> bool {
+        blocks <= SMALL_BLOCKS && !self.has_coded
     }
 
     fn copies(&mut self) -> Poll<Batch> {

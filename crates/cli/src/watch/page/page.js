@@ -104,6 +104,8 @@ function drawSummary({ cluster, total, now, hot_names, findings }) {
   const reported = {
     "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
     "Capacity used": `${bytes(sum(nodes, (node) => node.used_bytes))} of ${bytes(sum(nodes, (node) => node.capacity_bytes))}`,
+    "Large uploads kept as": cluster.scheme,
+    "Erasure-coded": `${bytes(cluster.coded_bytes)} of ${bytes(cluster.bytes)}`,
     "Chunks to repair": whole(cluster.under_replicated_chunks),
     "Groups moving": whole(cluster.moving_groups),
   };

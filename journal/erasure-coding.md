@@ -1,0 +1,71 @@
+# Erasure coding
+
+Large uploads are coded in the gateway as they pass, a stripe at a time, and what trickles stays as three copies. Each position of a coded group is
+a *column* of its own on a storage node, and a stripe takes over the pages of an ordinary window, so neither the store nor the transport learned much that is new.
+[The design](../docs/design/coding.md) describes the result. This is why it is so.
+
+## The problem
+
+The farm uploads 380 TB a day, and three copies make that 1,140. Bulk uploads are bound by the disks, and those writes are what delays small puts.
+But a gateway has 136 KiB for each of 7,680 streams, so it cannot collect a stripe of 1 MiB from each of 2,000 slow uploads.
+
+Four designs were compared beforehand, by arithmetic and a prototype of the write path alone. For each byte of the farm's large uploads, with 4+2:
+
+| | Disk writes | At rest | Why not |
+|---|---|---|---|
+| Split each block of 16 KiB | 1.5 | 1.5 | Every read goes to four nodes, and there are twice the write requests. |
+| Code only fast uploads | 3 | 3 | The farm has none. |
+| Write copies, and convert them later | 4.5 | 1.5 | It writes more than before, and needs all that the next needs, and a converter. |
+| **Clients gather a stripe, and the gateway codes the burst** | 1.54 | 1.54 | |
+
+The arithmetic is `rusty_erasure`'s, at 26 to 37 GB a CPU-second. It is young, so it is pinned, and the format is fixed by vectors that ISA-L made.
+
+## A node that returns at another position
+
+The plan put a piece's index in its key. Three ways to hold that were weighed:
+
+| | What goes wrong |
+|---|---|
+| One piece of a chunk on a node, replaced if it has the wrong index | The old piece is deleted before the new one is durable, and may be one of the last four. |
+| A node may return only to the position that it left | With seven nodes it is the only spare. If a second node then dies, neither move can ever end. |
+| **Each position is a group of its own to the store** | Nothing. Digests, inventories, removal and dropping all work on it unchanged, and only the epoch is shared. |
+
+So the keeper's unit changed from a node to a *holder*, a node and a column, and its routine for repair stayed as it was. "Each piece in its own
+failure domain" then is a matching and not a count, since one node may have two positions while another position is on two nodes.
+
+## Memory for a stripe
+
+We meant to grant a stripe's pages to the client as credit. That would have needed a second kind of window, with its own take-back, and would have moved
+one stripe for each round trip. Instead the window stays as it is, and each block that arrives is charged to the stripe's lease in place of the window.
+The credit comes back as though the block had left. That is a dozen lines in the transport, a stalled stripe leaves no extra credit behind, and a copy inside the
+gateway is coded by the same code.
+
+The rule as first written, "wait for a stripe's memory; seal a stripe that stalls for 2 s", fails its own test. In 256 MiB the pool has 42 stripes, so 7,000
+uploads that each stop in one would keep an honest upload waiting for over five minutes. Sealing sooner only shortens that. What matters is what the pool's
+holders are waiting for. If it is disks, waiting is right. If it is their clients, it is not: so when stripes that have been filling for 250 ms have over half of the
+pool, everyone in the queue goes on as copies.
+
+The plan also sealed a stripe early if memory was wanted. Stripes take only surplus, for 2 s at most, so nothing that a stream needs can wait for one, and we left that out.
+
+## Checking what is decoded
+
+The plan kept all `k` data checksums with each block of parity, and every piece's sum in every label. One CRC of the row's checksums does the same work:
+a decoder has the whole row, so it can compute that sum again. It is 2 KiB for the largest chunk, fits in the seal, and needs no change to appends or to the table of blocks.
+
+That does not catch a wrong encoder until the parity is needed. So each node also computes a sample of its own parity afresh, and a piece that differs is
+treated as any other damage.
+
+## Smaller choices
+
+- **The last stripe's cells are as small as will hold it,** with no least size of 64 KiB. The geometry then follows from the size, and the chunk records only its scheme.
+- **Parity is computed when the stripe is whole,** not as blocks arrive, since the size of the last cells is not known before. It overwrites its pages, so there is nothing to zero but padding.
+- **Tails and manifests are coded.** At first anything of 256 KiB or less was copies. But then three failures could take a 6+3 object by its last byte, or by the list of its chunks.
+- **A remnant is not ill health.** A gateway that dies among its seals leaves a copy that repair can complete, but perhaps too few pieces. Counting those as short would keep a cluster unhealthy until the collector
+  could prove them garbage, which takes minutes. They are left to the sweep, and to the audit if the catalog names them.
+- **A layout has no new encoding.** Its chunks may be of different schemes, so each says its own.
+
+## Not done
+
+- A cluster that has coded groups can never again have fewer domains than they are wide, even if they are empty. Taking a group off the map safely needs a protocol of its own.
+- Nothing converts old copies. A gateway that is short of surplus memory writes copies, and they stay so.
+- A stripe and its seal are two requests, even when the stripe is the whole chunk.
