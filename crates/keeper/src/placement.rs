@@ -194,6 +194,8 @@ fn others(group: &Group, member: u32) -> Vec<u32> {
 /// How many groups of one scheme each node is a member of, and how many each pair of nodes shares.
 struct Loads {
     scheme: Scheme,
+    /// For new groups. After a restore their numbers may have been used before, at lower epochs.
+    first_epoch: u64,
     domains: Domains,
     groups: HashMap<u32, usize>,
     by_load: BTreeSet<(usize, u32)>,
@@ -205,6 +207,7 @@ impl Loads {
         let nodes = || map.storage_nodes.iter();
         let mut loads = Self {
             scheme,
+            first_epoch: map.groups.iter().map(|group| group.epoch).min().unwrap_or(1),
             domains: Domains::of(map),
             groups: nodes().map(|node| (node.id, 0)).collect(),
             by_load: nodes().map(|node| (0, node.id)).collect(),
@@ -249,7 +252,12 @@ impl Loads {
             self.join(next, &members);
             members.push(next);
         }
-        Some(Group { epoch: 1, members, scheme: self.scheme.into(), ..Group::default() })
+        Some(Group {
+            epoch: self.first_epoch,
+            members,
+            scheme: self.scheme.into(),
+            ..Group::default()
+        })
     }
 
     fn join(&mut self, node: u32, members: &[u32]) {

@@ -21,7 +21,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::node::{Node, Standing};
 use crate::{Caller, Replicas};
 
-/// A replica may lag by this many of the quorum's usual writes, if that is more than the setting.
+/// A replica may lag by this many of the majority's usual writes, if that is more than the setting.
 const LAG_IN_WRITES: u32 = 8;
 
 /// Resolves when a replica has answered all its appends.
@@ -31,10 +31,13 @@ pub(crate) struct Copies {
     /// Those that have refused nothing.
     members: Vec<Member>,
     quorum: usize,
-    /// Set while a member has answered fewer appends than the quorum has: how many it must have
+    /// How many of them set the pace. A coded chunk's quorum would not do for that: it is all but
+    /// one, so two that hang would hide each other.
+    majority: usize,
+    /// Set while a member has answered fewer appends than the majority has: how many it must have
     /// answered, and by when.
     catch_up: Option<(u32, Pin<Box<Sleep>>)>,
-    /// When the appends that the quorum is working on were started, roughly.
+    /// When the appends that the majority is working on were started, roughly.
     busy_since: Instant,
     is_degraded: bool,
 }
@@ -57,7 +60,8 @@ impl Copies {
             on_probation: node.write_standing(now) != Standing::Good,
         };
         let members = nodes.iter().map(member).collect();
-        Self { members, quorum, catch_up: None, busy_since: now, is_degraded: false }
+        let majority = quorum.min(nodes.len() / 2 + 1);
+        Self { members, quorum, majority, catch_up: None, busy_since: now, is_degraded: false }
     }
 
     /// Whether a replica has failed, or fallen behind.
@@ -72,11 +76,11 @@ impl Copies {
 
     /// How far a replica may fall behind. When every disk is busy, which of three is last is a
     /// matter of chance, and leaving it behind would only add repair to the overload. So this goes
-    /// by the slowest of the quorum, which one bad node cannot stretch.
+    /// by the slowest of the majority, which one bad node cannot stretch.
     pub(crate) fn lag(&self, least: Duration) -> Duration {
         let times = || self.members.iter().map(|member| member.node.write_time());
-        let has_quorum = |time: &Duration| times().filter(|t| t <= time).count() >= self.quorum;
-        least.max(LAG_IN_WRITES * times().filter(has_quorum).min().unwrap_or_default())
+        let has_majority = |time: &Duration| times().filter(|t| t <= time).count() >= self.majority;
+        least.max(LAG_IN_WRITES * times().filter(has_majority).min().unwrap_or_default())
     }
 
     /// Starts an append on every replica: whichever `append_for` gives for its id. Copies share their
@@ -136,17 +140,17 @@ impl Copies {
         self.members.drain(..).map(close).collect()
     }
 
-    /// Ready once a replica has not answered an append that the quorum answered `lag` ago. When
-    /// the quorum is slow too, the lag stretches: early seals would only add to an overload.
+    /// Ready once a replica has not answered an append that the majority answered `lag` ago. When
+    /// the majority is slow too, the lag stretches: early seals would only add to an overload.
     fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<()> {
         let counts = || self.members.iter().map(|member| member.answered);
-        let has_quorum =
-            |count: &u32| counts().filter(|other| other >= count).count() >= self.quorum;
-        let (least, by_quorum) = (counts().min(), counts().filter(has_quorum).max());
+        let has_majority =
+            |count: &u32| counts().filter(|other| other >= count).count() >= self.majority;
+        let (least, by_majority) = (counts().min(), counts().filter(has_majority).max());
         if self.catch_up.take_if(|(target, _)| Some(*target) <= least).is_some() {
             self.busy_since = Instant::now();
         }
-        if let Some(target) = by_quorum.filter(|_| by_quorum > least) {
+        if let Some(target) = by_majority.filter(|_| by_majority > least) {
             let (_, deadline) = self.catch_up.get_or_insert_with(|| {
                 (target, Box::pin(sleep(lag.max(2 * self.busy_since.elapsed()))))
             });

@@ -129,6 +129,33 @@ fn p1_b_the_manifest_of_coded_parts_survives_what_they_do() {
 }
 
 #[test]
+fn a_restored_catalog_finds_pieces_that_have_moved_since_its_backup() {
+    let cluster = Harness::start(nodes(8));
+    cluster.save("objects", (1..=16).map(|n| CELL + n * 30_001));
+    let dir = cluster.dir().display();
+    let catalog = |verb| {
+        let config = format!("--keeper-config={dir}/nodes/keeper-0/config.toml");
+        cluster.run(&["catalog", verb, &format!("{dir}/backup"), &config]);
+    };
+    catalog("backup");
+    change(&cluster, "drain", &["storage-0"]);
+
+    cluster.kill_all();
+    for member in cluster.names("catalog") {
+        cluster.wipe(&member);
+        let config = format!("--config={dir}/nodes/{member}/config.toml");
+        cluster.run(&["catalog", &config, "--create"]);
+    }
+    cluster.names("catalog").iter().for_each(|member| cluster.start_node(member));
+    catalog("restore");
+    cluster.start_all();
+    cluster.wait_status("all is in place", |status| status["healthy"] == true && is_whole(status));
+    cluster.stop_repair();
+    (0..3).for_each(|node| cluster.wipe(&storage(node)));
+    cluster.verify();
+}
+
+#[test]
 fn a_copy_is_coded_again() {
     let cluster = Harness::start(nodes(7));
     let size = 5 * MIB + 77;

@@ -3,9 +3,12 @@
 //! A stripe's pages, for data and for parity, are taken all at once, so that stripes cannot each
 //! hold a part of what they need and wait for one another (P5.g). Whether an upload should wait for
 //! them depends on who has them. Stripes that wait for disks are worth waiting for, since going on
-//! as copies would double the disks' work. Stripes that wait for their clients are not (P5).
+//! as copies would double the disks' work. Stripes that wait for their clients are not (P5), and
+//! neither are those whose disks have stopped (P5.e).
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_coding::CELL_BLOCKS;
@@ -16,13 +19,16 @@ use keelhaul_turns::{FairQueue, Permit, RequestContext, Tenant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Stripes may have this fraction of the budget.
 const BUDGET_DIVISOR: u64 = 4;
 
 /// How long a stripe that has its permit waits for its tenant's other stripes to free pages.
 const PAGES_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long uploads wait for a pool in which no stripe at all is freed.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct StripePool {
     /// In pages, like the permits of `queue`.
@@ -33,6 +39,7 @@ pub(crate) struct StripePool {
     /// How many stripes each tenant has.
     stripes: Mutex<FxHashMap<Tenant, u32>>,
     freed: Notify,
+    freed_count: AtomicU64,
 }
 
 /// A stripe's place in the pool. It is kept until storage nodes have taken the stripe.
@@ -48,8 +55,9 @@ impl StripePool {
     pub(crate) fn new(budget: &Budget) -> Arc<Self> {
         let pages = budget.usage().limit / BUDGET_DIVISOR / BLOCK_SIZE as u64;
         let capacity = u32::try_from(pages).unwrap_or(u32::MAX).max(1);
-        let (late_pages, stripes, freed) = Default::default();
-        Arc::new(Self { capacity, queue: FairQueue::new([capacity]), late_pages, stripes, freed })
+        let (late_pages, stripes, freed, freed_count) = Default::default();
+        let queue = FairQueue::new([capacity]);
+        Arc::new(Self { capacity, queue, late_pages, stripes, freed, freed_count })
     }
 
     /// The memory for one stripe, or `None` if it is better to go on without.
@@ -73,6 +81,17 @@ impl StripePool {
             biased;
             reserved = reserve => reserved,
             _ = late_pages.wait_for(|&pages| self.is_stalled(pages)) => None,
+            () = self.stuck() => None,
+        }
+    }
+
+    async fn stuck(&self) {
+        loop {
+            let before = self.freed_count.load(Relaxed);
+            sleep(STUCK_AFTER).await;
+            if self.freed_count.load(Relaxed) == before {
+                return;
+            }
         }
     }
 
@@ -119,6 +138,56 @@ impl Drop for Reservation {
             _ => _ = stripes.remove(&self.tenant),
         }
         drop(stripes);
+        self.pool.freed_count.fetch_add(1, Relaxed);
         self.pool.freed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// A pool with every stripe of 4+2 taken, and a way to ask for another.
+    async fn full_pool() -> (Vec<Reservation>, impl AsyncFn() -> Option<Reservation>) {
+        let budget = Budget::new(48 << 20);
+        let (pool, account) = (StripePool::new(&budget), budget.account("farm").child());
+        let reserve = async move || {
+            let reserving =
+                pool.clone().reserve(Scheme::Rs4Plus2, Default::default(), account.clone());
+            Some(reserving.await?.0)
+        };
+        let mut taken = Vec::new();
+        for _ in 0..8 {
+            taken.push(reserve().await.unwrap());
+        }
+        (taken, reserve)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_wait_for_slow_disks_however_long_the_queue() {
+        let (taken, reserve) = full_pool().await;
+        let disks = async {
+            for stripe in taken {
+                sleep(Duration::from_millis(1500)).await;
+                drop(stripe);
+            }
+        };
+        let (waiters, ()) =
+            tokio::join!(futures::future::join_all((0..8).map(|_| reserve())), disks);
+        assert!(waiters.iter().all(Option::is_some));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p5_e_uploads_wait_neither_for_late_clients_nor_for_disks_that_have_stopped() {
+        let (mut taken, reserve) = full_pool().await;
+        let started = Instant::now();
+        assert!(reserve().await.is_none());
+        assert_eq!(started.elapsed(), STUCK_AFTER);
+
+        let clients = async { taken[..5].iter_mut().for_each(|stripe| stripe.set_late(true)) };
+        assert!(tokio::join!(reserve(), clients).0.is_none());
+        assert_eq!(started.elapsed(), STUCK_AFTER);
     }
 }
