@@ -153,17 +153,18 @@ fn p4_f_every_piece_of_data_may_be_damaged_if_no_row_is_beyond_repair() {
 #[test]
 fn p4_f_parity_that_was_computed_wrongly_is_found_and_computed_again() {
     let cluster = Harness::start(nodes(7).set("storage.scrub_pause=100ms"));
-    // This leaves the gateway with pages that have been used.
-    cluster.save("warm", [4 * MIB]);
     cluster.set_env("gateway-0", "KEELHAUL_DEFECT", "dirty-parity");
     cluster.restart("gateway-0");
-    wait_until("the gateway serves", || cluster.node("gateway-0").is_ready());
-    cluster.save("warm", [CELL]);
-    (0..4).for_each(|_| cluster.verify());
-    cluster.save("objects", [MIB]);
+    cluster.start_all();
+    // One chunk, of so many stripes that most have their parity in pages that have been used before.
+    cluster.save("objects", [24 * MIB]);
     wait_until("both pieces of parity are replaced", || {
         cluster.keeper_metric("repaired_chunks_total") >= 2.0
     });
+    cluster.wait_healthy();
+    cluster.stop_repair();
+    (0..2).for_each(|node| cluster.wipe(&storage(node)));
+    cluster.verify();
 }
 
 #[test]
