@@ -53,7 +53,8 @@ The plan kept all `k` data checksums with each block of parity, and every piece'
 a decoder has the whole row, so it can compute that sum again. It is 2 KiB for the largest chunk, fits in the seal, and needs no change to appends or to the table of blocks.
 
 That does not catch a wrong encoder until the parity is needed. So each node also computes a sample of its own parity afresh, and a piece that differs is
-treated as any other damage.
+treated as damaged. At first that mended nothing: repair copied the blocks that passed their checksums from the damaged piece itself, as it does for copies, and
+called the result good. Our test only counted repairs. Once it also read through the mended parity, it failed. Damaged parity is now always computed again.
 
 ## Smaller choices
 

@@ -123,7 +123,7 @@ impl Restore {
             if !batch.has_room_for(model) {
                 whole &= self.fetch(member, std::mem::take(&mut batch)).await?;
             }
-            batch.add(model, copies);
+            batch.add(member, model, copies);
         }
         Ok(self.fetch(member, batch).await? && whole)
     }
@@ -204,12 +204,14 @@ impl Batch {
         self.encoded + model.encoded_len() <= MAX_FETCH_ENCODED && self.bytes < MAX_FETCH_BYTES
     }
 
-    fn add(&mut self, model: &Holding, copies: &Copies) {
-        // With its tag and its length.
-        self.encoded += model.encoded_len() + 3;
+    fn add(&mut self, member: Holder, model: &Holding, copies: &Copies) {
+        // With its tag, its length and the mark of damage.
+        self.encoded += model.encoded_len() + 5;
         self.bytes += model.chunk.map_or(0, |chunk| u64::from(chunk.size));
         self.lacks_spare |= !copies.has_spare();
-        self.holdings.push(Holding { damaged: false, ..model.clone() });
+        let damaged =
+            copies.held.iter().any(|(it, held)| it.column == member.column && held.damaged);
+        self.holdings.push(Holding { damaged, ..model.clone() });
         self.sources.extend(copies.held.iter().map(|(holder, _)| *holder));
     }
 }

@@ -59,7 +59,7 @@ impl Recovery<'_> {
     /// Gives the first of the rows, and as many more as `account` has memory for. They have been
     /// checked against the client's checksums.
     ///
-    /// `sources` are other pieces, each with its index, in the order in which to ask them. `read`
+    /// `sources` are pieces, each with its index, in the order in which to ask them. `read`
     /// must give verified rows of one of them from the first row on, one for each page that it is
     /// lent unless the piece ends. All the memory is taken at once, so that recoveries cannot
     /// each hold a part of what they need and wait for one another (P5.g).

@@ -68,13 +68,14 @@ impl StorageService {
         let holdings = std::mem::take(&mut fetch.holdings);
         let sources: Vec<_> = fetch.sources.iter().copied().map(Source::new).collect();
         let terms = Terms { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
-        let fetch_one = async |Holding { chunk, owner, .. }| {
+        let fetch_one = async |holding: Holding| {
+            let chunk = holding.chunk;
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
             let _permit = self.fetches.acquire(CONTEXT, step).await;
             let copying = async {
                 match chunk.and_then(CodedChunk::new) {
-                    Some(coded) => self.rebuild(coded, owner, &fetch, &sources, terms).await,
-                    None => self.copy(chunk, owner, fetch.epoch, &sources, terms).await,
+                    Some(coded) => self.rebuild(coded, holding, &fetch, &sources, terms).await,
+                    None => self.copy(chunk, holding.owner, fetch.epoch, &sources, terms).await,
                 }
             };
             let Error { kind, reason, .. } = Box::pin(copying).await.err()?;

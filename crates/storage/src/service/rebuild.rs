@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelhaul_coding::{CELL_BLOCKS, CodedChunk};
 use keelhaul_model::checksum::ChunkSum;
-use keelhaul_model::chunk::{Chunk, Fetch, Owner, Piece};
+use keelhaul_model::chunk::{Chunk, Fetch, Holding, Piece};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
@@ -25,8 +25,8 @@ struct Rebuild<'a> {
     service: &'a StorageService,
     coded: CodedChunk,
     index: usize,
-    /// Those that have the same piece.
-    leavers: Vec<&'a Source>,
+    /// Those that have the same piece: leavers, strays, or this node if its own is damaged.
+    originals: Vec<&'a Source>,
     /// The rest, with their indexes. Data comes first, since it needs no decoding.
     others: Vec<(usize, &'a Source)>,
     account: Account,
@@ -36,7 +36,7 @@ impl StorageService {
     pub(super) async fn rebuild(
         &self,
         coded: CodedChunk,
-        owner: Option<Owner>,
+        Holding { owner, damaged, .. }: Holding,
         fetch: &Fetch,
         sources: &[Source],
         terms: Terms,
@@ -57,6 +57,10 @@ impl StorageService {
         let positions = fetch.source_positions.iter().map(|&position| index_at(&coded, position));
         let indexes: Vec<_> = positions.collect::<Result<_, _>>()?;
         let mut rebuild = Rebuild::new(self, coded, index, indexes.into_iter().zip(sources));
+        if damaged && index >= geometry.scheme.data() {
+            // It may pass its checksums and yet be wrong. It can help to decode, since that is checked.
+            rebuild.others.extend(rebuild.originals.drain(..).map(|source| (index, source)));
+        }
         let (mut next, mut sum, mut row_sums) = (0, ChunkSum::default(), Vec::new());
         while next < geometry.piece_blocks(index) {
             let rows = next..geometry.piece_blocks(index).min(next + CELL_BLOCKS);
@@ -105,9 +109,9 @@ impl<'a> Rebuild<'a> {
     ) -> Self {
         let (same, mut others): (Vec<_>, Vec<_>) = sources.partition(|(it, _)| *it == index);
         others.sort_by_key(|(index, _)| *index);
-        let leavers = same.into_iter().map(|(_, source)| source).collect();
+        let originals = same.into_iter().map(|(_, source)| source).collect();
         let account = service.dialer.budget.account("repair").child();
-        Self { service, coded, index, leavers, others, account }
+        Self { service, coded, index, originals, others, account }
     }
 
     /// At least the first of `rows`. It is paced by the bytes that it reads.
@@ -120,17 +124,14 @@ impl<'a> Rebuild<'a> {
             return Ok(rows);
         }
         let mut is_damaged = false;
-        while let Some(&leaver) = self.leavers.last() {
+        while !is_damaged && let Some(&original) = self.originals.last() {
             pace.admit(cost, terms).await;
             let lease = self.account.lease(rows.len() as u32).await;
-            match self.read(self.index, leaver, rows.start, lease).await {
+            match self.read(self.index, original, rows.start, lease).await {
                 Ok(rows) => return Ok(rows),
                 // Its other rows may be the only good ones.
                 Err(error) if error.kind == ErrorKind::ChunkDamaged => is_damaged = true,
-                Err(_) => _ = self.leavers.pop(),
-            }
-            if is_damaged {
-                break;
+                Err(_) => _ = self.originals.pop(),
             }
         }
         pace.admit(cost * self.coded.geometry().scheme.data() as u64, terms).await;
