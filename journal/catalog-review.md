@@ -18,6 +18,11 @@ then served without them. In a larger shard the member came back as one with an 
 
 The new test also found that one flipped bit, which marks a batch as compressed, counted as a passing fault, so the member would have tried again for ever.
 
+## A sector that cannot be read
+
+A failed read ended a member's run, and the next run met the same sector. Each start cost the shard an election. Taking every failed read for damage would be simpler, but a
+fault that all members share for a moment could then discard every disk. So it counts only if the same read fails in two runs, and the member has served in both.
+
 ## An address that passes to another shard
 
 A range's guard protects it from a wrong route, but the root's own records have no range, and an absent guard reads as epoch 0. A gateway keeps the root's addresses

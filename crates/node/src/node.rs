@@ -114,6 +114,11 @@ impl Node {
         add(self.0.exhibit.registry.lock().sub_registry_with_prefix("keelhaul"))
     }
 
+    /// What it last [said](Self::set_ready).
+    pub fn is_ready(&self) -> bool {
+        self.0.exhibit.ready.get() == 1
+    }
+
     /// Tells `/readyz`, and systemd, whether the node serves.
     pub fn set_ready(&self, ready: bool) {
         let was_ready = self.0.exhibit.ready.set(ready.into()) == 1;

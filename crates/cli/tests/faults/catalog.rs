@@ -1,7 +1,11 @@
 //! Faults of catalog members that the other tests' decks do not deal: shards of five, and wrong clocks.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use keelhaul_client::{Client, Config};
 use keelhaul_faults::{Fault, Kind, Plan, Suite};
 use keelhaul_testkit::{Cluster, Lab, Loss, wait_until};
 
@@ -105,5 +109,37 @@ fn p1_a_five_members_serve_after_all_have_lost_power_and_one_stays_down() {
             }
             lab.start_all();
         }
+    });
+}
+
+/// Each of its starts costs the shard an election, so it must not meet that sector for ever.
+#[test]
+fn p4_f_a_member_with_an_unreadable_sector_is_refilled() {
+    Lab::run(Cluster::builder().gateways(1).storage(3), |lab| {
+        lab.run(&["mb", "kh://precious"]);
+        let runtime = tokio::runtime::Runtime::new().expect("a runtime");
+        let config = Config::load(lab.client_config()).expect("a config");
+        let client = runtime.block_on(async { Client::new(config) }).expect("a client");
+        // Long names soon give the store a table file.
+        let put = async |_| {
+            let name = format!("{:x<1000}", rand::random::<u64>());
+            client.put("precious", &name, Bytes::new(), Default::default()).await.expect("a put");
+        };
+        let victim = &leader_first(lab)[1];
+        wait_until("the store is flushed", || {
+            runtime.block_on(stream::iter(0..1000).for_each_concurrent(128, put));
+            lab.metric(victim, "keelhaul_catalog_flushed_entries") > 0.0
+        });
+
+        let list = |folder: PathBuf| folder.read_dir().into_iter().flatten().flatten();
+        let files = list(lab.node(victim).data_dir).flat_map(|folder| list(folder.path()));
+        let tables = files.filter(|file| file.path().extension().is_some_and(|it| it == "sst"));
+        let sized = tables.map(|file| (file.metadata().expect("a table").len(), file.path()));
+        let (length, table) = sized.max().expect("a table");
+        lab.disk(victim).make_unreadable(&table, length / 4);
+
+        wait_until("it has given up that table", || !table.exists());
+        wait_until("it serves again", || lab.node(victim).is_ready());
+        assert_eq!(lab.metric(victim, "keelhaul_catalog_refills_total"), 1.0);
     });
 }

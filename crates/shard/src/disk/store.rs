@@ -74,6 +74,14 @@ impl From<rocksdb::Error> for DiskError {
     }
 }
 
+impl DiskError {
+    /// If the disk refused to read a part of a table, a text that names the file and the offset.
+    pub(crate) fn failed_read(&self) -> Option<&str> {
+        let Self::Failed(message) = self else { return None };
+        message.find("While pread offset").map(|start| &message[start..])
+    }
+}
+
 impl From<rocksdb::Error> for ReadError {
     fn from(error: rocksdb::Error) -> Self {
         match error.kind() {

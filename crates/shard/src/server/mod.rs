@@ -95,16 +95,22 @@ impl Server {
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
     pub(crate) async fn serve(self: Arc<Self>, shutdown: &Shutdown) -> Result<(), Error> {
-        let mut folder = None;
+        let (mut folder, mut last_unreadable) = (None, None);
         while !shutdown.is_cancelled() {
             let error = match self.run_once(&mut folder, shutdown).await {
                 Err(Error::Disk(error)) => error,
                 result => return result,
             };
+            // The disk has worked well enough for the member to serve, yet the same read has failed in
+            // two runs. That is a bad sector, and no passing fault that all members might share.
+            let may_copy = self.settings.size > 1 && self.node.is_ready();
+            let unreadable = error.failed_read().filter(|_| may_copy).map(str::to_owned);
+            let is_bad_sector = unreadable.is_some() && unreadable == last_unreadable;
+            last_unreadable = unreadable;
             self.node.set_ready(false);
             self.metrics.disk_failures.inc();
             tracing::error!(%error, "this member cannot use its data folder");
-            let is_damaged = matches!(error, DiskError::Damaged(_));
+            let is_damaged = is_bad_sector || matches!(error, DiskError::Damaged(_));
             if is_damaged && self.settings.size == 1 {
                 return Err(error.into());
             }

@@ -32,6 +32,8 @@ pub(super) struct State {
     pub(super) image: Image,
     pub(super) faults: Faults,
     pub(super) is_unplugged: bool,
+    /// Bytes that no read gets past, each as an inode and an offset.
+    pub(super) unreadable: Vec<(u64, u64)>,
     /// How often each inode has been given to the kernel, and not yet forgotten.
     references: HashMap<u64, u64>,
 }
@@ -46,6 +48,15 @@ pub(super) struct Faults {
 impl State {
     pub(super) fn new(image: Image, faults: Faults) -> Self {
         Self { image, faults, ..Self::default() }
+    }
+
+    fn read(&mut self, inode: u64, offset: u64, length: u64) -> Result<Vec<u8>, Errno> {
+        let is_hit =
+            |&(file, at): &(u64, u64)| file == inode && (offset..offset + length).contains(&at);
+        if self.unreadable.iter().any(is_hit) {
+            return Err(Errno::EIO);
+        }
+        Ok(self.image.file(inode)?.read(offset, length))
     }
 
     fn attributes(&mut self, number: u64) -> Result<FileAttr, Errno> {
@@ -260,7 +271,7 @@ impl Filesystem for Server {
         &self, _: &Request, inode: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyData,
     ) {
-        let read = self.state.lock().image.file(inode.0).map(|f| f.read(offset, length.into()));
+        let read = self.state.lock().read(inode.0, offset, length.into());
         self.after(Duration::ZERO, move || match read {
             Ok(bytes) => reply.data(&bytes),
             Err(error) => reply.error(error),

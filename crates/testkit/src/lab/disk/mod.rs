@@ -6,6 +6,7 @@ mod image;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,6 +109,13 @@ impl Disk {
         })
     }
 
+    /// Makes every read of one byte of a file on this disk fail, as a bad sector does.
+    pub fn make_unreadable(&self, file: &Path, offset: u64) {
+        let place = (file.metadata().expect("a file on the disk").ino(), offset);
+        self.with(|state| state.unreadable.push(place));
+        self.forget_cached(&[place]);
+    }
+
     fn flip(&self, bit: u8, choose: impl FnOnce(&Image) -> Vec<(u64, u64)>) -> usize {
         let places = self.with(|state| {
             let places = choose(&state.image);
@@ -116,7 +124,11 @@ impl Disk {
             }
             places
         });
-        // Or the kernel's cache would hide the damage. It refuses an inode that it does not know.
+        self.forget_cached(&places)
+    }
+
+    /// Or the kernel's cache would hide the damage. It refuses an inode that it does not know.
+    fn forget_cached(&self, places: &[(u64, u64)]) -> usize {
         let kernel = self.mount.lock().session.as_ref().expect("a mount").notifier();
         for inode in places.iter().map(|&(inode, _)| inode).collect::<BTreeSet<_>>() {
             kernel.inval_inode(INodeNo(inode), 0, 0).ok();
