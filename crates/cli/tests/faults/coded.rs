@@ -29,7 +29,9 @@ fn p1_c_no_error_reaches_an_application_when_a_node_goes_in_the_middle_of_stripe
 fn p1_a_b_e_p4_f_hold_for_coded_chunks_through_faults_of_power_and_disks() {
     use Kind::*;
     Suite::run(&coded(10), |suite| {
-        let kinds = [FullDisk, FailedSync, PowerCut, FlippedBits, OldDisk, LostDisk, Blackout];
+        // The first three wait for health, which a failed sync puts off for half a minute.
+        let kinds = [FlippedBits, OldDisk, LostDisk, FullDisk, FailedSync, PowerCut, Blackout];
+        suite.endure(&[]);
         for (kind, node) in kinds.into_iter().zip(0..) {
             suite.endure(&[briefly(kind, &format!("storage-{node}"))]);
         }

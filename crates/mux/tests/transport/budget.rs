@@ -159,3 +159,40 @@ async fn many_threads_lose_no_wake_up_and_no_byte() {
     assert_eq!((used(budget.usage()), budget.usage().waiting), (0, 0));
     assert!(accounts.iter().all(|account| account.held() == 0));
 }
+
+#[tokio::test]
+async fn p5_g_units_come_whole_or_not_at_all_and_one_comes_when_the_surplus_has_gone() {
+    let budget = Budget::new(LIMIT);
+    let stream = budget.account("farm").child();
+    let lease = stream.try_lease_units(96, u32::MAX).unwrap();
+    assert!(lease.pages().is_multiple_of(96) && lease.pages() > offer(&budget.account("farm")));
+    assert!(stream.try_lease_units(96, 1).is_none());
+    drop(lease);
+
+    let mut charges = fill(&budget, RESERVE_PERCENT).await;
+    let mut waiting = pin!(stream.lease_units(9, 16));
+    assert!(poll!(&mut waiting).is_pending());
+    charges.pop();
+    assert_eq!(within(waiting).await.pages(), 9);
+    drop(charges);
+    assert_eq!(used(budget.usage()), 0);
+}
+
+#[test]
+fn a_block_that_a_lease_takes_over_is_charged_once_and_no_longer_to_its_stream() {
+    let budget = Budget::new(LIMIT);
+    let [stream, stripe] = [(); 2].map(|()| budget.account("farm").child());
+    let mut block = stream.try_lease(1).unwrap().page().unwrap().into_block(0);
+    let mut lease = stripe.try_lease(2).unwrap();
+    let clone = block.clone();
+    lease.take_over(&mut block);
+    assert_eq!((stream.held(), lease.pages()), (1, 2));
+    drop(clone);
+    lease.take_over(&mut block);
+    assert_eq!(
+        (stream.held(), stripe.held(), lease.pages(), used(budget.usage())),
+        (0, 2, 1, 2 * PAGE)
+    );
+    drop((block, lease));
+    assert_eq!((stripe.held(), used(budget.usage())), (0, 0));
+}

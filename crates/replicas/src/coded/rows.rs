@@ -212,3 +212,106 @@ fn buffers(pages: &mut [Page], length: usize) -> Vec<&mut [u8]> {
 fn take_page(lease: &mut Lease) -> Page {
     lease.page().expect("the lease has a page for each block that is computed")
 }
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::BLOCK_SIZE;
+    use keelhaul_model::chunk::{Chunk, Scheme};
+    use keelhaul_mux::Budget;
+
+    use super::*;
+
+    /// How a source behaves.
+    #[derive(Clone, Copy, PartialEq)]
+    enum Source {
+        Good,
+        Missing,
+        Silent,
+        /// It gives other bytes, with checksums to match.
+        Wrong,
+    }
+    use Source::*;
+
+    /// A chunk of 4+2 whose last stripe has a short block and an empty cell, and its pieces.
+    struct Sample {
+        coded: CodedChunk,
+        pieces: Vec<Rows>,
+        account: Account,
+    }
+
+    impl Sample {
+        fn new() -> Self {
+            let (size, scheme) = (73 * BLOCK_SIZE as u32 - 5, Scheme::Rs4Plus2.into());
+            let coded = CodedChunk::new(Chunk { size, scheme, ..Chunk::default() }).unwrap();
+            let account = Budget::new(1 << 30).account("farm").child();
+            let mut sample = Self { coded, pieces: Vec::new(), account };
+            sample.pieces = (0..4).map(|index| sample.random_piece(index)).collect();
+            let mut lease = sample.account.try_lease(64).unwrap();
+            sample.pieces.extend(parity_of(&coded, 0, &sample.pieces, &mut lease));
+            sample
+        }
+
+        fn random_piece(&self, index: usize) -> Rows {
+            let geometry = self.coded.geometry();
+            let block = |row| {
+                let mut page = self.account.try_lease(1).unwrap().page().unwrap();
+                rand::fill(page.buffer());
+                page.set_len(geometry.block_length(index, row));
+                let checksum = self.coded.binding(index, row).checksum(&page);
+                page.into_block(checksum)
+            };
+            let sums = self.pieces.get(index).map(|piece| piece.sums.clone()).unwrap_or_default();
+            Rows { blocks: (0..geometry.piece_blocks(index)).map(block).collect(), sums }
+        }
+
+        /// Whether a piece's rows from `first` on are recovered. If they are, they must be right.
+        async fn recovers(&self, index: usize, first: u32, sources: [Source; 6]) -> bool {
+            let rows = first..self.coded.geometry().piece_blocks(index).min(first + 16);
+            let count = rows.len();
+            let cut = |piece: &Rows| Rows {
+                blocks: piece.blocks.iter().skip(first as usize).take(count).cloned().collect(),
+                sums: piece.sums.iter().skip(first as usize).take(count).copied().collect(),
+            };
+            let read = async |index: usize, source, _| match source {
+                Good => Ok(cut(&self.pieces[index])),
+                Missing => Err(ErrorKind::ChunkMissing.into()),
+                Silent => std::future::pending().await,
+                Wrong => Ok(cut(&self.random_piece(index))),
+            };
+            let others: Vec<_> = (0..).zip(sources).filter(|(other, _)| *other != index).collect();
+            let patience = Duration::from_secs(1);
+            let recovery = Recovery { coded: &self.coded, index, rows, patience };
+            let Ok(got) = recovery.run(&others, &self.account, read).await else { return false };
+            let content = |rows: Rows| {
+                (
+                    Vec::from_iter(rows.blocks.iter().map(|it| (it.to_vec(), it.checksum()))),
+                    rows.sums,
+                )
+            };
+            assert!(content(got) == content(cut(&self.pieces[index])));
+            true
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_piece_is_recovered_while_another_is_missing_or_silent() {
+        let sample = Sample::new();
+        for (index, other) in (0..6).flat_map(|index| (0..6).map(move |other| (index, other))) {
+            for (first, trouble) in [(0, Missing), (7, Silent), (16, Missing), (18, Silent)] {
+                let mut sources = [Good; 6];
+                sources[other] = trouble;
+                let has_rows = first < sample.coded.geometry().piece_blocks(index);
+                assert!(!has_rows || sample.recovers(index, first, sources).await);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p4_f_wrong_parity_is_passed_over_and_never_gives_wrong_bytes() {
+        let sample = Sample::new();
+        assert!(sample.recovers(0, 0, [Missing, Good, Good, Good, Wrong, Good]).await);
+        assert!(!sample.recovers(0, 0, [Missing, Good, Good, Good, Wrong, Wrong]).await);
+        assert!(!sample.recovers(0, 0, [Missing, Missing, Good, Good, Wrong, Good]).await);
+        assert!(!sample.recovers(5, 0, [Missing, Good, Good, Good, Wrong, Missing]).await);
+    }
+}

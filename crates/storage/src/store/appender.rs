@@ -24,7 +24,7 @@ use tokio::sync::watch;
 use super::chunk::Blocks;
 use super::files::Kind;
 use super::heap::{self, SLOT_BYTES, Slot};
-use super::open::{Draft, Piece};
+use super::open::{Draft, HeapBlock};
 use super::run::{RUN_BYTES, Run};
 use super::{Core, Error};
 use crate::disk::{File, Mode};
@@ -32,7 +32,7 @@ use crate::disk::{File, Mode};
 /// How many blocks may be waiting for the disk. Beyond that, appends wait and credit is withheld.
 const BULK_BLOCKS: u32 = 512;
 
-/// The same for small objects that come in pieces, so that they never wait behind bulk.
+/// The same for small objects that come in several appends, so that they never wait behind bulk.
 const SMALL_BLOCKS: u32 = 256;
 
 /// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
@@ -96,12 +96,12 @@ impl Appender {
 
         let first = self.buffer(blocks, permit)?;
         let slots = (first.0..).map(Slot).take(blocks.count());
-        let pieces = slots.clone().enumerate().map(|(index, slot)| {
+        let in_heap = slots.clone().enumerate().map(|(index, slot)| {
             let (bytes, checksum) = blocks.block(index);
             let number = first_block as u16 + index as u16;
-            Piece { slot, checksum, number, length: bytes.len() as u16 }
+            HeapBlock { slot, checksum, number, length: bytes.len() as u16 }
         });
-        open.add(heap, draft, position, pieces).inspect_err(|_| heap.free(slots))
+        open.add(heap, draft, position, in_heap).inspect_err(|_| heap.free(slots))
     }
 
     /// Copies blocks into consecutive slots, and returns the first.

@@ -34,7 +34,7 @@ impl Draft {
 
 /// A block that is in the heap.
 #[derive(Clone, Copy)]
-pub(super) struct Piece {
+pub(super) struct HeapBlock {
     pub(super) slot: Slot,
     pub(super) checksum: u32,
     pub(super) number: u16,
@@ -49,7 +49,7 @@ pub(super) struct OpenChunks {
 struct OpenChunk {
     position: Position,
     /// In order of number.
-    pieces: Vec<Piece>,
+    blocks: Vec<HeapBlock>,
     touched: Instant,
 }
 
@@ -58,37 +58,37 @@ impl OpenChunks {
         self.chunks.lock().len()
     }
 
-    /// Adds pieces to a chunk, in place of any with the same numbers. If it fails, their slots are
+    /// Adds blocks to a chunk, in place of any with the same numbers. If it fails, their slots are
     /// still the caller's.
     pub(super) fn add(
         &self,
         heap: &Heap,
         draft: Draft,
         position: Position,
-        pieces: impl Iterator<Item = Piece>,
+        blocks: impl Iterator<Item = HeapBlock>,
     ) -> Result<(), Error> {
         let touched = Instant::now();
         let mut chunks = self.chunks.lock();
         let is_crowded = chunks.len() >= MAX_OPEN_CHUNKS;
         let chunk = match chunks.entry(draft) {
             Entry::Vacant(_) if is_crowded => return Err(Error::Busy("too many chunks are open")),
-            entry => entry.or_insert(OpenChunk { position, pieces: Vec::new(), touched }),
+            entry => entry.or_insert(OpenChunk { position, blocks: Vec::new(), touched }),
         };
         if chunk.position != position {
             return Err(Error::Invalid("the chunk was begun with another salt or origin"));
         }
         chunk.touched = touched;
-        for piece in pieces {
-            match chunk.pieces.binary_search_by_key(&piece.number, |piece| piece.number) {
-                Ok(place) => heap.free([std::mem::replace(&mut chunk.pieces[place], piece).slot]),
-                Err(place) => chunk.pieces.insert(place, piece),
+        for block in blocks {
+            match chunk.blocks.binary_search_by_key(&block.number, |block| block.number) {
+                Ok(place) => heap.free([std::mem::replace(&mut chunk.blocks[place], block).slot]),
+                Err(place) => chunk.blocks.insert(place, block),
             }
         }
         Ok(())
     }
 
-    /// Takes a chunk's pieces out, if they are exactly what `label` describes.
-    pub(super) fn take(&self, draft: Draft, label: &Label) -> Result<Vec<Piece>, Error> {
+    /// Takes a chunk's blocks out, if they are exactly what `label` describes.
+    pub(super) fn take(&self, draft: Draft, label: &Label) -> Result<Vec<HeapBlock>, Error> {
         let mut chunks = self.chunks.lock();
         let Entry::Occupied(chunk) = chunks.entry(draft) else {
             return check(&[], label).map(|()| Vec::new());
@@ -96,8 +96,8 @@ impl OpenChunks {
         if chunk.get().position != label.position {
             return Err(Error::WrongChecksum);
         }
-        check(&chunk.get().pieces, label)?;
-        Ok(chunk.remove().pieces)
+        check(&chunk.get().blocks, label)?;
+        Ok(chunk.remove().blocks)
     }
 
     pub(super) fn forget(&self, heap: &Heap, draft: Draft) {
@@ -117,21 +117,22 @@ impl OpenChunks {
 
 impl OpenChunk {
     fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.pieces.iter().map(|piece| piece.slot)
+        self.blocks.iter().map(|block| block.slot)
     }
 }
 
-fn check(pieces: &[Piece], label: &Label) -> Result<(), Error> {
+fn check(blocks: &[HeapBlock], label: &Label) -> Result<(), Error> {
     let count = block_count(label.size) as usize;
-    if pieces.iter().take_while(|piece| usize::from(piece.number) < count).count() < count {
+    if blocks.iter().take_while(|block| usize::from(block.number) < count).count() < count {
         return Err(Error::Incomplete);
     }
-    let is_right_length =
-        |piece: &Piece| usize::from(piece.length) == block_length(label.size, piece.number.into());
-    if !pieces.iter().all(is_right_length) {
+    let is_right_length = |block: &HeapBlock| {
+        usize::from(block.length) == block_length(label.size, block.number.into())
+    };
+    if !blocks.iter().all(is_right_length) {
         return Err(Error::WrongSize);
     }
-    check_sum(pieces.iter().map(|piece| piece.checksum), label)
+    check_sum(blocks.iter().map(|block| block.checksum), label)
 }
 
 /// Whether these are the block checksums of the chunk that `label` describes.

@@ -12,7 +12,7 @@ use super::chunk::{self, Blocks, Label, SMALL_BYTES};
 use super::epochs::Claim;
 use super::heap::{self, HeldSlots, Slot};
 use super::lane::Escort;
-use super::open::{self, Draft, Piece};
+use super::open::{self, Draft, HeapBlock};
 use super::record::{Record, Row};
 use super::{Error, Store};
 
@@ -130,13 +130,13 @@ impl Store {
             self.abandon(draft);
             return Ok(());
         }
-        let pieces = self.core.open.take(draft, label)?;
-        let slots = pieces.iter().map(|piece| piece.slot).collect();
+        let in_heap = self.core.open.take(draft, label)?;
+        let slots = in_heap.iter().map(|block| block.slot).collect();
         let held = HeldSlots { core: Arc::clone(&self.core), slots };
-        let rows = pieces.iter().map(|&Piece { checksum, slot, .. }| Row { checksum, slot });
+        let rows = in_heap.iter().map(|&HeapBlock { checksum, slot, .. }| Row { checksum, slot });
         if label.sealed().is_small() {
             // Copying it into its record is quicker than waiting for the heap to be synced.
-            let (data, memory) = self.gather(label, &pieces, held, &as_small(context)).await?;
+            let (data, memory) = self.gather(label, &in_heap, held, &as_small(context)).await?;
             let escort = Escort { _claim: claim, _memory: Some(memory), slots: None };
             self.commit(Record::new(label, rows, data), escort).await
         } else {
@@ -175,7 +175,7 @@ impl Store {
     async fn gather(
         &self,
         label: &Label,
-        pieces: &[Piece],
+        in_heap: &[HeapBlock],
         held: HeldSlots,
         context: &RequestContext,
     ) -> Result<(Vec<u8>, Permit), Error> {
@@ -187,16 +187,16 @@ impl Store {
         self.core.heap.check(&held.slots)?;
         let (data, ()) = self
             .readers
-            .run(context, pieces.len() as u32, data, move |data, reach| {
+            .run(context, in_heap.len() as u32, data, move |data, reach| {
                 let blocks = data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).zip(&held.slots);
                 let on_disk = blocks.zip(&in_memory).filter(|(_, in_memory)| !**in_memory);
                 let (mut buffers, slots): (Vec<_>, Vec<Slot>) = on_disk.map(|(b, _)| b).unzip();
                 heap::read(&held.core.files, &slots, &mut buffers, reach)
             })
             .await?;
-        let mut blocks = data.chunks(BLOCK_SIZE).zip(pieces).zip(0..);
+        let mut blocks = data.chunks(BLOCK_SIZE).zip(in_heap).zip(0..);
         if !blocks
-            .all(|((bytes, piece), n)| chunk::matches(label.position, n, bytes, piece.checksum))
+            .all(|((bytes, block), n)| chunk::matches(label.position, n, bytes, block.checksum))
         {
             return Err(Error::Unsynced);
         }
