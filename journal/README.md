@@ -37,6 +37,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [The shard's simulator](shard-simulator.md) | The production state machine under seeded faults. Every safeguard is taken out once, and the simulator must notice. |
 | [Trusting RocksDB and raft-engine](shard-libraries.md) | Damage is noticed or looks like an old disk. Their kinds of error, the recovery of an empty log, and ingested files are not trusted. |
 | [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
+| [One measure of a peer's health](peer-health.md) | Work leaves an outlier at once, and a connection only when the trouble lasts. Reads are spread by the time spent waiting. |
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
 | [Auditing the disks](audit-of-the-disks.md) | The catalog is held against the disks all the time, and a pass vouches only for the processes that it saw. |
 | [Failure domains that change](failure-domains.md) | Groups move until their copies are apart, and the report counts domains, not nodes. |
@@ -81,7 +82,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Moves by files](moves-by-files.md) | Table files, then a numbered log of changes. The median is estimated from 64 paths through the names. |
 | [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. That holds overload back, and refuses nothing. |
 | [A burst costs nothing after it ends](overload.md) | Deadlines go to every hop, a standing queue refuses its own tenant's new work, and retries have a budget. |
-| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left, though the Go client stays with a slow gateway. The whole farm ran once: it grew 3.7 times from ten gateways, and hot names held it back. |
+| [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left. The whole farm ran once: it grew 3.7 times from ten gateways, and hot names held it back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |
 | [Revocation, tenants and backups](trust.md) | How rights are taken back and slots shared, and what a restore must not do. |
 | [Python, and the other ways in](python.md) | `close()` does not mean "save", and `sync` compares checksums. |

@@ -20,6 +20,8 @@ reads and quorums already pass over them. A gateway's link cost 10 s, the leader
 
 ### A gateway
 
+[One measure of a peer's health](peer-health.md) has replaced this rule.
+
 | Rule | Connections that had left after 3 s; never | Why not, or why |
 |---|---|---|
 | Four late *answers* in a row, five times later than other gateways'. Streams stay. (41bc1fc) | 7 of 39; 8 | A slow gateway gives few answers to judge by, and requests that stayed on it took up to 9 s. |
