@@ -113,6 +113,19 @@ impl<L: LogReader> Consensus<L> {
         }
     }
 
+    /// How many of the next ticks would only be counted, if no message came.
+    pub(super) fn quiet_ticks(&self) -> usize {
+        let raft = &self.node.raft;
+        let until_timeout = (ELECTION_TICKS - 1).saturating_sub(raft.election_elapsed);
+        if self.rejoin.is_some() {
+            0
+        } else if self.is_leader() {
+            until_timeout.min((HEARTBEAT_TICKS - 1).saturating_sub(raft.heartbeat_elapsed()))
+        } else {
+            until_timeout
+        }
+    }
+
     fn campaign(&mut self) {
         // raft-rs returns no error for this kind of message.
         let _ = self.node.campaign();

@@ -79,6 +79,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
 
     /// A message has come from another member.
     pub fn receive(&mut self, from: MemberId, message: Message, now: Instant) {
+        self.count_quiet_ticks(now);
         let (consensus, actions) = (&mut self.consensus, &mut self.actions);
         match message {
             Message::Raft(message) => consensus.on_raft_message(from, *message, actions),
@@ -143,6 +144,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
 
     /// Does the work that is due. `wall_ms` is only passed on to the rules.
     pub fn advance(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
+        self.count_quiet_ticks(now);
         if now >= self.next_tick {
             self.tick(now);
         }
@@ -159,7 +161,8 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
         if self.consensus.has_work() || sequencer.is_some() && !self.waiting.is_empty() {
             return now;
         }
-        sequencer.and_then(|it| it.next_tick).map_or(self.next_tick, |at| at.min(self.next_tick))
+        let tick = self.next_tick + self.quiet_ticks() * self.tick_period();
+        sequencer.and_then(|it| it.next_tick).map_or(tick, |at| at.min(tick))
     }
 
     /// What readers may be told.
@@ -184,9 +187,27 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
         &self.store
     }
 
+    fn tick_period(&self) -> Duration {
+        self.settings.election_timeout / ELECTION_TICKS as u32
+    }
+
+    /// How many of the next ticks send nothing and decide nothing. They are not worth a wake-up.
+    fn quiet_ticks(&self) -> u32 {
+        let until_ping = self.ticks.next_multiple_of(PING_TICKS) - self.ticks;
+        until_ping.min(self.consensus.quiet_ticks() as u64) as u32
+    }
+
+    /// Counts the quiet ticks that have passed. Any others that were missed are not made up for, so a
+    /// follower that was paused hears its leader before it stands for election.
+    fn count_quiet_ticks(&mut self, now: Instant) {
+        while self.next_tick <= now && self.quiet_ticks() > 0 {
+            self.tick(self.next_tick);
+        }
+        self.next_tick = self.next_tick.max(now);
+    }
+
     fn tick(&mut self, now: Instant) {
-        // Ticks that were missed are not made up for: a paused follower hears its leader first.
-        self.next_tick = now + self.settings.election_timeout / ELECTION_TICKS as u32;
+        self.next_tick = now + self.tick_period();
         self.consensus.tick();
         if self.ticks.is_multiple_of(REJOIN_TICKS) {
             self.consensus.ask_peers(&mut self.actions);
