@@ -54,6 +54,12 @@ impl Stream {
         self.shared.with(|state| state.treat_as_small(self.id, &self.shared.small_account));
     }
 
+    /// Gives the peer a window of `blocks` that is never taken back. It is for a trusted peer's long
+    /// stream of short messages: a window that followed their rate would be renewed after each.
+    pub fn keep_credit(&self, blocks: u32) {
+        self.shared.with(|state| state.keep_credit(self.id, blocks));
+    }
+
     /// Whether it was opened in a slot that is reserved for small operations (T-19).
     pub fn is_in_reserved_slot(&self) -> bool {
         self.shared.with(|state| state.is_reserved(self.id))

@@ -90,7 +90,8 @@ impl Slots {
     }
 
     /// Grants the slots that are due and can be backed, and frees the charges of those that are not.
-    pub(super) fn settle(&mut self, wire: &mut Wire, cx: &mut Context<'_>) {
+    /// While the client has enough, a grant waits for a frame that is leaving anyway.
+    pub(super) fn settle(&mut self, wire: &mut Wire, is_writing: bool, cx: &mut Context<'_>) {
         let promised = self.busy + wire.spare_slots();
         let callers = self.wanted.0.saturating_sub(wire.used_slots());
         let needed = self.busy.saturating_add(callers).clamp(1, self.most);
@@ -107,7 +108,10 @@ impl Slots {
         if self.backed() >= needed {
             self.ticket = None;
         }
-        wire.grant_slots(self.backed().saturating_sub(promised));
+        let due = self.backed().saturating_sub(promised);
+        if is_writing || wire.spare_slots() < due.max(callers) {
+            wire.grant_slots(due);
+        }
         self.reserved.settle(wire, callers > wire.spare_slots());
     }
 

@@ -243,6 +243,15 @@ impl State {
         }
     }
 
+    pub(crate) fn keep_credit(&mut self, id: StreamId, blocks: u32) {
+        let window = Window::following(self.account.child().empty_lease(), 0);
+        let entry = self.entry(id);
+        if entry.ending.is_none() && entry.trailer.is_none() {
+            entry.window.get_or_insert(window).keep_open(blocks);
+            self.renew(id);
+        }
+    }
+
     pub(crate) fn retract(&mut self, id: StreamId) -> u64 {
         let bytes = self.wire.retract(id).map(|block| block.len() as u64).sum();
         if let Some(entry) = self.streams.get_mut(&id).filter(|_| bytes > 0) {

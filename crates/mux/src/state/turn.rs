@@ -202,7 +202,7 @@ impl State {
         match &mut self.role {
             Role::Client { callers, .. } => self.wire.want_slots(*callers),
             Role::Server { slots, allowance } if !self.wire.is_going_away() => {
-                slots.settle(&mut self.wire, cx);
+                slots.settle(&mut self.wire, is_writing, cx);
                 allowance.settle(&mut self.wire, is_writing);
             }
             Role::Server { .. } => {}

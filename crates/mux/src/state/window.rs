@@ -40,6 +40,8 @@ pub(super) struct Window {
     pub(super) unread: VecDeque<Block>,
     /// False once the body has ended, and for credit that the application supplied.
     renews: bool,
+    /// Its credit is not taken back for lying idle.
+    is_kept: bool,
     /// Zero until the peer asks, and again after a take-back.
     size: u32,
     /// The application's own bound on `size`.
@@ -83,8 +85,20 @@ impl Window {
     /// A window of `size` that follows demand, of which `credit` has been granted.
     pub(super) fn following(credit: Lease, size: u32) -> Self {
         let (unread, round, idle, unhurried_sweeps, is_slow) = Default::default();
-        let (renews, limit, wanted) = (true, u32::MAX, 0);
-        Self { credit, unread, renews, size, limit, wanted, round, idle, unhurried_sweeps, is_slow }
+        let (renews, is_kept, limit, wanted) = (true, false, u32::MAX, 0);
+        Self {
+            credit,
+            unread,
+            renews,
+            is_kept,
+            size,
+            limit,
+            wanted,
+            round,
+            idle,
+            unhurried_sweeps,
+            is_slow,
+        }
     }
 
     /// Never larger than `limit`. At zero, every block is asked for by a reader that is waiting.
@@ -95,6 +109,11 @@ impl Window {
     /// Exactly this credit, and no more.
     pub(super) fn fixed(credit: Lease) -> Self {
         Self { renews: false, ..Self::following(credit, 0) }
+    }
+
+    /// Opens it to `size` without being asked, and keeps it open however little it is used.
+    pub(super) fn keep_open(&mut self, size: u32) {
+        (self.size, self.is_kept) = (self.size.max(size), true);
     }
 
     pub(super) fn account(&self) -> &Account {
@@ -208,7 +227,7 @@ impl Window {
         if !self.unread.is_empty() {
             self.unhurried_sweeps = self.unhurried_sweeps.saturating_add(1);
         }
-        let idle = self.renews && self.idle.sweep(self.credit.pages()) >= patience;
+        let idle = self.renews && !self.is_kept && self.idle.sweep(self.credit.pages()) >= patience;
         if idle {
             (self.size, self.idle, self.round) = Default::default();
             (self.unhurried_sweeps, self.is_slow) = (0, false);

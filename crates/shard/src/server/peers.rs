@@ -24,6 +24,8 @@ use crate::replica::{MemberId, Message, Settings};
 
 /// Messages for a member beyond this many are dropped, as the network might drop them.
 const OUTBOX_MESSAGES: usize = 256;
+/// A write takes a block of credit however short it is, so this is renewed after every 16 writes.
+const LINK_WINDOW: u32 = 32;
 /// More than the largest entry.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// How often a member that is down is dialled. When it starts it dials us, which ends the wait.
@@ -167,6 +169,7 @@ impl Run {
     /// Gives the driver the messages that `member` sends on `stream`, for as long as it is listed.
     pub(super) async fn receive_messages(&self, id: MemberId, member: &Member, mut stream: Stream) {
         self.peers.get(id).inspect(|peer| peer.has_dialled_us.notify_one());
+        stream.keep_credit(LINK_WINDOW);
         let receive = async {
             loop {
                 let length = stream.read_u32().await? as usize;
