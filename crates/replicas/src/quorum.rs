@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use keelhaul_model::cluster::Group;
 use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::Few;
 use tokio::time::{Instant, timeout_at};
 
 use crate::node::{Node, Timer, recent_latency};
@@ -36,7 +36,7 @@ impl Replicas {
     where
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
-        let (mut waiting, mut calls) = (Vec::new(), FuturesUnordered::new());
+        let (mut waiting, mut calls) = (Vec::new(), Few::default());
         for (node, seal) in seals.filter(|(node, _)| terms.group.members.contains(&node.id)) {
             waiting.push(node.clone());
             calls.push(async move {

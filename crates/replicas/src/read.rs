@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
@@ -13,7 +12,7 @@ use keelhaul_model::chunk::{Chunk, Read, RowSums};
 use keelhaul_model::column::Column;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
-use keelhaul_mux::{Account, Block, Credit, Lease, Open};
+use keelhaul_mux::{Account, Block, Credit, Few, Lease, Open};
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -96,7 +95,7 @@ impl Replicas {
         let hedging = self.hedging(context.priority);
         let pages = lease.pages();
         let mut lease = Some(lease);
-        let (mut untried, mut attempts) = (nodes.iter(), FuturesUnordered::new());
+        let (mut untried, mut attempts) = (nodes.iter(), Few::default());
         let (mut overdue, mut failure): (Option<&Node>, Option<Box<Error>>) = (None, None);
         loop {
             let asked = untried.next();

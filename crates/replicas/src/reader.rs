@@ -1,11 +1,14 @@
 //! Reading a range of an object of any size, a little at a time.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
-use futures::future::BoxFuture;
-use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Chunk, Extent, Layout};
@@ -40,7 +43,7 @@ pub struct Reader {
     /// Where the next read starts.
     asked_to: u64,
     end: u64,
-    reads: FuturesOrdered<BoxFuture<'static, Result<Fetched, Error>>>,
+    reads: VecDeque<MaybeDone<BoxFuture<'static, Result<Fetched, Error>>>>,
     promised: u32,
 }
 
@@ -86,7 +89,7 @@ impl Reader {
             position,
             asked_to: position.offset,
             end: range.end,
-            reads: FuturesOrdered::new(),
+            reads: VecDeque::new(),
             promised: 0,
         })
     }
@@ -171,7 +174,7 @@ impl Reader {
     /// The blocks of the oldest read; none if nothing is promised. Only the last may be short.
     /// Cancel-safe.
     pub async fn next(&mut self) -> Result<Vec<Block>, Error> {
-        let Some(fetched) = self.reads.next().await else { return Ok(Vec::new()) };
+        let Some(fetched) = poll_fn(|cx| self.poll_oldest(cx)).await else { return Ok(Vec::new()) };
         let Fetched { mut blocks, count, mut stored_at } = fetched?;
         self.promised -= count;
         for block in &mut blocks {
@@ -192,10 +195,23 @@ impl Reader {
     /// Gives up the reads in flight, and goes back over the last `bytes` that were handed over,
     /// which must be whole blocks.
     pub fn rewind(&mut self, bytes: u64) {
-        self.reads = FuturesOrdered::new();
+        self.reads = VecDeque::new();
         self.promised = 0;
         self.position.offset -= bytes;
         self.asked_to = self.position.offset;
+    }
+
+    /// Drives every read, and takes the oldest if it has ended.
+    fn poll_oldest(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Fetched, Error>>> {
+        self.reads.iter_mut().for_each(|read| _ = read.poll_unpin(cx));
+        let Some(oldest) = self.reads.front_mut() else { return Poll::Ready(None) };
+        let Some(result) = Pin::new(oldest).take_output() else { return Poll::Pending };
+        self.reads.pop_front();
+        if self.reads.is_empty() {
+            // A download that is parked should hold nothing.
+            self.reads = VecDeque::new();
+        }
+        Poll::Ready(Some(result))
     }
 
     /// The most blocks that one read can usefully ask of `chunk`, which begins at `start`.
@@ -223,12 +239,12 @@ impl Reader {
         let first_block = (within / BLOCK_BYTES) as u32;
         let (replicas, account) = (self.replicas.clone(), self.account.clone());
         self.replicas.caller.context.deadline = None;
-        self.reads.push_back(Box::pin(async move {
+        self.reads.push_back(maybe_done(Box::pin(async move {
             let _permit = permit;
             let wanted = Wanted { chunk: &chunk, first_block, caller: &replicas.caller };
             let blocks = replicas.read_any(wanted, lease, &account).await?;
             Ok(Fetched { blocks, count, stored_at })
-        }));
+        })));
     }
 }
 

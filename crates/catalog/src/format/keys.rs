@@ -274,7 +274,7 @@ fn stripe_of(name: &str, stripes: u32) -> u8 {
 
 /// `parts`, each escaped and ended with a zero: they sort as the tuple does.
 pub(crate) fn tuple(parts: &[&[u8]]) -> Vec<u8> {
-    let mut out = Vec::new();
+    let mut out = Vec::with_capacity(parts.iter().map(|part| part.len() + 1).sum());
     for part in parts {
         escape(part, &mut out);
         out.push(0);

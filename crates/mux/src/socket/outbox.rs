@@ -52,7 +52,10 @@ impl Batch {
     /// Gives its bytes to `seal` in order, at most a record's worth at a time, and empties itself.
     fn drain<E>(&mut self, mut seal: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
         let mut seal = |bytes: &[u8]| bytes.chunks(MOST_PLAINTEXT).try_for_each(&mut seal);
-        let (mut start, mut gathered) = (0, Vec::new());
+        let short =
+            self.blocks.iter().map(|(_, block)| block.len()).filter(|it| *it < WORTH_A_RECORD);
+        let (mut start, mut gathered) =
+            (0, Vec::with_capacity(self.bytes.len() + short.sum::<usize>()));
         for (end, block) in self.blocks.drain(..) {
             gathered.extend_from_slice(&self.bytes[start..end]);
             start = end;

@@ -3,6 +3,7 @@
 //! RocksDB's own write-ahead log is off, since the Raft log is one. Every batch also writes how far
 //! the store has got, so after a crash it says where in the Raft log to go on.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -155,18 +156,35 @@ impl RocksStore {
         }
     }
 
-    /// Answers `query` as of one instant.
-    pub(crate) fn query(&self, tier: Tier, query: &Query) -> Result<Found, ReadError> {
-        let (snapshot, mut options, mut found) =
-            (self.db.snapshot(), tier.options(), Found::default());
-        options.set_snapshot(&snapshot);
-        for key in &query.keys {
-            found.values.push(Value { bytes: self.get_with(tier, &options, key)? });
-        }
-        let Some(Span { start, end, limit }) = query.span.as_ref().filter(|it| it.start < it.end)
-        else {
-            return Ok(found);
+    /// Answers `queries` as of one instant.
+    pub(crate) fn query(&self, tier: Tier, queries: &[Query]) -> Result<Vec<Found>, ReadError> {
+        let snapshot = self.db.snapshot();
+        let options = || {
+            let mut options = tier.options();
+            options.set_snapshot(&snapshot);
+            options
         };
+        // Two of a get's three keys are those of its range, which most of a batch shares.
+        let (for_keys, mut known) = (options(), HashMap::new());
+        let mut value = |key: &Bytes| match known.entry(key.clone()) {
+            Entry::Occupied(entry) => Ok(Value::clone(entry.get())),
+            Entry::Vacant(entry) => {
+                let bytes = self.get_with(tier, &for_keys, key)?;
+                Ok::<_, ReadError>(entry.insert(Value { bytes }).clone())
+            }
+        };
+        let answer = |query: &Query| {
+            let values = query.keys.iter().map(&mut value).collect::<Result<_, _>>()?;
+            match query.span.as_ref().filter(|span| span.start < span.end) {
+                Some(span) => Ok(Found { values, ..self.scan(span, options())? }),
+                None => Ok(Found { values, ..Found::default() }),
+            }
+        };
+        queries.iter().map(answer).collect()
+    }
+
+    fn scan(&self, span: &Span, mut options: ReadOptions) -> Result<Found, ReadError> {
+        let (Span { start, end, limit }, mut found) = (span, Found::default());
         options.set_iterate_upper_bound(APPLIED_KEY.min(end));
         // The keeper's scans pass over everything, and would push out what clients read.
         options.fill_cache(limit.is_some_and(|limit| limit < 256));

@@ -166,11 +166,9 @@ impl Run {
         let tier = if has_span(&read) { Tier::Disk } else { Tier::Memory };
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
-        let find = move |store: &RocksStore, tier| {
-            let found = read.queries.iter().map(|query| store.query(tier, query));
-            found.map(|found| Ok(Found { clock_ms, period_ms, ..found? })).collect()
-        };
-        let found: Vec<_> = self.look_up(tier, deadline, find).await?;
+        let find = move |store: &RocksStore, tier| store.query(tier, &read.queries);
+        let found = self.look_up(tier, deadline, find).await?;
+        let found = Vec::from_iter(found.into_iter().map(|it| Found { clock_ms, period_ms, ..it }));
         self.server.metrics.queries.inc_by(found.len() as u64);
         Ok(Response { found, ..self.response(&status) })
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use keelhaul_mux::Few;
 use tokio::time::{Instant, timeout};
 
 use super::batcher::Kind;
@@ -68,7 +68,8 @@ impl Reader {
         let Some((usual, others)) = candidates.split_at_checked(usual) else { return Ok(None) };
 
         let ask = |&index: &usize| async move { (index, members.send(index, question).await) };
-        let mut asked: FuturesUnordered<_> = usual.iter().map(ask).collect();
+        let mut asked = Few::default();
+        asked.extend(usual.iter().map(ask));
         let (mut read, mut heard) = (std::pin::pin!(members.send(leader, request)), Vec::new());
         let response = loop {
             tokio::select! {
