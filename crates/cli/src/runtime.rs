@@ -9,6 +9,7 @@ pub(crate) fn block_on<T>(
 ) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.unwrap_or_else(keelhaul_node::machine::cores).max(1))
+        .event_interval(keelhaul_mux::task::EVENT_INTERVAL)
         .enable_all()
         .build()
         .context("cannot start the runtime")?;

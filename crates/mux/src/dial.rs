@@ -14,7 +14,7 @@ use crate::budget::{Account, Block, Budget, Lease, Purpose};
 use crate::driver::Driver;
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
-use crate::{Config, Error, Loss, Stream};
+use crate::{Config, Error, Loss, Stream, task};
 
 /// What the dialling side is charged for an open stream's state.
 const STREAM_BYTES: u64 = 1024;
@@ -52,7 +52,7 @@ impl Dialer {
         match reply {
             Content::Welcome(welcome) => {
                 let shared = Shared::new(Side::Client, &self.budget, "", self.config.clone());
-                tokio::spawn(Driver::new(shared.clone(), *socket, charge).run(|_, _| ()));
+                task::spawn(Driver::new(shared.clone(), *socket, charge).run(|_, _| ()));
                 Ok((Connection(Arc::new(Handle(shared))), welcome))
             }
             Content::GoAway { code, payload, .. } => Err(Error::Closed { code, payload }),

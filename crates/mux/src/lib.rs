@@ -26,6 +26,7 @@ mod probe;
 mod socket;
 mod state;
 mod stream;
+pub mod task;
 pub mod tls;
 
 pub use accept::{Incoming, Permit, accept};

@@ -9,18 +9,17 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keelhaul_wire::{Code, Content, Frame, Side, StreamId, Violation};
-use rustc_hash::FxHashMap;
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::task::{self, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Charge, Purpose};
 use crate::driver::{Driver, LINGER};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
+use crate::task::{self, Task};
 use crate::{Config, Incoming, Loss, Probe, Stream, accept};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
@@ -204,8 +203,9 @@ impl Server {
 /// A server's running connections.
 #[derive(Default)]
 struct Connections {
-    drivers: JoinSet<()>,
-    states: FxHashMap<task::Id, Weak<Shared>>,
+    drivers: FuturesUnordered<Task<()>>,
+    /// Up to half are of connections that have ended.
+    states: Vec<Weak<Shared>>,
 }
 
 impl Connections {
@@ -228,26 +228,30 @@ impl Connections {
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));
         let (service, session) = (service.clone(), Arc::new(new.admitted.session));
-        let task = self.drivers.spawn(driver.run(move |id, request| {
-            let (service, session) = (service.clone(), session.clone());
-            let (stream, slot) = (Stream::new(shared.clone(), id), Slot(shared.clone(), id));
-            tokio::spawn(async move {
-                let _slot = slot;
-                service.serve(session, request, stream).await;
-            });
-        }));
-        self.states.insert(task.id(), state);
+        if self.states.len() >= 2 * self.drivers.len() {
+            self.states.retain(|state| state.strong_count() > 0);
+        }
+        self.states.push(state);
+        self.drivers.push(task::spawn_on(
+            Handle::current(),
+            driver.run(move |id, request| {
+                let (service, session) = (service.clone(), session.clone());
+                let (stream, slot) = (Stream::new(shared.clone(), id), Slot(shared.clone(), id));
+                task::spawn(async move {
+                    let _slot = slot;
+                    service.serve(session, request, stream).await;
+                });
+            }),
+        ));
     }
 
     /// Waits for a connection to end. `None` if there are none.
     async fn reap(&mut self) -> Option<()> {
-        let ended = self.drivers.join_next_with_id().await?;
-        self.states.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
-        Some(())
+        self.drivers.next().await.map(drop)
     }
 
     async fn drain(mut self, limit: Duration) {
-        for shared in self.states.values().filter_map(Weak::upgrade) {
+        for shared in self.states.iter().filter_map(Weak::upgrade) {
             shared.with(|state| state.leave());
         }
         let _ = timeout(limit, async { while self.reap().await.is_some() {} }).await;

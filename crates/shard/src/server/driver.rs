@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelhaul_model::now_ms;
+use keelhaul_mux::task;
 use keelhaul_node::Shutdown;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -16,6 +17,8 @@ use crate::replica::{Action, DiskError, LogWrite, Store};
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Far more than Raft has in flight, unless the disk has hung through many elections.
 const QUEUED_WRITES: usize = 4096;
+/// An idle driver writes up to this many replies itself. More are worth waking another thread for.
+const OWN_REPLIES: usize = 2;
 
 pub(super) struct Driver {
     run: Arc<Run>,
@@ -53,7 +56,7 @@ impl Driver {
             }
             self.replica.advance(now, now_ms())?;
             self.publish();
-            self.act()?;
+            self.act(inbox.is_empty())?;
 
             if stop_by.is_some_and(|at| now >= at || !self.replica.status().is_serving) {
                 // The vote that elects the successor may still be waiting for this member's disk,
@@ -140,8 +143,10 @@ impl Driver {
         server.node.set_ready(status.waiting.is_none() && status.leader.is_some());
     }
 
-    fn act(&mut self) -> Result<(), DiskError> {
+    fn act(&mut self, mut is_idle: bool) -> Result<(), DiskError> {
+        let mut answers = Vec::new();
         for action in self.replica.take_actions() {
+            is_idle &= matches!(action, Action::Answer(..));
             match action {
                 Action::Send(to, message) => self.run.peers.send(to, message),
                 // If the thread has ended, its error is in the inbox.
@@ -151,7 +156,7 @@ impl Driver {
                         return Err(DiskError::Failed("writes to the log do not end".into()));
                     }
                 }
-                Action::Answer(caller, answer) => drop(caller.send(answer)),
+                Action::Answer(caller, answer) => answers.push((caller, answer)),
                 Action::FetchStore { .. } if self.copying.is_some() => {}
                 Action::FetchStore { leader, at_least } => {
                     let sources: Vec<_> = self.run.server.settings.peers().collect();
@@ -162,6 +167,13 @@ impl Driver {
                         Some(AbortOnDropHandle::new(self.run.server.workers.spawn(copy)));
                 }
             }
+        }
+        let writes_replies = is_idle && (1..=OWN_REPLIES).contains(&answers.len());
+        let answer = || answers.into_iter().for_each(|(caller, answer)| drop(caller.send(answer)));
+        if writes_replies {
+            task::run_woken(answer)
+        } else {
+            answer()
         }
         Ok(())
     }
@@ -184,7 +196,8 @@ fn write_log(
     inbox: &mpsc::Sender<Event>,
     observe: impl Fn(f64),
 ) {
-    while let Ok(first) = writes.recv() {
+    let mut next = None;
+    while let Some(first) = next.take().or_else(|| writes.recv().ok()) {
         let batch: Vec<_> = std::iter::once(first).chain(writes.try_iter()).collect();
         let (began, last) = (Instant::now(), batch.last().map_or(0, |write| write.number));
         if let Err(error) = log.write(&batch) {
@@ -192,6 +205,9 @@ fn write_log(
             return;
         }
         observe(began.elapsed().as_secs_f64());
-        let _ = inbox.blocking_send(Event::Written(last));
+        next = writes.try_recv().ok();
+        let tell = || drop(inbox.blocking_send(Event::Written(last)));
+        // With nothing more to sync, this thread runs the driver, and so sends Raft's reply itself.
+        if next.is_none() { task::run_woken(tell) } else { tell() }
     }
 }

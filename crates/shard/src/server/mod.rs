@@ -4,6 +4,7 @@
 //! It has three kinds of thread. The caller's runtime serves clients, and does all that can be done
 //! in parallel: TLS, reads and prefetching. One thread runs the replica and the links to the other
 //! members, so that Raft's messages cross no thread and wait for no client. One more syncs the log.
+//! When either of those two has nothing else to do, it sends the replies that its work has made due.
 
 mod driver;
 mod metrics;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol;
+use keelhaul_mux::task;
 use keelhaul_node::{Node, Shutdown};
 use parking_lot::RwLock;
 use rocksdb::Cache;
@@ -157,29 +159,32 @@ impl Server {
         let (tls, budget) = (self.node.server_tls(), self.node.budget().clone());
         let transport = keelhaul_mux::Server { tls, budget, config: protocol::transport() };
         let listener = self.node.listen()?;
-        // Each is a task of its own, so that none waits for another. They all end with this set.
+        // Each is a task of its own, so that none waits for another. They all end with this run.
         let mut tasks = tokio::task::JoinSet::new();
         let service = run.clone();
         tasks.spawn(async move {
             transport.serve(listener, service, std::future::pending::<()>()).await;
         });
-        for (peer, outbox) in outboxes {
-            tasks.spawn_on(run.clone().keep_link(peer, outbox), &self.raft_thread);
-        }
+        let link = |(peer, outbox)| {
+            task::spawn_on(self.raft_thread.clone(), run.clone().keep_link(peer, outbox))
+        };
+        let _links = Vec::from_iter(outboxes.into_iter().map(link));
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
 
         let driver = Driver::new(run, replica)?.drive(events, shutdown.clone());
-        let driver = tokio_util::task::AbortOnDropHandle::new(self.raft_thread.spawn(driver));
-        let result =
-            driver.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        let result = task::spawn_on(self.raft_thread.clone(), driver).await;
+        let result = result.expect("a member cannot go on after its replica has panicked");
         tasks.shutdown().await;
         Ok(result?)
     }
 }
 
 pub(crate) fn start_raft_thread() -> std::io::Result<(Handle, DropGuard)> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .event_interval(task::EVENT_INTERVAL)
+        .enable_all()
+        .build()?;
     let (handle, ended) = (runtime.handle().clone(), Shutdown::new());
     let guard = ended.clone().drop_guard();
     std::thread::Builder::new().name("catalog-raft".into()).spawn(move || {

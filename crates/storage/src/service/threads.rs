@@ -9,6 +9,7 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
+use keelhaul_mux::task::EVENT_INTERVAL;
 use keelhaul_node::Shutdown;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -52,7 +53,8 @@ impl Threads {
                 runtime.shutdown_background();
             }
         })?;
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime =
+            Builder::new_current_thread().event_interval(EVENT_INTERVAL).enable_all().build()?;
         let handle = runtime.handle().clone();
         sender.send(runtime).map_err(|_| io::ErrorKind::BrokenPipe)?;
         Ok(handle)

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use keelhaul_mux::task;
 use keelhaul_turns::Permit;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -87,6 +88,10 @@ impl Lane {
         self.arrived.notify_one();
     }
 
+    fn is_empty(&self) -> bool {
+        self.queue.lock().commits.is_empty()
+    }
+
     /// Waits for a commit, and returns its footprint.
     fn wait(&self) -> Option<u64> {
         let mut queue = self.queue.lock();
@@ -120,9 +125,11 @@ impl Committer {
             match self.segment_for(footprint) {
                 Ok(mut segment) => {
                     let batch = lane.take(segment.room().min(MAX_BATCH_BYTES));
-                    self.commit(&mut segment, batch);
+                    let answer = self.commit(&mut segment, batch);
                     self.order_spare(&segment);
                     self.segment = Some(segment);
+                    // With nothing more to sync, this thread writes the replies, and wakes no other.
+                    if lane.is_empty() { task::run_woken(answer) } else { answer() }
                 }
                 Err(error) => {
                     self.core.note_failure(&error);
@@ -136,7 +143,8 @@ impl Committer {
         self.take_spare();
     }
 
-    fn commit(&self, segment: &mut SegmentWriter, batch: Vec<Commit>) {
+    /// Returns what tells the callers.
+    fn commit(&self, segment: &mut SegmentWriter, batch: Vec<Commit>) -> impl FnOnce() + use<> {
         let (mut records, waiters): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|commit| (commit.record, (commit.escort, commit.done))).unzip();
         if self.kind == Kind::Small {
@@ -153,13 +161,15 @@ impl Committer {
             }
             Err(error) => self.core.note_failure(error),
         }
-        for (mut escort, done) in waiters {
-            // A record that failed may still be found by a restart, so its blocks stay too.
-            if let Some(slots) = escort.slots.take() {
-                slots.keep();
+        move || {
+            for (mut escort, done) in waiters {
+                // A record that failed may still be found by a restart, so its blocks stay too.
+                if let Some(slots) = escort.slots.take() {
+                    slots.keep();
+                }
+                drop(escort);
+                let _ = done.send(outcome.clone());
             }
-            drop(escort);
-            let _ = done.send(outcome.clone());
         }
     }
 

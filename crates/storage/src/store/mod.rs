@@ -216,7 +216,10 @@ impl Store {
         self.large_lane.close();
         *self.core.upkeep.lock() = false;
         for thread in std::mem::take(&mut *self.threads.lock()) {
-            let _ = thread.join();
+            // A lane's thread also runs requests, and one of those may drop the store.
+            if thread.thread().id() != std::thread::current().id() {
+                let _ = thread.join();
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use keelhaul_mux::task;
 use keelhaul_turns::{FairQueue, Permit, RequestContext};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -89,7 +90,7 @@ impl<K: Kind> Batcher<K> {
             state.queue.push_back(Operation { id, input, deadline, reply, permit });
             if state.senders < self.limits.batches {
                 state.senders += 1;
-                tokio::spawn(self.clone().send_batches());
+                task::spawn(self.clone().send_batches());
             }
             id
         };

@@ -1,0 +1,318 @@
+//! Tasks that run on the thread that woke them.
+//!
+//! A small request passes through half a dozen tasks in a row, each of which works for a few
+//! microseconds. Tokio wakes a second thread as soon as two tasks are ready, and that costs more
+//! than the work which it could share. So the tasks that are spawned here are run in *slices*: one
+//! tokio task runs one of them, then those that it woke, and so on, first come first served. Only
+//! what is still waiting when the slice ends is shared with other threads.
+//!
+//! The order also makes batches. A connection's driver runs after all the tasks that were ready
+//! before it, so it sends what they have queued in one write.
+//!
+//! These tasks use their runtime's sockets and timers like any other, and end when it does. One that
+//! blocks holds up those behind it, since no other thread can take them during a slice.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::mem;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, LazyLock, Weak};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::{self, Handle};
+use tokio::task::coop;
+
+/// A setting from the environment, for comparing designs.
+pub fn trial(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
+static ON_TOKIO: LazyLock<bool> = LazyLock::new(|| trial("ON_TOKIO", 0) == 1);
+static GUEST: LazyLock<bool> = LazyLock::new(|| trial("GUEST", 1) == 1);
+
+/// No task is started later than this in a slice. Longer saves wake-ups. Shorter makes a small
+/// request wait less behind bulk, and behind a thread that is not looking at the sockets.
+static SLICE: LazyLock<Duration> = LazyLock::new(|| Duration::from_micros(trial("SLICE", 200)));
+
+/// How many tasks that are woken outside any slice, as by one look at the sockets, share a batch.
+/// More than this are worth a second thread from the start.
+static BATCH_TASKS: LazyLock<usize> = LazyLock::new(|| trial("JOIN", 8) as usize);
+
+/// For a runtime's `event_interval`. Tokio counts a whole slice as one task, so with its default a
+/// busy thread would not look at the sockets for 12 ms.
+pub const EVENT_INTERVAL: u32 = 8;
+
+/// Gives the task's output, or `None` if it panicked or its runtime ended. Dropping it cancels the
+/// task.
+pub type Task<T> = async_task::FallibleTask<T, Handle>;
+
+/// A task that has been woken, with its runtime.
+type Ready = async_task::Runnable<Handle>;
+
+thread_local! {
+    static SLICE_HERE: RefCell<Option<Slice>> = const { RefCell::new(None) };
+    /// The last batch that this thread gave to a runtime. More can join it until it starts.
+    static POSTED: Cell<Option<(runtime::Id, Weak<Mutex<Batch>>)>> = const { Cell::new(None) };
+}
+
+/// Starts a task on the current runtime, and lets it run to its end.
+pub fn spawn(future: impl Future<Output = ()> + Send + 'static) {
+    if *ON_TOKIO {
+        return drop(tokio::spawn(future));
+    }
+    spawn_on(Handle::current(), future).detach();
+}
+
+/// Starts a task that belongs to `runtime`.
+pub fn spawn_on<T: Send + 'static>(
+    runtime: Handle,
+    future: impl Future<Output = T> + Send + 'static,
+) -> Task<T> {
+    let builder = async_task::Builder::new().metadata(runtime.clone());
+    let (ready, task) = if *ON_TOKIO {
+        let task = runtime.spawn(future);
+        builder.spawn(|_| async { task.await.expect("it is only a trial") }, schedule)
+    } else {
+        builder.spawn(|_| future, schedule)
+    };
+    schedule(ready);
+    task.fallible()
+}
+
+/// Calls `wake`, and then spends up to one slice on the tasks that it woke, whatever their runtime.
+///
+/// It is for a thread that has finished something, such as a sync, and would now go to sleep. That
+/// thread then writes the replies itself, and no other is woken. The caller must hold no lock.
+pub fn run_woken(wake: impl FnOnce()) {
+    if !*GUEST {
+        return wake();
+    }
+    let left = Slice::default().during(|| {
+        wake();
+        run_slice(|ready| {
+            let runtime = ready.metadata().clone();
+            let _context = runtime.enter();
+            ready.run();
+        });
+    });
+    left.into_iter().for_each(post);
+}
+
+/// The tasks that this thread is about to run.
+#[derive(Default)]
+struct Slice {
+    /// If set, tasks of other runtimes do not join.
+    runtime: Option<runtime::Id>,
+    queue: VecDeque<Ready>,
+}
+
+impl Slice {
+    fn of(queue: VecDeque<Ready>) -> Self {
+        Self { runtime: queue.front().map(|ready| ready.metadata().id()), queue }
+    }
+
+    /// Collects the tasks that are woken during `work`, and returns those that it left.
+    fn during(self, work: impl FnOnce()) -> VecDeque<Ready> {
+        let outer = SLICE_HERE.replace(Some(self));
+        work();
+        SLICE_HERE.replace(outer).unwrap_or_default().queue
+    }
+
+    fn next() -> Option<Ready> {
+        SLICE_HERE.with_borrow_mut(|slice| slice.as_mut()?.queue.pop_front())
+    }
+}
+
+fn run_slice(run: impl Fn(Ready)) {
+    let end = Instant::now() + *SLICE;
+    while let Some(ready) = Slice::next() {
+        // As in tokio, a panic ends only its own task.
+        let _ = catch_unwind(AssertUnwindSafe(|| run(ready)));
+        if Instant::now() >= end || !coop::has_budget_remaining() {
+            break;
+        }
+    }
+}
+
+/// What waking a task does. The caller may hold any lock, so this neither runs nor drops a task.
+fn schedule(ready: Ready) {
+    let (id, mut ready) = (ready.metadata().id(), Some(ready));
+    let _ = SLICE_HERE.try_with(|slice| {
+        if let Some(Slice { runtime, queue }) = &mut *slice.borrow_mut() {
+            queue.extend(ready.take_if(|_| runtime.is_none_or(|own| own == id)));
+        }
+    });
+    ready.into_iter().for_each(post);
+}
+
+/// Gives a task to its runtime.
+fn post(ready: Ready) {
+    let runtime = ready.metadata().clone();
+    if let Ok(Some((id, posted))) = POSTED.try_with(Cell::take)
+        && id == runtime.id()
+        && let Some(batch) = posted.upgrade()
+        && let Batch(queue) = &mut *batch.lock()
+        && (1..*BATCH_TASKS).contains(&queue.len())
+    {
+        queue.push_back(ready);
+        return POSTED.set(Some((id, posted)));
+    }
+    let batch = Arc::new(Mutex::new(Batch(VecDeque::from([ready]))));
+    let _ = POSTED.try_with(|posted| posted.set(Some((runtime.id(), Arc::downgrade(&batch)))));
+    runtime.spawn(async move {
+        let batch = mem::take(&mut *batch.lock());
+        batch.run().await;
+    });
+}
+
+/// Tasks of one runtime that wait for one of its threads.
+#[derive(Default)]
+struct Batch(VecDeque<Ready>);
+
+impl Batch {
+    /// Runs slices until no task is left.
+    fn run(mut self) -> impl Future<Output = ()> + Send {
+        poll_fn(move |cx| {
+            self.0 = Slice::of(mem::take(&mut self.0)).during(|| run_slice(|it| _ = it.run()));
+            if self.0.is_empty() {
+                return Poll::Ready(());
+            }
+            // Tokio runs a new task next on this thread, and wakes another for one that yields.
+            self.spawn_older_half();
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        })
+    }
+
+    fn spawn_older_half(&mut self) {
+        if self.0.len() > 1 {
+            let newer = self.0.split_off(self.0.len() / 2);
+            tokio::spawn(Self(mem::replace(&mut self.0, newer)).run());
+        }
+    }
+}
+
+impl Drop for Batch {
+    /// A runtime that has ended drops a batch at once, in the call that woke its first task. That
+    /// caller may hold a lock which the tasks need as they end, so another thread drops them.
+    fn drop(&mut self) {
+        if !self.0.is_empty() {
+            let slice = Slice::of(mem::take(&mut self.0));
+            let discard = || slice.during(|| std::iter::from_fn(Slice::next).for_each(drop));
+            let _ = std::thread::Builder::new().spawn(discard);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use tokio::runtime::{Builder, Runtime};
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    /// Only a broken test waits for this long.
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    fn runtime(threads: usize) -> Runtime {
+        Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap()
+    }
+
+    /// Spawns `then` to run when the result is sent to, and returns once it waits for that.
+    fn parked(runtime: &Runtime, then: impl FnOnce() + Send + 'static) -> oneshot::Sender<()> {
+        let (wake, woken) = oneshot::channel();
+        let waiting = spawn_on(runtime.handle().clone(), async {
+            woken.await.unwrap();
+            then();
+        });
+        waiting.detach();
+        // On a runtime of one thread, this runs after it.
+        runtime.block_on(spawn_on(runtime.handle().clone(), async {}));
+        wake
+    }
+
+    #[test]
+    fn a_thread_runs_what_it_has_woken_in_that_tasks_runtime() {
+        let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
+        let report = move || tell.send((thread::current().id(), Handle::current().id())).unwrap();
+        let wake = parked(&runtime, report);
+        run_woken(|| wake.send(()).unwrap());
+        assert_eq!(told.try_recv(), Ok((thread::current().id(), runtime.handle().id())));
+    }
+
+    #[test]
+    fn what_is_left_after_a_slice_goes_back_to_its_runtime() {
+        let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
+        let slow = parked(&runtime, || thread::sleep(2 * *SLICE));
+        let next = parked(&runtime, move || tell.send(thread::current().id()).unwrap());
+        run_woken(|| [slow, next].into_iter().for_each(|wake| wake.send(()).unwrap()));
+        assert_ne!(told.recv_timeout(PATIENCE).unwrap(), thread::current().id());
+    }
+
+    #[test]
+    fn p5_e_a_slice_does_not_take_the_tasks_of_another_runtime() {
+        let (ours, theirs, (tell, told)) = (runtime(1), runtime(1), mpsc::channel());
+        let wake = parked(&theirs, move || tell.send(Handle::current().id()).unwrap());
+        // Waking is the first thing in its slice, which thus has time for more.
+        parked(&ours, || wake.send(()).unwrap()).send(()).unwrap();
+        assert_eq!(told.recv_timeout(PATIENCE), Ok(theirs.handle().id()));
+    }
+
+    #[test]
+    fn work_that_outlasts_a_slice_is_shared_with_another_thread() {
+        let runtime = runtime(2);
+        // Each of the two waits for the other, so they end only if they run at the same time.
+        let meet = |tell: mpsc::Sender<()>, told: mpsc::Receiver<()>| async move {
+            tell.send(()).is_ok() && told.recv_timeout(PATIENCE).is_ok()
+        };
+        let met = runtime.block_on(spawn_on(runtime.handle().clone(), async move {
+            let ((to_one, at_one), (to_other, at_other)) = (mpsc::channel(), mpsc::channel());
+            let one = spawn_on(Handle::current(), meet(to_other, at_one));
+            let other = spawn_on(Handle::current(), meet(to_one, at_other));
+            thread::sleep(2 * *SLICE);
+            (one.await, other.await)
+        }));
+        assert_eq!(met, Some((Some(true), Some(true))));
+    }
+
+    #[tokio::test]
+    async fn p5_i_a_task_that_is_always_ready_keeps_out_no_timer() {
+        let _busy = spawn_on(
+            Handle::current(),
+            poll_fn(|cx| {
+                cx.waker().wake_by_ref();
+                Poll::<()>::Pending
+            }),
+        );
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+
+    #[tokio::test]
+    async fn a_panic_ends_only_its_own_task() {
+        let broken = spawn_on(Handle::current(), async { panic!("on purpose") });
+        let sound = spawn_on(Handle::current(), async { 7 });
+        assert_eq!((broken.await, sound.await), (None::<()>, Some(7)));
+    }
+
+    #[test]
+    fn a_task_whose_runtime_has_ended_is_dropped_but_not_by_whoever_wakes_it() {
+        struct Witness(mpsc::Sender<thread::ThreadId>);
+        impl Drop for Witness {
+            fn drop(&mut self) {
+                self.0.send(thread::current().id()).unwrap();
+            }
+        }
+
+        let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
+        let witness = Witness(tell);
+        let wake = parked(&runtime, || drop(witness));
+        drop(runtime);
+        wake.send(()).unwrap();
+        assert_ne!(told.recv_timeout(PATIENCE).unwrap(), thread::current().id());
+    }
+}
