@@ -175,9 +175,7 @@ impl Intake<'_> {
     async fn has_ended(&mut self) -> Result<bool, Error> {
         let stream = self.call.stream;
         let complete = self.declared == Some(self.next.offset) || !self.is_aligned();
-        static ENDL: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| keelhaul_mux::task::trial("ENDL", 1));
-        if *ENDL == 1 && complete && stream.trailer().is_none() {
+        if complete && stream.trailer().is_none() {
             let verified = self.blocks.len();
             let more = timeout(END_MARK_LINGER, stream.recv_many(&mut self.blocks, 1));
             if let Ok(received) = Box::pin(more).await {

@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -25,20 +25,13 @@ use parking_lot::Mutex;
 use tokio::runtime::{self, Handle};
 use tokio::task::coop;
 
-/// A setting from the environment, for comparing designs.
-pub fn trial(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
-static ON_TOKIO: LazyLock<bool> = LazyLock::new(|| trial("ON_TOKIO", 0) == 1);
-static GUEST: LazyLock<bool> = LazyLock::new(|| trial("GUEST", 1) == 1);
-
 /// No task is started later than this in a slice. Longer saves wake-ups. Shorter makes a small
 /// request wait less behind bulk, and behind a thread that is not looking at the sockets.
-static SLICE: LazyLock<Duration> = LazyLock::new(|| Duration::from_micros(trial("SLICE", 200)));
+const SLICE: Duration = Duration::from_micros(200);
 
 /// How many tasks that are woken outside any slice, as by one look at the sockets, share a batch.
 /// More than this are worth a second thread from the start.
-static BATCH_TASKS: LazyLock<usize> = LazyLock::new(|| trial("JOIN", 8) as usize);
+const BATCH_TASKS: usize = 8;
 
 /// For a runtime's `event_interval`. Tokio counts a whole slice as one task, so with its default a
 /// busy thread would not look at the sockets for 12 ms.
@@ -59,9 +52,6 @@ thread_local! {
 
 /// Starts a task on the current runtime, and lets it run to its end.
 pub fn spawn(future: impl Future<Output = ()> + Send + 'static) {
-    if *ON_TOKIO {
-        return drop(tokio::spawn(future));
-    }
     spawn_on(Handle::current(), future).detach();
 }
 
@@ -70,13 +60,7 @@ pub fn spawn_on<T: Send + 'static>(
     runtime: Handle,
     future: impl Future<Output = T> + Send + 'static,
 ) -> Task<T> {
-    let builder = async_task::Builder::new().metadata(runtime.clone());
-    let (ready, task) = if *ON_TOKIO {
-        let task = runtime.spawn(future);
-        builder.spawn(|_| async { task.await.expect("it is only a trial") }, schedule)
-    } else {
-        builder.spawn(|_| future, schedule)
-    };
+    let (ready, task) = async_task::Builder::new().metadata(runtime).spawn(|_| future, schedule);
     schedule(ready);
     task.fallible()
 }
@@ -86,9 +70,6 @@ pub fn spawn_on<T: Send + 'static>(
 /// It is for a thread that has finished something, such as a sync, and would now go to sleep. That
 /// thread then writes the replies itself, and no other is woken. The caller must hold no lock.
 pub fn run_woken(wake: impl FnOnce()) {
-    if !*GUEST {
-        return wake();
-    }
     let left = Slice::default().during(|| {
         wake();
         run_slice(|ready| {
@@ -126,7 +107,7 @@ impl Slice {
 }
 
 fn run_slice(run: impl Fn(Ready)) {
-    let end = Instant::now() + *SLICE;
+    let end = Instant::now() + SLICE;
     while let Some(ready) = Slice::next() {
         // As in tokio, a panic ends only its own task.
         let _ = catch_unwind(AssertUnwindSafe(|| run(ready)));
@@ -154,7 +135,7 @@ fn post(ready: Ready) {
         && id == runtime.id()
         && let Some(batch) = posted.upgrade()
         && let Batch(queue) = &mut *batch.lock()
-        && (1..*BATCH_TASKS).contains(&queue.len())
+        && (1..BATCH_TASKS).contains(&queue.len())
     {
         queue.push_back(ready);
         return POSTED.set(Some((id, posted)));
@@ -248,7 +229,7 @@ mod tests {
     #[test]
     fn what_is_left_after_a_slice_goes_back_to_its_runtime() {
         let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
-        let slow = parked(&runtime, || thread::sleep(2 * *SLICE));
+        let slow = parked(&runtime, || thread::sleep(2 * SLICE));
         let next = parked(&runtime, move || tell.send(thread::current().id()).unwrap());
         run_woken(|| [slow, next].into_iter().for_each(|wake| wake.send(()).unwrap()));
         assert_ne!(told.recv_timeout(PATIENCE).unwrap(), thread::current().id());
@@ -274,7 +255,7 @@ mod tests {
             let ((to_one, at_one), (to_other, at_other)) = (mpsc::channel(), mpsc::channel());
             let one = spawn_on(Handle::current(), meet(to_other, at_one));
             let other = spawn_on(Handle::current(), meet(to_one, at_other));
-            thread::sleep(2 * *SLICE);
+            thread::sleep(2 * SLICE);
             (one.await, other.await)
         }));
         assert_eq!(met, Some((Some(true), Some(true))));

@@ -213,15 +213,9 @@ impl<S: Source> Body<S> {
             return Ok(opening);
         }
         opening.body = self.replay(OPENING_BLOCKS)?;
-        static L: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| keelhaul_mux::task::trial("LINGER", 1));
         let patience = Instant::now() + LINGER;
         while !self.has_replay()
-            && let Some(ready) = if *L == 1 {
-                timeout_at(patience, self.reader.ready()).await.ok()
-            } else {
-                futures::FutureExt::now_or_never(self.reader.ready())
-            }
+            && let Ok(ready) = timeout_at(patience, self.reader.ready()).await
         {
             let ready = ready?;
             // Only surplus memory: the request may yet have to wait for a slot, and must not

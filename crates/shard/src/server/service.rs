@@ -143,18 +143,7 @@ impl Run {
 
         let (caller, answer) = oneshot::channel();
         let commands = commands.to_vec();
-        static CALL: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| keelhaul_mux::task::trial("CALL", 0));
-        let call = Event::Call(Call { commands, deadline, prefetched, caller });
-        if *CALL == 1 {
-            let mut sent = Ok(());
-            keelhaul_mux::task::run_woken(|| sent = self.inbox.try_send(call));
-            if let Err(full) = sent {
-                self.tell(full.into_inner()).await
-            }
-        } else {
-            self.tell(call).await;
-        }
+        self.tell(Event::Call(Call { commands, deadline, prefetched, caller })).await;
         let answers = answer.await.unwrap_or(Err(CallError::Unknown));
         match &answers {
             Ok(answers) => _ = self.server.metrics.commands.inc_by(answers.len() as u64),
