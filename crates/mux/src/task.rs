@@ -9,8 +9,8 @@
 //! The order also makes batches. A connection's driver runs after all the tasks that were ready
 //! before it, so it sends what they have queued in one write.
 //!
-//! These tasks use their runtime's sockets and timers like any other, and end when it does. One that
-//! blocks holds up those behind it, since no other thread can take them during a slice.
+//! These tasks use their runtime's sockets and timers like any other, and end just after it does. One
+//! that blocks holds up those behind it, since no other thread can take them during a slice.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -27,14 +27,14 @@ use tokio::task::coop;
 
 /// No task is started later than this in a slice. Longer saves wake-ups. Shorter makes a small
 /// request wait less behind bulk, and behind a thread that is not looking at the sockets.
-const SLICE: Duration = Duration::from_micros(200);
+const SLICE: Duration = Duration::from_micros(100);
 
 /// How many tasks that are woken outside any slice, as by one look at the sockets, share a batch.
 /// More than this are worth a second thread from the start.
-const BATCH_TASKS: usize = 8;
+const BATCH_TASKS: usize = 4;
 
 /// For a runtime's `event_interval`. Tokio counts a whole slice as one task, so with its default a
-/// busy thread would not look at the sockets for 12 ms.
+/// busy thread would not look at the sockets for 6 ms.
 pub const EVENT_INTERVAL: u32 = 8;
 
 /// Gives the task's output, or `None` if it panicked or its runtime ended. Dropping it cancels the

@@ -131,6 +131,10 @@ impl Shards {
     /// Gives the only member of `shard` an empty folder, as a newly created one has.
     pub(crate) fn wipe(&self, shard: usize) {
         self.restart(shard, |config| {
+            // The member's last tasks end on a thread of their own.
+            while let Err(keelhaul_shard::Error::InUse) = keelhaul_shard::create(config) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
             std::fs::remove_dir_all(&config.data_dir).unwrap();
             keelhaul_shard::create(config).unwrap();
         });
