@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
@@ -19,7 +18,6 @@ use keelhaul_turns::{FairQueue, Permit, overloaded};
 
 use crate::Replicas;
 use crate::layout::{MAX_EXTENTS, Seeker};
-use crate::node::Node;
 use crate::read::Wanted;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -75,10 +73,7 @@ impl Reader {
             position.salt = chunk.salt;
             let (context, (chunk, _)) =
                 (&replicas.caller.context, piece_at(&chunk, range.start - start));
-            let is_overloaded = |node: &Arc<Node>| node.read_queue.is_overloaded(context);
-            if context.priority.is_small()
-                && replicas.topology().readers(&chunk).is_ok_and(|it| it.iter().all(is_overloaded))
-            {
+            if context.priority.is_small() && replicas.topology().is_overloaded(&chunk, context) {
                 return Err(overloaded("storage"));
             }
         }

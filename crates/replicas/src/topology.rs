@@ -8,6 +8,7 @@ use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Column;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Health;
+use keelhaul_turns::RequestContext;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
@@ -142,9 +143,7 @@ impl Topology {
         let (column, now) = (Column::from_number(chunk.group), Instant::now());
         let group = self.group(column.group)?;
         if column.position.is_some() {
-            let holders = group.holders_of(column.group).filter(|holder| holder.column == column);
-            let mut nodes: Vec<_> =
-                holders.filter_map(|it| self.nodes.get(&it.node).cloned()).collect();
+            let mut nodes: Vec<_> = self.holders(group, column).cloned().collect();
             nodes.sort_by_cached_key(|node| node.read_standing(now));
             return Ok(nodes);
         }
@@ -162,6 +161,19 @@ impl Topology {
             nodes[..good_members].rotate_left(chosen);
         }
         Ok(nodes)
+    }
+
+    /// Whether `request` would meet a standing queue at every node that may hold `chunk`.
+    pub(crate) fn is_overloaded(&self, chunk: &Chunk, request: &RequestContext) -> bool {
+        let column = Column::from_number(chunk.group);
+        self.group(column.group).is_ok_and(|group| {
+            self.holders(group, column).all(|node| node.read_queue.is_overloaded(request))
+        })
+    }
+
+    fn holders(&self, group: &Group, column: Column) -> impl Iterator<Item = &Arc<Node>> {
+        let holders = group.holders_of(column.group).filter(move |it| it.column == column);
+        holders.filter_map(|holder| self.nodes.get(&holder.node))
     }
 
     fn nodes<'a>(&'a self, ids: &'a [u32]) -> impl Iterator<Item = &'a Arc<Node>> {
