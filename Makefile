@@ -27,6 +27,7 @@ demo: build
 
 ## Keelhaul beside its peers; rewrites docs/benchmarks.md. bench/README.md says what BENCH may hold.
 bench: build
+	$(CARGO) build --locked --release --package keelhaul-bare-relay
 	bench/setup $(TARGET)/bench-venv
 	$(TARGET)/bench-venv/bin/python -m bench compare $(BENCH)
 

@@ -11,7 +11,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import catalog, drills, faults, limit, sizes, tables, thumbnails
+from . import catalog, coding, drills, faults, floor, sizes, tables, thumbnails
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
 from .processes import Failed, run
@@ -42,9 +42,7 @@ def compare(options: argparse.Namespace, rig: Rig) -> int:
     for missing in set(options.systems) - set(systems):
         print(f"{missing} is not installed, and is left out (see bench/README.md)")
     results = {"setting": describe(rig, options.rounds), "trials": []}
-    results["limits"] = [
-        limit.measure(rig.scratch, rig.server_cores) for _ in range(options.rounds)
-    ]
+    results["floors"] = [floor.measure(rig) for _ in range(options.rounds)]
     results_file(options).parent.mkdir(parents=True, exist_ok=True)
     for plan in map(plan_for, options.workloads):
         for round_ in range(1, options.rounds + 1):
@@ -63,17 +61,42 @@ def compare(options: argparse.Namespace, rig: Rig) -> int:
 
 def names(options: argparse.Namespace, rig: Rig) -> int:
     """Loads the catalog from 40 gateways, with this build and an earlier one in turn."""
-    builds = {"": rig}
-    if options.before:
-        before = dataclasses.replace(rig, keelhaul=options.before.resolve())
-        builds = {"before: ": before, "after: ": rig}
     results = []
     for _ in range(options.rounds):
         for name in options.only or catalog.ROWS:
-            for label, build in builds.items():
+            for label, build in builds(options, rig).items():
                 results.append(catalog.run(build, name))
                 print(label + catalog.line(name, results[-1]), flush=True)
     return int(any("failure" in one for one in results) or any(values(results, "wrong")))
+
+
+def coded(options: argparse.Namespace, rig: Rig) -> int:
+    """Measures the byte path against its floors, with this build and an earlier one in turn."""
+    is_bad = False
+    for name in options.only or coding.ROWS:
+        for _ in range(options.rounds):
+            for label, build in builds(options, rig).items():
+                try:
+                    print(label + faults.line(name, coding.ROWS[name](build)), flush=True)
+                except Failed as failure:
+                    print(f"{label}{name} failure: {failure}", flush=True)
+                    is_bad = True
+    return int(is_bad)
+
+
+def relay(_: argparse.Namespace, rig: Rig) -> int:
+    """Prints the floors: the bare relay's figures, and the disk's speed."""
+    for work in floor.WORKS:
+        print(faults.line(work, floor.relay(rig, work)), flush=True)
+    print(faults.line("disk", {"mb_s": floor.write_speed(rig.scratch) / 1e6}))
+    return 0
+
+
+def builds(options: argparse.Namespace, rig: Rig) -> dict[str, Rig]:
+    """Those to run in turn, by the label of their lines."""
+    if not options.before:
+        return {"": rig}
+    return {"before: ": dataclasses.replace(rig, keelhaul=options.before.resolve()), "after: ": rig}
 
 
 def endure(options: argparse.Namespace, rig: Rig) -> int:
@@ -149,6 +172,7 @@ def parser() -> argparse.ArgumentParser:
     rig.add_argument(
         "--keelhaul", type=Path, default=TARGET / "release/keelhaul", help="the binary"
     )
+    rig.add_argument("--relay", type=Path, default=TARGET / "release/keelhaul-bare-relay")
     rig.add_argument("--scratch", type=Path, default=Path("/var/tmp"), help="on the disk to test")
     rig.add_argument("--client-cores", type=int, help="by default a quarter; 0 shares them all")
     rig.add_argument("--gateway-memory", default="1GiB")
@@ -173,10 +197,12 @@ def parser() -> argparse.ArgumentParser:
     many.add_argument("workloads", nargs="*", default=list(PLANS))
     many.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     many.add_argument("--rounds", type=int, default=3)
-    rows = command(names)
-    rows.add_argument("--only", nargs="+", choices=catalog.ROWS)
-    rows.add_argument("--before", type=Path, help="an earlier build's binary, to compare with")
-    rows.add_argument("--rounds", type=int, default=1)
+    for action, choices in ((names, catalog.ROWS), (coded, coding.ROWS)):
+        rows = command(action)
+        rows.add_argument("--only", nargs="+", choices=choices)
+        rows.add_argument("--before", type=Path, help="an earlier build's binary, to compare with")
+        rows.add_argument("--rounds", type=int, default=1)
+    command(relay)
     command(drill).add_argument("name", choices=drills.DRILLS)
     command(endure).add_argument("--only", nargs="+", choices=faults.SCENARIOS)
     command(alone)
@@ -192,7 +218,8 @@ def make_rig(options: argparse.Namespace, flags: list[str]) -> Rig:
     servers, client = (cores[:-for_client], cores[-for_client:]) if for_client else (cores, cores)
     keelhaul, scratch = options.keelhaul.resolve(), options.scratch.resolve()
     scratch.mkdir(parents=True, exist_ok=True)
-    return Rig(keelhaul, scratch, servers, client, options.gateway_memory, options.set, flags)
+    memory, bare_relay = options.gateway_memory, options.relay.resolve()
+    return Rig(keelhaul, scratch, servers, client, memory, options.set, flags, bare_relay)
 
 
 def main(words: list[str]) -> int:

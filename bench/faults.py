@@ -19,7 +19,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from . import limit
+from . import floor
 from .figures import number
 from .plans import PLANS
 from .processes import Failed, pinned, run
@@ -88,7 +88,7 @@ SCENARIOS: dict[str, tuple[str, Callable]] = {
 
 def endure(rig: Rig, scenario: str) -> dict[str, float]:
     role, fault = SCENARIOS[scenario]
-    speed = limit.write_speed(rig.scratch) if fault is slowed else 0
+    speed = floor.write_speed(rig.scratch) if fault is slowed else 0
     with tempfile.TemporaryDirectory(prefix="keelhaul-bench-", dir=rig.scratch) as name:
         folder = Path(name)
         settings = [PROMPT_REPAIR, *rig.settings]

@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import limit
+from . import floor
 from .figures import number
 from .processes import pinned, run
 from .systems import keelhaul
@@ -43,7 +43,7 @@ streams = 1
 
 
 def sweep(rig: Rig) -> Iterator[str]:
-    three_copies = limit.write_speed(rig.scratch) / 3
+    coded = floor.write_speed(rig.scratch) / 1.5
     with tempfile.TemporaryDirectory(prefix="keelhaul-bench-", dir=rig.scratch) as name:
         folder = Path(name)
         setup = Setup(rig.keelhaul, folder, rig.server_cores, 1, rig.gateway_memory, rig.settings)
@@ -67,5 +67,5 @@ def sweep(rig: Rig) -> Iterator[str]:
             up, down = (alone(op, LONG, 2)[1] for op in ("put", "get"))
             yield (
                 f"size={LONG} put_mb_s={number(up / 1e6)} get_mb_s={number(down / 1e6)}"
-                f" put_percent_of_disk={number(100 * up / three_copies)}"
+                f" put_percent_of_disk={number(100 * up / coded)}"
             )

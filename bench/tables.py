@@ -50,18 +50,18 @@ def workload_table(trials: list[dict]) -> list[str]:
     return ["| " + " | ".join(row) + " |" for row in rows]
 
 
-def limit_table(limits: list[dict]) -> list[str]:
+def floor_table(floors: list[dict]) -> list[str]:
     titles = {
-        "tls_end": "one end of bare TLS",
-        "write": "a disk write",
-        "read": "a disk read",
-        "upload": "an upload: 7 ends and 3 writes",
-        "download": "a download: 3 ends and a read",
+        "put_copies": "uploads, as three copies",
+        "put_coded": "uploads, as 4+2",
+        "get": "downloads",
+        "one_lane": "one download alone",
     }
-    rows = [
-        f"| {title} | {spread([one[key] for one in limits])} |" for key, title in titles.items()
-    ]
-    return ["| | CPU, s/GB |", "| --- | --- |", *rows]
+    rows = [["", "CPU, s/GB", "MB/s"], ["---"] * 3]
+    for work, title in titles.items():
+        cells = [spread([one[work][key] for one in floors]) for key in ("cpu_s_gb", "mb_s")]
+        rows.append([title, *cells])
+    return ["| " + " | ".join(row) + " |" for row in rows]
 
 
 def troubles(trials: list[dict]) -> list[str]:
@@ -90,7 +90,8 @@ def markdown(results: dict, plots: list[str]) -> str:
         lines.append(f"- **{SYSTEMS[system].TITLE}** ({versions}): {SYSTEMS[system].NOTE}")
     for plot in plots:
         lines += ["", f"![{Path(plot).stem}]({plot})"]
-    lines += ["", "### The limit", "", *limit_table(results["limits"])]
+    if "floors" in results:
+        lines += ["", "### The bare relay", "", *floor_table(results["floors"])]
     for workload in distinct(trials, "workload"):
         own = select(trials, workload=workload)
         lines += ["", f"### {workload}", "", *workload_table(own)]

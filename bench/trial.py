@@ -35,6 +35,7 @@ class Rig:
     gateway_memory: str
     settings: list[str]
     flags: list[str]
+    relay: Path
 
 
 def trial(rig: Rig, system: str, plan: Plan, control: bool, show: bool = False) -> dict:

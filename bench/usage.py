@@ -14,6 +14,8 @@ from .processes import run
 CPU_PERIOD_S = 0.05
 MEMORY_PERIOD_S = 0.5
 
+SECTOR_BYTES = 512
+
 SOCKET = re.compile(r"ino:(\d+).*skmem:\(([^)]*)\)")
 
 # Received and unread, queued to send, reserved ahead, options, and backlog.
@@ -32,6 +34,16 @@ def status_bytes(pid: int, field: str) -> int:
     if not found:
         raise ProcessLookupError(pid)
     return int(found[1]) * 1024
+
+
+def written_bytes(folder: Path) -> int:
+    """What has been written to the device that holds `folder`, by anyone, or 0 if it has none.
+
+    A process's own count is of the page cache that it dirtied, which can be many times more.
+    """
+    device = os.stat(folder).st_dev
+    counters = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return SECTOR_BYTES * int(counters.read_text().split()[6]) if counters.exists() else 0
 
 
 def memory_bytes(pids: list[int]) -> list[int]:

@@ -17,7 +17,7 @@ class Setup:
     gateway_memory: str
     settings: list[str]
     shards: int = 2
-    storage_nodes: int = 6
+    storage_nodes: int = 7
 
 
 @dataclass(frozen=True)

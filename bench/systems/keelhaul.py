@@ -1,4 +1,4 @@
-"""Keelhaul as it comes: three copies, with TLS, syncs and checksums on every hop."""
+"""Keelhaul as it comes: coded or in three copies, with TLS, syncs and checksums on every hop."""
 
 import contextlib
 import json
@@ -11,7 +11,7 @@ from ..processes import Failed, pinned, run
 from .common import Cluster, Setup
 
 TITLE = "Keelhaul"
-NOTE = "6 storage nodes, 2 catalog shards of 3 members, 3 copies, TLS on every hop, synced."
+NOTE = "7 storage nodes, 2 catalog shards of 3 members, 4+2 or 3 copies, TLS on every hop, synced."
 
 STORAGE_NODES = Setup.storage_nodes
 
