@@ -33,11 +33,12 @@ use crate::{Config, Error, Loss, Repeatable};
 
 type Wire = keelhaul_wire::Connection<Block>;
 
-/// The most that a slow download fetches ahead of its reader, in blocks.
-const SLOW_WINDOW: u64 = 72;
+/// The largest window for a stream that is slow, in blocks: a stripe of 1 MiB, and some to read while
+/// the next is on its way.
+const BURST_WINDOW: u64 = 72;
 
-/// It is given only while so many times as much is free, since it makes the download no faster.
-const SPARE_FOR_SLOW_WINDOW: u64 = 48;
+/// It is given only while so many times as much is free, since it makes the stream no faster.
+const SPARE_FOR_BURST: u64 = 48;
 
 /// A connection's state, and the few things about it that need no lock.
 #[derive(Debug)]
@@ -332,9 +333,9 @@ impl State {
         let local = if self.is_client() { 256 } else { 128 };
         let largest = (local + 24 * millis).min(self.config.max_window).max(1);
         let first = self.config.first_window.clamp(1, largest);
-        let spare = self.account.budget().surplus() / PAGE_BYTES / SPARE_FOR_SLOW_WINDOW;
-        let slow = (spare.min(SLOW_WINDOW) as u32).clamp(first, largest);
-        Bounds { first, largest, slow: self.is_client().then_some(slow) }
+        let spare = self.account.budget().surplus() / PAGE_BYTES / SPARE_FOR_BURST;
+        let burst = (spare.min(BURST_WINDOW) as u32).clamp(first, largest);
+        Bounds { first, largest, burst, reads_in_bursts: self.is_client() }
     }
 
     fn ping(&mut self, now: Instant) {

@@ -12,6 +12,9 @@ use crate::budget::{Account, Block, Buffer, Lease};
 /// trip does not need twice the memory.
 const LARGEST_STEP: u32 = 32;
 
+/// The largest stripe, in blocks.
+const LONGEST_BURST: u32 = 96;
+
 /// A reader is slow once it has taken so many sweeps over one step. The first may come at once.
 const SLOW_AFTER_SWEEPS: u8 = 2;
 
@@ -20,15 +23,22 @@ const SLOW_AFTER_SWEEPS: u8 = 2;
 pub(super) struct Bounds {
     pub(super) first: u32,
     pub(super) largest: u32,
-    /// For a reader that is slow, if such a reader is to be given its credit in large steps. Each
-    /// step of a download costs a read from storage, whose fixed cost is that of about 150 KiB.
-    pub(super) slow: Option<u32>,
+    /// The most that a slow stream moves in one step. Each step costs a round trip, and for a download
+    /// a read from storage, which is as much as 150 KiB of its bytes.
+    pub(super) burst: u32,
+    /// Whether a slow reader is given bursts. It is for a server's peer to gather its own.
+    pub(super) reads_in_bursts: bool,
 }
 
 impl Bounds {
     fn within(self, limit: u32) -> Self {
-        let slow = self.slow.map(|slow| slow.min(limit));
-        Self { first: self.first.min(limit), largest: self.largest.min(limit), slow }
+        let [first, largest, burst] = [self.first, self.largest, self.burst].map(|n| n.min(limit));
+        Self { first, largest, burst, ..self }
+    }
+
+    /// The size for a window whose reader is what holds it up.
+    fn for_slow_reader(self) -> u32 {
+        if self.reads_in_bursts { self.burst } else { self.first }
     }
 }
 
@@ -142,8 +152,12 @@ impl Window {
         if !answered {
             self.wanted = blocks.max(1);
         }
-        // The peer's figure is only a hint, so it is believed no further than the first window.
+        // The peer's figure is only a hint, so it is believed no further than the first window,
+        // unless it is that of one burst. A longer stream has the time to earn a larger window.
         self.size = self.size.max(self.size.saturating_add(blocks.max(1)).min(bounds.first));
+        if blocks <= LONGEST_BURST {
+            self.size = self.size.max(blocks.min(bounds.burst));
+        }
     }
 
     pub(super) fn reader_waits(&mut self) {
@@ -158,9 +172,10 @@ impl Window {
             return 0;
         }
         let bounds = bounds.within(self.limit);
-        match bounds.slow.filter(|_| self.is_slow || self.unhurried_sweeps >= SLOW_AFTER_SWEEPS) {
-            Some(size) => (self.size, self.is_slow, self.round) = (size, true, Round::default()),
-            None => self.resize(bounds),
+        self.is_slow |= bounds.reads_in_bursts && self.unhurried_sweeps >= SLOW_AFTER_SWEEPS;
+        match self.is_slow {
+            true => (self.size, self.round) = (bounds.burst, Round::default()),
+            false => self.resize(bounds),
         }
         if self.credit.pages() == 0 {
             // The peer asks once for each grant, so a request made before a take-back still stands,
@@ -193,7 +208,7 @@ impl Window {
         if round.sender_waited && round.reader_waited && draining {
             self.size = (self.size * 2).min(bounds.largest);
         } else if !round.reader_waited && self.size >= bounds.first {
-            self.size = (self.size - self.size / 4).max(bounds.slow.unwrap_or(bounds.first));
+            self.size = (self.size - self.size / 4).max(bounds.for_slow_reader());
         }
     }
 

@@ -162,3 +162,14 @@ async fn a_limited_window_keeps_to_its_limit_and_delivers_everything() {
         assert!(within(download.recv()).await.unwrap().is_none());
     }
 }
+
+#[tokio::test]
+async fn t_24_a_burst_gets_its_credit_at_once_only_while_memory_is_plentiful() {
+    for (budget, expected) in [(256 * MIB, 64), (16 * MIB, 16)] {
+        let mut peer = Peer::start(budget, Config::default()).await;
+        peer.serve(workload::serve);
+        let mut raw = Raw::connect(&peer, 1).await;
+        raw.send([(1, open("work"))]).await;
+        assert_eq!(raw.ask(1, 64).await, expected);
+    }
+}
