@@ -65,8 +65,39 @@ called the result good. Our test only counted repairs. Once it also read through
   could prove them garbage, which takes minutes. They are left to the sweep, and to the audit if the catalog names them.
 - **A layout has no new encoding.** Its chunks may be of different schemes, so each says its own.
 
+## What it gained
+
+One VM of 8 cores and one disk, with the load generator, a gateway and seven storage nodes on it. The same release build (without LTO) ran alternately with and without
+`erasure_coding`, on a fresh cluster each time. Every run is shown. CPU is the gateway's and the storage nodes' together, from start to end.
+
+| | Three copies | 4+2 |
+|---|---|---|
+| `bulk-put`, MB/s | 474, 536, 549 | 1,132, 1,125, 1,104 |
+| its CPU, s/GB | 4.5, 4.2, 4.6 | 3.2, 2.9, 3.1 |
+| `bulk-get`, MB/s | 3,308, 2,987, 2,819 | 3,025, 3,082, 2,534 |
+| its CPU, s/GB | 1.7, 1.9, 2.0 | 1.9, 1.8, 2.2 |
+| One upload of 200 MiB alone, MB/s | 777, 898, 1,065 | 1,349, 1,084, 1,441 |
+| One download alone, MB/s | 1,209, 1,243, 1,084 | 1,606, 2,056, 1,545 |
+| Ranges of 64 KiB, 2,000 a second: p99, ms | 3.0, 4.0, 3.0 | 3.0, 3.3, 1.4 |
+| the same with a node killed (later, and not alternated) | | 1.9, 1.7, 1.7 |
+| `farm-mix`: bytes sent to storage for each uploaded | 3.00, 3.00 | 1.56, 1.56 |
+| bytes written to the device for each | 3.22, 3.24 | 1.81, 1.81 |
+| its CPU, s/GB | 5.9, 6.5, 6.0 | 5.8, 6.2, 5.8 |
+| its small get p99, ms | 5.2, 9.1, 4.3 | 3.1, 57, 5.6 |
+
+The two ratios for `farm-mix` are from 17 s in the middle of a run, with a client that gathers stripes. 97% of its bytes were coded, and the rest are thumbnails. The target for the device was 1.75:
+the quarter of a byte that is not data is about the same with copies, and we have not broken it down. Coding saves `farm-mix` next to no CPU, and many downloads at once are perhaps a
+twentieth slower, in reads a quarter of the size. The tails vary too much on this machine to show anything; in the second pair of `farm-mix` runs, small puts had a p99 of over 160 ms both ways.
+
+With 7,000 uploads that each announced a stripe and stopped, a gateway with 256 MiB grew by 94 MiB. 43 stripes stalled, and the other uploads went on as copies. A neighbour's 2 MiB took 442 ms once, and then
+67 to 153 ms (one run, a debug build, on a busy machine).
+
+Two soaks of five minutes found no violation and no failed call: 57 faults on 4+2, and 98 on 6+3, three at a time, while nodes were added and removed.
+
 ## Not done
 
 - A cluster that has coded groups can never again have fewer domains than they are wide, even if they are empty. Taking a group off the map safely needs a protocol of its own.
 - Nothing converts old copies. A gateway that is short of surplus memory writes copies, and they stay so.
+- When more uploads share a slow link than the pool has stripes, their stripes are late, and those that wait get copies. Judging a stripe by its pace instead would code them all, but a few slow
+  clients could then keep a fast one waiting.
 - A stripe and its seal are two requests, even when the stripe is the whole chunk.

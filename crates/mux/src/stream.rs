@@ -205,8 +205,7 @@ impl Stream {
     /// Charges the client's tenant for memory that this request holds beyond what its slot pays
     /// for. `None` if the tenant is at its limit, or the server is full.
     pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
-        let account = &self.shared.account;
-        account.tenant().charge_request(account.budget(), bytes)
+        self.shared.account.try_charge(bytes)
     }
 
     /// The client's end mark, once it has come and every block before it has been taken.

@@ -150,6 +150,12 @@ impl Account {
         self.share(self.budget().surplus() / PAGE_BYTES)
     }
 
+    /// Charges its tenant for memory that is not pages. `None` if the tenant is at its limit, or the
+    /// budget is full.
+    pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
+        self.tenant().charge_request(self.budget(), bytes)
+    }
+
     /// A lease of no pages.
     pub fn empty_lease(&self) -> Lease {
         Lease { account: self.clone(), pages: 0 }

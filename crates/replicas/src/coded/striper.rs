@@ -22,7 +22,7 @@ use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::limits::{MAX_TRANSFER_BLOCKS, SMALL_BYTES};
-use keelhaul_mux::{Account, Block};
+use keelhaul_mux::{Account, Block, Charge};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::Stripe;
@@ -45,6 +45,10 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
 /// An upload begins to be coded only for more than this. Once it has begun, even its smallest tail
 /// is coded, or that would be lost to failures which the rest survives.
 const SMALL_BLOCKS: usize = SMALL_BYTES as usize / BLOCK_SIZE;
+
+/// What an open coded chunk keeps for as long as its client likes: a list of appends for each of up
+/// to nine nodes, and up to 2 KiB of row sums.
+const CHUNK_BYTES: u64 = 5 << 10;
 
 /// The next blocks of a body, and how they are to be kept.
 pub(crate) enum Batch {
@@ -73,6 +77,8 @@ pub(crate) struct Striper {
     /// No more blocks may come until those that are here are durable.
     is_flushing: bool,
     has_coded: bool,
+    /// For [`CHUNK_BYTES`], from its first stripe on (P5.l).
+    charge: Option<Box<Charge>>,
     ignore_bursts_until: Instant,
     backoff: Duration,
 }
@@ -98,6 +104,7 @@ impl Striper {
             announced: 0,
             is_flushing: false,
             has_coded: false,
+            charge: None,
             ignore_bursts_until: now,
             backoff: FIRST_BACKOFF,
         }
@@ -159,16 +166,18 @@ impl Striper {
             let is_little = self.is_flushing && self.is_small(self.held.len());
             match &mut self.state {
                 State::Filling(..) => return self.poll_filling(replicas, context),
-                State::Waiting(stripe) => match ready!(stripe.poll_unpin(context)) {
-                    Some(mut stripe) => {
-                        stripe.fill_from(&mut self.held);
-                        self.state = State::Filling(stripe, Box::pin(sleep(LATE_AFTER)));
+                State::Waiting(stripe) => {
+                    match ready!(stripe.poll_unpin(context)).filter(|_| self.pay_for_chunks()) {
+                        Some(mut stripe) => {
+                            stripe.fill_from(&mut self.held);
+                            self.state = State::Filling(stripe, Box::pin(sleep(LATE_AFTER)));
+                        }
+                        None => {
+                            replicas.shared.metrics.uncoded_bursts.inc();
+                            self.back_off();
+                        }
                     }
-                    None => {
-                        replicas.shared.metrics.uncoded_bursts.inc();
-                        self.back_off();
-                    }
-                },
+                }
                 State::Probing(_) if is_burst || self.is_flushing => self.state = State::Copying,
                 State::Probing(timer) => {
                     ready!(timer.poll_unpin(context));
@@ -236,6 +245,12 @@ impl Striper {
         }
         self.has_coded = true;
         Poll::Ready(Batch::Stripe(stripe))
+    }
+
+    fn pay_for_chunks(&mut self) -> bool {
+        self.charge =
+            self.charge.take().or_else(|| self.account.try_charge(CHUNK_BYTES).map(Box::new));
+        self.charge.is_some()
     }
 
     fn is_small(&self, blocks: usize) -> bool {
