@@ -9,7 +9,6 @@ use std::time::Instant;
 use futures::future::BoxFuture;
 use keelhaul_client as client;
 use keelhaul_client::{AttemptOutcome, Client, ErrorKind, ObjectInfo, Observer, Pages, Source};
-use keelhaul_model::limits::SMALL_BYTES;
 use tokio::sync::watch;
 
 use super::{Condition, Entry, Failure, Object, Page, Request, Shape};
@@ -45,9 +44,8 @@ pub(super) fn connect(
     let config = client::Config { label, connections: places as usize, ..config.clone() };
     // Slow downloads share a quarter of the memory. If they took what they liked, small ones would
     // be short of credit, and the library would close stalled streams that the workload wants open.
-    // Beyond a first window, the library itself takes only what can be spared.
-    let share = config.memory / 4 / u64::from((places * slow_downloads).max(1));
-    let read_ahead = if share >= SMALL_BYTES { u64::MAX } else { share };
+    // A read-ahead also keeps the library from taking memory back, so it must never be unlimited.
+    let read_ahead = config.memory / 4 / u64::from((places * slow_downloads).max(1));
     // A process that stands for hundreds of machines has far less memory than they would.
     let has_pipes = config.memory >= u64::from(places * pipes) * MEMORY_FOR_A_PIPE;
     let (welcomes, receivers): (_, Vec<_>) =
