@@ -39,7 +39,7 @@ Four gateways of one thread each stood in for a runtime on each core. The large 
 
 Fewer threads are cheaper, by up to a quarter, and a runtime for each core is no cheaper than four
 that steal. But a thread that is nearly always busy makes every hop of a small request wait, and that
-p99 comes first. We kept work-stealing with threads to spare; `node.threads` trades it back.
+p99 comes first. We kept work-stealing with threads to spare; `node.threads` trades it back. ([Slices](short-path.md) now keep those threads asleep until they are needed.)
 
 ## Overload
 

@@ -3,6 +3,8 @@
 A member runs its replica and its links to the other members on one thread of their own, serves clients on a pool of up to four, and syncs its log on one more.
 Two log entries may be in flight. This had the highest peak of the arrangements that we tried, and it keeps heartbeats away from both clients and the disk.
 
+[The short path](short-path.md) later had the log's thread and Raft's send the replies that their work makes due.
+
 ## The problem
 
 The first arrangement put everything but the sync on one work-stealing tokio runtime. At 2,500 overwrites a second, which is what a shard sees of the farm, a commit

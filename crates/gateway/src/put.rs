@@ -23,6 +23,8 @@ use crate::service::{Answer, Call, encode, gone};
 use crate::validate;
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.
+/// The upload could not end sooner anyway, and without this a small one from a slow source costs a
+/// tenth more.
 const END_MARK_LINGER: Duration = Duration::from_millis(10);
 
 pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
