@@ -1,5 +1,6 @@
 """The least that a byte can cost on this machine: the bare relay's CPU, and the disk's own speed."""
 
+import contextlib
 import mmap
 import os
 import tempfile
@@ -18,8 +19,9 @@ WORKS = {
     "one_lane": ("get", 1, 2048),
 }
 
-PIECE_BYTES = 1 << 20
-PIECES = 512
+# One huge page, which reaches the device as one piece, as a storage node's writes do.
+PIECE_BYTES = 2 << 20
+PIECES = 256
 
 
 def relay(rig: Rig, work: str) -> dict[str, float]:
@@ -47,7 +49,9 @@ def write_speed(scratch: Path, writers: int = 7) -> float:
 
 def write(path: Path) -> None:
     """Fills a file by direct I/O, the fastest kind, where the file system has it."""
-    piece = mmap.mmap(-1, PIECE_BYTES)
+    piece = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):
+        piece.madvise(mmap.MADV_HUGEPAGE)
     piece.write(os.urandom(PIECE_BYTES))
     try:
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)

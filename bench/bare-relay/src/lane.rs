@@ -80,7 +80,7 @@ fn distribute(
             let (data, parity) = cells.split_at_mut(stripe_cells);
             for cell in &mut *data {
                 client.receive(cell, scratch)?;
-                sum.update(&cell.bytes);
+                sum.update(cell.bytes);
             }
             if scheme.is_coded() {
                 let sources: Vec<_> = data.iter().map(|cell| &cell.bytes[..]).collect();
@@ -104,7 +104,7 @@ fn store(mut gateway: Link, file: &File, objects: usize, cells_each: usize) -> R
     for _ in 0..objects {
         for _ in 0..cells_each {
             gateway.receive(&mut cell, scratch)?;
-            file.write_all_at(&cell.bytes, offset)?;
+            file.write_all_at(cell.bytes, offset)?;
             offset += CELL_BYTES as u64;
         }
         file.sync_data()?;
@@ -123,11 +123,11 @@ impl Stored {
     const BYTES: usize = 1 << 30;
 
     pub(crate) fn create(folder: &Path) -> Result<Arc<Self>> {
-        let (file, mut cell) = (tempfile::tempfile_in(folder)?, Cell::random()?);
+        let (file, cell) = (tempfile::tempfile_in(folder)?, Cell::random()?);
         let mut checksums = Vec::new();
         for offset in (0..Self::BYTES as u64).step_by(CELL_BYTES) {
             cell.bytes[..8].copy_from_slice(&offset.to_be_bytes());
-            file.write_all_at(&cell.bytes, offset)?;
+            file.write_all_at(cell.bytes, offset)?;
             checksums.push(cell.compute_checksums());
         }
         file.sync_data()?;
@@ -145,7 +145,7 @@ pub(crate) fn get(stored: &Arc<Stored>, objects: usize) -> Result<Vec<Role>> {
         for _ in 0..objects {
             let first = rand::random_range(0..=stored.checksums.len() - OBJECT_CELLS);
             for index in first..first + OBJECT_CELLS {
-                stored.file.read_exact_at(&mut cell.bytes, (index * CELL_BYTES) as u64)?;
+                stored.file.read_exact_at(cell.bytes, (index * CELL_BYTES) as u64)?;
                 cell.checksums = stored.checksums[index];
                 cell.verify()?;
                 to_gateway.send(&cell, scratch)?;

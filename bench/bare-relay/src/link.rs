@@ -11,11 +11,12 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::crc32c;
-use memmap2::MmapMut;
+use memmap2::{Advice, MmapMut};
 use socket2::SockRef;
 
 pub(crate) const CELL_BYTES: usize = CELL_BLOCKS as usize * BLOCK_SIZE;
 
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const CHECKSUMS_BYTES: usize = 4 * CELL_BLOCKS as usize;
 const HEADER_BYTES: usize = 5;
 const TAG_BYTES: usize = 16;
@@ -27,20 +28,23 @@ pub(crate) type Checksums = [u8; CHECKSUMS_BYTES];
 
 /// What is sent, read or written at once.
 pub(crate) struct Cell {
-    /// Aligned for direct I/O.
-    pub(crate) bytes: MmapMut,
+    /// Part of a huge page, so that a direct write reaches the device as one piece.
+    pub(crate) bytes: &'static mut [u8],
     /// A CRC-32C for each block.
     pub(crate) checksums: Checksums,
 }
 
 impl Cell {
     pub(crate) fn new() -> Result<Self> {
-        Ok(Self { bytes: MmapMut::map_anon(CELL_BYTES)?, checksums: [0; _] })
+        let page = MmapMut::map_anon(HUGE_PAGE_BYTES)?;
+        // Nothing but speed depends on it.
+        let _ = page.advise(Advice::HugePage);
+        Ok(Self { bytes: &mut Box::leak(Box::new(page))[..CELL_BYTES], checksums: [0; _] })
     }
 
     pub(crate) fn random() -> Result<Self> {
         let mut cell = Self::new()?;
-        rand::fill(&mut cell.bytes[..]);
+        rand::fill(cell.bytes);
         cell.checksums = cell.compute_checksums();
         Ok(cell)
     }
