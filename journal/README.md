@@ -61,6 +61,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [The load generator](load-generator.md) | Contents are a pad and a mask, and arrivals have a thread of their own. |
 | [The gateway](gateway-speed.md) | Wake-ups cost more than TLS. Slow uploads are gathered, and work-stealing stays. |
 | [The short path](short-path.md) | Tasks run on the thread that woke them, and a thread that has synced writes the replies. What is left is hops and cold caches. |
+| [Bursts](bursts.md) | A client holds a slow upload until it has a stripe, within half of its memory. Slow downloads gained less than in the prototype. |
+| [The floor is a bare relay](bare-relay.md) | It replaces a limit that could be beaten. What is left above it is mostly not copies or checksums. |
 | [Framing TLS records](tls-records.md) | rustls shakes hands and derives keys; our own framing saves three copies of four, and a sixth of a download's CPU. |
 | [Sharing a disk](sharing-a-disk.md) | Direct writes need huge pages; repair paces itself and gives way; popular names set the put p99. |
 | [Which thread touches a byte](threads-and-caches.md) | A storage link stays on one thread. A second runtime for bulk made the gateway worse. |

@@ -18,7 +18,7 @@ the 6% that copying took, so it was not built. ([Later it was](tls-records.md): 
 A slow upload sends a block three times a second, and each became a request to three nodes: 20,000
 appends a second. So the client library now **gathers** up to eight blocks, for up to 1.2 s, and the
 gateway sees about 5,700. It is done in the client because that also saves the gateway's own wake-up,
-and costs the gateway no memory. The Go client has since been given the same.
+and costs the gateway no memory. The Go client has since been given the same. ([Bursts](bursts.md) have replaced this.)
 
 The first version released gathered blocks on the connection's 250 ms timer. Connections that were
 dialled together tick together, so the whole farm's uploads left in four bursts a second, and small
