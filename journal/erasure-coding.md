@@ -96,7 +96,7 @@ Two soaks of five minutes found no violation and no failed call: 57 faults on 4+
 
 ## Not done
 
-- A cluster that has coded groups can never again have fewer domains than they are wide, even if they are empty. Taking a group off the map safely needs a protocol of its own.
+- A cluster that has coded groups can never again have fewer nodes than they are wide, even if they are empty. Taking a group off the map safely needs a protocol of its own.
 - Nothing converts old copies. A gateway that is short of surplus memory writes copies, and they stay so.
 - When more uploads share a slow link than the pool has stripes, their stripes are late, and those that wait get copies. Judging a stripe by its pace instead would code them all, but a few slow
   clients could then keep a fast one waiting.

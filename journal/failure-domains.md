@@ -39,3 +39,9 @@ says what to do at once. A roster in a keeper's config has nobody to be refused 
 - A roster that differed from the one in force, with the same revision, was accepted. The leader then put back the one in its config.
 - A keeper that was drained went on leading.
 - `admin restart` stopped a rack at a time by the topology file, even if the cluster had not been told of those racks, and had two copies in one.
+
+## Coded groups
+
+Erasure coding at first refused any roster with fewer domains than a group has pieces. That refused the very change that began this entry, nine nodes relabelled as three racks,
+and a refusal does not move the nodes out of their racks: it only keeps the cluster from knowing. Such a group now keeps up to `m` pieces in a domain, and takes no new chunks,
+because a write that succeeds with `k + 1` pieces would not survive the loss of a rack that has two.

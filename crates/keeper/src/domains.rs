@@ -1,29 +1,57 @@
 //! Failure domains: sets of nodes that can fail together, such as those in one rack (P1.h).
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::hash::Hash;
 
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::chunk::Scheme;
+use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Holder;
 
-/// The failure domain of each storage node.
-pub(crate) struct Domains(HashMap<u32, String>);
+/// The failure domain of each storage node, and how many members of a group each may have.
+pub(crate) struct Domains {
+    of_node: HashMap<u32, String>,
+    limits: BTreeMap<Scheme, usize>,
+}
 
 impl Domains {
     pub(crate) fn of(map: &ClusterMap) -> Self {
-        Self(map.storage_nodes.iter().map(|node| (node.id, node.domain.clone())).collect())
+        let staying = || map.storage_nodes.iter().filter(|it| !it.draining).map(|it| &*it.domain);
+        let schemes: BTreeSet<_> = map.groups.iter().map(Group::scheme).collect();
+        let limit = |scheme| Some((scheme, pieces_per_domain(scheme, staying())?));
+        Self {
+            of_node: map.storage_nodes.iter().map(|node| (node.id, node.domain.clone())).collect(),
+            limits: schemes.into_iter().filter(|it| it.is_coded()).filter_map(limit).collect(),
+        }
     }
 
     pub(crate) fn get(&self, node: u32) -> Option<&str> {
-        self.0.get(&node).map(String::as_str)
+        self.of_node.get(&node).map(String::as_str)
     }
 
-    /// How many copies or different pieces these holders have, if no domain counts for two.
+    /// The most members of a group that may be in one domain. It is one, unless domains were merged
+    /// after the cluster had made coded groups.
+    fn limit(&self, scheme: Scheme) -> usize {
+        self.limits.get(&scheme).copied().unwrap_or(1)
+    }
+
+    fn count_beside(&self, node: u32, members: &[u32]) -> usize {
+        members.iter().filter(|&&member| self.get(member) == self.get(node)).count()
+    }
+
+    /// Whether `node` may join `members` in a group.
+    pub(crate) fn has_room(&self, scheme: Scheme, members: &[u32], node: u32) -> bool {
+        !members.contains(&node) && self.count_beside(node, members) < self.limit(scheme)
+    }
+
+    /// How many copies or different pieces these holders have, if no domain counts for more than
+    /// its limit.
     ///
     /// While a coded group moves, a position may be held in two domains, and a domain may hold two
-    /// positions. So this is the largest matching of the one with the other.
-    pub(crate) fn spread(&self, holders: impl Iterator<Item = Holder>) -> usize {
+    /// positions. So this is the largest matching of the positions with the domains' places.
+    pub(crate) fn spread(&self, scheme: Scheme, holders: impl Iterator<Item = Holder>) -> usize {
         let pair = |it: Holder| Some((it.column.position.ok_or(it.node), self.get(it.node)?));
-        let pairs: Vec<_> = holders.filter_map(pair).collect();
+        let places = |(part, domain)| (0..self.limit(scheme)).map(move |n| (part, (domain, n)));
+        let pairs: Vec<_> = holders.filter_map(pair).flat_map(places).collect();
         let parts: HashSet<_> = pairs.iter().map(|(part, _)| *part).collect();
         let mut matched = HashMap::new();
         parts
@@ -32,32 +60,43 @@ impl Domains {
             .count()
     }
 
-    /// Those of `nodes` that share their domain with another of them.
-    pub(crate) fn sharers(&self, nodes: &[u32]) -> impl Iterator<Item = u32> {
-        let shares = |&node: &u32| {
-            nodes.iter().any(|&other| other != node && self.get(other) == self.get(node))
-        };
-        nodes.iter().copied().filter(shares)
+    /// The members of `group` whose domain has too many of them.
+    pub(crate) fn crowded(&self, group: &Group) -> impl Iterator<Item = u32> {
+        let limit = self.limit(group.scheme());
+        let members = group.members.iter().copied();
+        members.filter(move |&member| self.count_beside(member, &group.members) > limit)
     }
 
-    /// How many groups have members that share a domain.
+    /// How many groups have too many members in one domain.
     pub(crate) fn crowded_groups(&self, map: &ClusterMap) -> usize {
-        map.groups.iter().filter(|group| self.sharers(&group.members).next().is_some()).count()
+        map.groups.iter().filter(|group| self.crowded(group).next().is_some()).count()
     }
 }
 
-/// Finds `part` a domain that it is paired with, if need be by moving the part that has it to another.
-fn assign<'a, P: Copy + Eq>(
-    part: P,
-    pairs: &[(P, &'a str)],
-    matched: &mut HashMap<&'a str, P>,
-    tried: &mut HashSet<&'a str>,
+/// The fewest pieces that each domain must be allowed, for a coded chunk to fit on nodes in these
+/// `domains`, one piece to a node. There is none if losing one domain could then lose the chunk.
+pub(crate) fn pieces_per_domain<'a>(
+    scheme: Scheme,
+    domains: impl Iterator<Item = &'a str>,
+) -> Option<usize> {
+    let mut sizes = HashMap::<_, usize>::new();
+    domains.for_each(|domain| *sizes.entry(domain).or_default() += 1);
+    let room = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
+    (1..=scheme.parity()).find(|&limit| room(limit) >= scheme.pieces())
+}
+
+/// Finds `part` a place that it is paired with, if need be by moving the part that has it to another.
+fn assign<Part: Copy + Eq, Place: Copy + Eq + Hash>(
+    part: Part,
+    pairs: &[(Part, Place)],
+    matched: &mut HashMap<Place, Part>,
+    tried: &mut HashSet<Place>,
 ) -> bool {
-    for &(_, domain) in pairs.iter().filter(|(paired, _)| *paired == part) {
-        if tried.insert(domain)
-            && matched.get(domain).copied().is_none_or(|other| assign(other, pairs, matched, tried))
+    for &(_, place) in pairs.iter().filter(|(paired, _)| *paired == part) {
+        if tried.insert(place)
+            && matched.get(&place).copied().is_none_or(|other| assign(other, pairs, matched, tried))
         {
-            matched.insert(domain, part);
+            matched.insert(place, part);
             return true;
         }
     }
@@ -93,14 +132,26 @@ mod tests {
 
     #[test]
     fn p1_h_a_piece_counts_only_with_a_position_and_a_domain_of_its_own() {
-        let domains = Domains((1..=5).map(|node| (node, node.min(4).to_string())).collect());
+        let of_node = (1..=5).map(|node| (node, node.min(4).to_string())).collect();
+        let domains = Domains { of_node, limits: BTreeMap::new() };
         let spread = |pieces: &[(u32, u8)]| {
-            domains.spread(pieces.iter().map(|&(node, position)| pieces_on(node, position)))
+            let holders = pieces.iter().map(|&(node, position)| pieces_on(node, position));
+            domains.spread(Scheme::Rs4Plus2, holders)
         };
         assert_eq!(spread(&[(1, 0), (2, 0), (1, 1), (3, 2)]), 3);
         assert_eq!(spread(&[(1, 0), (1, 1), (2, 2), (3, 2)]), 2);
         assert_eq!(spread(&[(4, 0), (5, 1)]), 1);
-        assert_eq!(domains.spread([1, 4, 5].into_iter().map(copies_on)), 2);
+        assert_eq!(domains.spread(Scheme::Copies, [1, 4, 5].into_iter().map(copies_on)), 2);
+    }
+
+    #[test]
+    fn p1_h_a_domain_gets_as_few_pieces_as_can_be_and_never_more_than_the_parity() {
+        let limit = |scheme, domains: &str| pieces_per_domain(scheme, domains.split(' '));
+        assert_eq!(limit(Scheme::Rs4Plus2, "a a b c d e f"), Some(1));
+        assert_eq!(limit(Scheme::Rs4Plus2, "a a a b b b c c c"), Some(2));
+        assert_eq!(limit(Scheme::Rs6Plus3, "a a a b b b c c c"), Some(3));
+        assert_eq!(limit(Scheme::Rs4Plus2, "a a a a b b b b c"), None);
+        assert_eq!(limit(Scheme::Rs4Plus2, "a b c d e"), None);
     }
 
     #[test]

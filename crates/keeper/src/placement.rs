@@ -136,7 +136,7 @@ fn separate(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(u32)
         if room == 0 {
             return;
         }
-        let crowded = loads.domains.sharers(&group.members);
+        let crowded = loads.domains.crowded(group);
         let is_going = |node| matches!(standing(node), Standing::Draining | Standing::Dead);
         if let Some(from) = crowded.max_by_key(|&node| (is_going(node), loads.groups.get(&node)))
             && let Some(to) =
@@ -227,11 +227,10 @@ impl Loads {
         self.groups.len().max(8).saturating_sub(moving)
     }
 
-    /// The least loaded node in a domain that `members` lack. Among equals it is the one that
+    /// The least loaded node whose domain has room beside `members`. Among equals it is the one that
     /// shares least with them, so that a failure's repair work falls on many nodes.
     fn best_partner(&self, members: &[u32], eligible: impl Fn(u32) -> bool) -> Option<u32> {
-        let taken: Vec<_> = members.iter().map(|&member| self.domains.get(member)).collect();
-        let apart = |node| !taken.contains(&self.domains.get(node));
+        let apart = |node| self.domains.has_room(self.scheme, members, node);
         let shared = |node| -> usize {
             members.iter().filter_map(|&member| self.shared.get(&pair(node, member))).sum()
         };
@@ -395,6 +394,23 @@ mod tests {
             let loads = loads(&map);
             if nodes % domains == 0 {
                 assert!(loads.iter().all(|load| load.abs_diff(GROUPS_PER_NODE) <= 1), "{loads:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn p1_h_pieces_spread_evenly_over_domains_that_are_merged() {
+        for (nodes, domains, most) in [(9, 3, 2), (8, 5, 2), (12, 3, 3), (12, 5, 2)] {
+            let mut map = first_map("c", &roster(nodes, nodes)).unwrap();
+            choose_scheme(&mut map, true, |_| Standing::Fit);
+            Roster { revision: 2, ..roster(nodes, domains) }.apply(&mut map).unwrap();
+            settle(&mut map, |_| Standing::Fit);
+            for group in map.groups.iter().filter(|group| group.scheme().is_coded()) {
+                let members: HashSet<_> = group.members.iter().collect();
+                assert_eq!(members.len(), group.scheme().pieces());
+                let in_domain =
+                    |n| members.iter().filter(|it| ***it as usize % domains == n).count();
+                assert_eq!((0..domains).map(in_domain).max(), Some(most), "{group:?}");
             }
         }
     }

@@ -361,9 +361,9 @@ async fn list_short(
     estimate: u64,
     lenient_until: Instant,
 ) -> Result<u64, keelhaul_model::Error> {
-    let wanted = sighting.group.members.len();
+    let (scheme, wanted) = (sighting.group.scheme(), sighting.group.members.len());
     let counted = ids(sighting.members.iter().chain(&sighting.leavers));
-    if domains.spread(counted.iter().copied()) < wanted || estimate > MAX_GAP_TO_LIST {
+    if domains.spread(scheme, counted.iter().copied()) < wanted || estimate > MAX_GAP_TO_LIST {
         return Ok(estimate);
     }
     let holders: Vec<_> = sighting.holders().copied().collect();
@@ -372,7 +372,7 @@ async fn list_short(
     }
     let holders = ids(&holders);
     let is_short = |copies: &Copies| {
-        domains.spread(copies.intact().filter(|it| counted.contains(it))) < wanted
+        domains.spread(scheme, copies.intact().filter(|it| counted.contains(it))) < wanted
             && !copies.is_remnant()
     };
     let pauses = || {
@@ -395,7 +395,8 @@ fn estimate_short(domains: &Domains, sighting: &Sighting) -> u64 {
     let counted = || sighting.members.iter().chain(&sighting.leavers);
     let is_spread = |chunks: &u64| {
         let holders = counted().filter(|(_, digest)| digest.chunks >= *chunks);
-        domains.spread(holders.map(|(holder, _)| *holder)) >= sighting.group.members.len()
+        let holders = holders.map(|(holder, _)| *holder);
+        domains.spread(sighting.group.scheme(), holders) >= sighting.group.members.len()
     };
     let mut counts: Vec<_> = counted().map(|(_, digest)| digest.chunks).collect();
     counts.sort_unstable();

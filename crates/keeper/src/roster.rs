@@ -4,13 +4,14 @@
 //! written into the map at once, with its revision, so keepers whose configs are older can neither
 //! forget nor undo it. The jobs then move data until the map has nothing left that is to go.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, StorageNode};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::domains::{Domains, check_shard_domains};
+use crate::domains::{Domains, check_shard_domains, pieces_per_domain};
 
 /// The nodes of a cluster, by name. The first keeper to start makes the cluster map from its own.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -42,7 +43,7 @@ pub struct Roster {
 pub struct Storage {
     /// `host:port`.
     pub address: String,
-    /// No two copies or pieces of a chunk go to nodes that share this.
+    /// No two copies or pieces of a new chunk go to nodes that share this.
     pub domain: String,
     /// Move its groups to other nodes, and give it no more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -52,20 +53,24 @@ pub struct Storage {
 impl Roster {
     /// Fails unless this can be the next roster of the cluster that has `map`.
     pub(crate) fn check(&self, map: &ClusterMap) -> Result<(), Error> {
-        let staying = self.storage.values().filter(|node| !node.drain);
-        let domains: HashSet<_> = staying.map(|node| &node.domain).collect();
+        let staying = || self.storage.values().filter(|it| !it.drain).map(|it| &*it.domain);
+        let domains: HashSet<_> = staying().collect();
         let copies = map.groups.first().map_or(self.copies, |group| group.members.len());
-        let widest = map.groups.iter().map(|group| group.scheme()).max().unwrap_or_default();
+        let schemes: BTreeSet<_> = map.groups.iter().map(|group| group.scheme()).collect();
+        let has_no_room =
+            |it: &Scheme| it.is_coded() && pieces_per_domain(*it, staying()).is_none();
         let problem = if self.revision < map.roster_revision {
             format!("it is revision {}, and {} is in force", self.revision, map.roster_revision)
         } else if self.copies != copies {
             format!("the cluster keeps {copies} copies, and that cannot be changed")
         } else if domains.len() < copies {
             format!("{copies} copies need {copies} failure domains")
-        } else if domains.len() < widest.pieces() {
+        } else if let Some(scheme) = schemes.into_iter().rfind(has_no_room) {
             format!(
-                "the cluster has groups that are coded as {widest}, and those need {} failure domains",
-                widest.pieces()
+                "the cluster has groups that are coded as {scheme}, and those need {} storage nodes \
+                 with at most {} of them in any failure domain",
+                scheme.pieces(),
+                scheme.parity()
             )
         } else if self.gateways.is_empty() || self.keepers.is_empty() {
             "a cluster needs a gateway and a keeper".to_owned()

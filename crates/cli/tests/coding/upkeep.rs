@@ -96,7 +96,7 @@ fn a_cluster_grows_into_coding_and_cannot_be_drained_below_it() {
     let refusal =
         drain.args(["cluster", "drain"]).arg(cluster.dir()).arg("storage-1").output().unwrap();
     let said = String::from_utf8_lossy(&refusal.stderr);
-    assert!(!refusal.status.success() && said.contains("need 6 failure domains"), "{said}");
+    assert!(!refusal.status.success() && said.contains("need 6 storage nodes"), "{said}");
     cluster.wait_healthy();
     cluster.stop_repair();
     (0..3).for_each(|node| cluster.wipe(&storage(node)));

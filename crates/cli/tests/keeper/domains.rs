@@ -46,7 +46,7 @@ fn refusal_of_roster(cluster: &Cluster, edit: impl FnOnce(&mut Value)) -> String
 
 #[test]
 fn p1_h_after_domains_change_it_is_unhealthy_until_each_copy_has_its_own() {
-    // Three racks are too few for coded groups, so a cluster that had some would refuse them.
+    // Only copies can be read from one rack alone. The next test has coded chunks too.
     let copies_only = Cluster::builder().storage(9).set("keeper.erasure_coding=false");
     let cluster = Harness::start(copies_only.set("keeper.repair_rate=4MB/s"));
     cluster.fill("objects", 300);
@@ -59,6 +59,28 @@ fn p1_h_after_domains_change_it_is_unhealthy_until_each_copy_has_its_own() {
 
     cluster.wait_healthy();
     verify_from_one_rack(&cluster);
+}
+
+#[test]
+fn p1_h_after_domains_are_merged_coded_chunks_survive_the_loss_of_any_one() {
+    let cluster = Harness::start(Cluster::builder().storage(9).set("keeper.repair_rate=4MB/s"));
+    cluster.wait_status("it codes", |status| status["scheme"] == "4+2");
+    cluster.fill("objects", 300);
+    cluster.wait_status("it has coded chunks", |status| status["coded_bytes"].as_u64() > Some(0));
+    relabel_as_three_racks(&cluster);
+    cluster.run(&["admin", "apply", cluster.dir().to_str().unwrap(), "--no-wait"]);
+    let status = cluster.admin_status();
+    assert!(has_problem(&status, "share a failure domain"), "{status:#}");
+    cluster.fill("later", 50);
+
+    cluster.wait_healthy();
+    cluster.names("keeper").iter().for_each(|keeper| cluster.kill(keeper));
+    for rack in 0..3 {
+        let nodes = || (rack..9).step_by(3).map(|n| format!("storage-{n}"));
+        nodes().for_each(|node| cluster.kill(&node));
+        cluster.verify();
+        nodes().for_each(|node| cluster.restart(&node));
+    }
 }
 
 #[test]
