@@ -161,14 +161,16 @@ def peak(rig: Rig) -> Figures:
 def ranges(rig: Rig) -> Figures:
     """Repair would begin a minute after the node's death, which is after the run."""
 
-    def p99_ms(*flags: str) -> float:
-        run(*bench.command(DEGRADED, "--only=range", *flags))
+    def p99_ms() -> float:
+        run(*bench.command(DEGRADED, "--only=range", "--no-prefill"))
         return bench.report()["classes"]["range"]["p99_ms"]
 
     with started(rig) as bench:
+        # Otherwise the first run would read from the disk, and leave the cache warm for the second.
+        run(*bench.command(DEGRADED, "--only=read-through"))
         healthy = p99_ms()
         bench.kill_a_storage_node()
-        dead = p99_ms("--no-prefill")
+        dead = p99_ms()
     return {"p99_ms": healthy, "dead_p99_ms": dead, "dead_over_healthy": dead / healthy}
 
 

@@ -64,7 +64,9 @@ builds also have coding, and the last has the work on wake-ups, so the table doe
 
 The rest of the uploaded bytes are thumbnails and other objects of 256 KiB or less. In the last column, 93% of what applications wrote had reached the gateway, which flatters its CPU by about 2%.
 
-Twice the client memory gave a quarter fewer reads from storage, 1,000 MiB more in the load generator, and no change in CPU that could be seen. So the default stays at 256 MiB.
+These runs do not show the downloads' large steps: the load generator limits each slow download to 13 blocks, so that stalled ones stay open. With no such limit and 341 MiB for each client, there were
+a quarter fewer reads from storage, 1,000 MiB more in the load generator, and no change in CPU that could be seen. So the default stays at 256 MiB. Lifting the limit was also a mistake: an unlimited
+read-ahead stops the library from taking memory back, and in `one-connection` the stalled downloads then starved the fast one. The generator keeps its limit.
 
 **What it costs elsewhere.** Uploads that begin together reach their first stripe together. With coding turned off, one run across that wave had a small put p99 of 301 ms, beside a plain sync's of 36.
 With coding, the standard run, which includes the wave, had 59 ms beside 17. This VM's disk also had such moments with `01ce931`, so we cannot say that the wave caused them. If it does, the remedy is for
