@@ -38,6 +38,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Trusting RocksDB and raft-engine](shard-libraries.md) | Damage is noticed or looks like an old disk. Their kinds of error, the recovery of an empty log, and ingested files are not trusted. |
 | [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
 | [One measure of a peer's health](peer-health.md) | Work leaves an outlier at once, and a connection only when the trouble lasts. Reads are spread by the time spent waiting. |
+| [A gateway that is cut off](cut-off-gateways.md) | It says so and serves on. A client leaves only for a gateway that says otherwise. |
 | [Repair](repair.md) | No queue of work: the keeper compares groups, and a move is a repair. |
 | [Auditing the disks](audit-of-the-disks.md) | The catalog is held against the disks all the time, and a pass vouches only for the processes that it saw. |
 | [Failure domains that change](failure-domains.md) | Groups move until their copies are apart, and the report counts domains, not nodes. |

@@ -26,6 +26,10 @@ const (
 	slowDial = 300 * time.Millisecond
 	// A gateway that lacks its share of our connections is dialled after one to two of these (P6.c).
 	returnEvery = 2 * time.Second
+	// Dials in search of a gateway that is not cut off are one to two pauses apart, and the pause
+	// doubles. So an outage of the catalog costs each client a handshake every few seconds.
+	firstSearchPause = 125 * time.Millisecond
+	maxSearchPause   = 4 * time.Second
 	// A connection is replaced after one to two of these, since only a welcome tells of new gateways.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
@@ -48,6 +52,7 @@ type connection struct {
 	// The rest is guarded by pool.mu.
 	standing standing
 	promptAt time.Time // when its gateway was last seen not to be slow
+	usefulAt time.Time // when its gateway was last seen not to be cut off alone
 	// refuge means that it took the place of a slow one. It is not left for being slow too, since
 	// its own bulk may be what delays its pings.
 	refuge bool
@@ -64,12 +69,14 @@ type pool struct {
 	watching    sync.Once
 	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
 
-	mu       sync.Mutex
-	gateways []*gateway
-	open     []*connection // retired ones too, until their streams end
-	returnAt time.Time
-	undealt  bool          // no gateway has said yet where our connections belong
-	dialled  chan struct{} // closed and replaced whenever a dial ends
+	mu          sync.Mutex
+	gateways    []*gateway
+	open        []*connection // retired ones too, until their streams end
+	returnAt    time.Time
+	searchAt    time.Time     // the next dial in place of a connection whose gateway is cut off
+	searchPause time.Duration // zero unless there is such a connection
+	undealt     bool          // no gateway has said yet where our connections belong
+	dialled     chan struct{} // closed and replaced whenever a dial ends
 }
 
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
@@ -146,11 +153,17 @@ func (p *pool) usable() (connections []*connection, excess map[*gateway]int) {
 }
 
 // grow dials the gateway that is shortest of its share of our connections, unless the pool is
-// full. Slow and silent connections do not count. A full pool takes one connection more if all of it
+// full. Slow, cut-off and silent ones do not count. A full pool takes one connection more if all of it
 // is on the gateway to avoid, or if a gateway lacks its share, and dial then retires the worst.
 func (p *pool) grow(avoid *gateway) {
 	now, live, elsewhere := time.Now(), 0, 0
 	connections, excess := p.usable()
+	searching := slices.ContainsFunc(connections, func(c *connection) bool { return c.standing == cutOff })
+	if !searching {
+		p.searchPause = 0
+	} else if now.Before(p.searchAt) {
+		return
+	}
 	tally := func(g *gateway) {
 		if live++; g != avoid {
 			elsewhere++
@@ -192,6 +205,10 @@ func (p *pool) grow(avoid *gateway) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(excess[a]-excess[b], a.failures-b.failures) })
 	chosen.dialSince = now
+	if searching {
+		p.searchPause = min(max(2*p.searchPause, firstSearchPause), maxSearchPause)
+		p.searchAt = now.Add(p.searchPause + rand.N(p.searchPause))
+	}
 	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label, ReservedSlots: true}
 	if p.undealt {
 		hello.Homes = uint32(p.config.Connections)
@@ -238,15 +255,22 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		p.deal(welcome.Gateways)
 	}
 	now := time.Now()
-	added := &connection{Conn: conn, gateway: g, promptAt: now}
+	added := &connection{Conn: conn, gateway: g, promptAt: now, usefulAt: now}
 	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
 		worst := slices.MaxFunc(connections, func(a, b *connection) int {
 			return cmp.Or(int(max(a.standing, ejected)-max(b.standing, ejected)), excess[a.gateway]-excess[b.gateway])
 		})
+		if welcome.CutOff && worst.standing != silent { // O-79
+			g.notBefore = now.Add(maxSearchPause)
+			conn.Close()
+			return
+		}
+		p.searchAt, p.searchPause = now, 0
 		added.refuge = worst.standing == slow
 		worst.Retire()
-		if worst.gateway != g {
-			worst.GiveUp(true) // stalled downloads would keep it open for ever
+		// Stalled downloads would keep it open for ever. If its gateway is cut off, relieve moves them.
+		if worst.gateway != g && worst.standing != cutOff {
+			worst.GiveUp(true)
 		}
 	}
 	p.open, p.returnAt = append(p.open, added), now.Add(returnEvery+rand.N(returnEvery))

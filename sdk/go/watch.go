@@ -7,15 +7,16 @@ import (
 )
 
 // The pool judges its gateways by their pings. Small operations leave an ejected gateway at once, and
-// the connection is replaced only if that gateway is silent or stays slow. The policy and its
-// numbers are those of crates/client/src/pool/watch.rs, which says what each trades.
+// the connection is replaced only if that gateway is silent, stays slow or says that it is cut off.
+// The policy and its numbers are those of crates/client/src/pool/watch.rs, which says what each trades.
 const (
-	watchPeriod = 100 * time.Millisecond
-	lateLag     = 50 * time.Millisecond
-	lateRatio   = 3
-	slowLag     = 150 * time.Millisecond
-	slowFor     = 2 * time.Second
-	awayFor     = 8 * time.Second
+	watchPeriod    = 100 * time.Millisecond
+	lateLag        = 50 * time.Millisecond
+	lateRatio      = 3
+	slowLag        = 150 * time.Millisecond
+	slowFor        = 2 * time.Second
+	awayFor        = 8 * time.Second
+	cutOffAloneFor = 2 * time.Second
 )
 
 // standing is what the pool makes of a connection. Better is less.
@@ -25,6 +26,7 @@ const (
 	good standing = iota
 	ejected
 	slow
+	cutOff
 	silent
 )
 
@@ -40,7 +42,7 @@ func (p *pool) watch() {
 		}
 		p.mu.Lock()
 		p.judge(time.Now())
-		p.relieve()
+		p.relieve(time.Now())
 		p.mu.Unlock()
 	}
 }
@@ -75,9 +77,11 @@ func (p *pool) judge(now time.Time) {
 		if !health.Ejected(now) || health.Latency(slowFor, now) < slowLag || 2*ejections > len(lags) {
 			c.promptAt = now
 		}
-		switch {
-		case c.State().Silent:
+		switch state := c.State(); {
+		case state.Silent:
 			c.standing = silent
+		case state.CutOff:
+			c.standing = cutOff
 		case now.Sub(c.promptAt) >= slowFor && !c.refuge:
 			c.standing = slow
 			health.Eject(awayFor, now)
@@ -90,11 +94,15 @@ func (p *pool) judge(now time.Time) {
 }
 
 // relieve takes work away from the connections that are not good, if there is somewhere better.
-func (p *pool) relieve() {
+func (p *pool) relieve(now time.Time) {
 	alternative := slices.ContainsFunc(p.open, func(c *connection) bool { return c.standing == good && c.State().Usable })
 	for _, c := range p.open {
+		if !alternative || c.standing != cutOff {
+			c.usefulAt = now
+		}
+		dead := c.standing == silent || now.Sub(c.usefulAt) >= cutOffAloneFor
 		switch usable := c.State().Usable; {
-		case alternative && c.standing == silent && !usable:
+		case alternative && dead && !usable:
 			c.Close()
 		case alternative && c.standing != good:
 			c.GiveUp(false)

@@ -23,6 +23,7 @@ mod names;
 mod observe;
 mod policy;
 mod put;
+mod reach;
 mod service;
 mod session;
 mod validate;
@@ -43,6 +44,7 @@ use door::Door;
 use memory::WorkingMemory;
 use metrics::Metrics;
 use observe::{Gauges, Observer};
+use reach::Reach;
 use service::Gateway;
 
 /// Why a gateway could not start.
@@ -97,6 +99,7 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         node,
         door: Door::new(),
+        reach: Reach::default(),
         list_memory: WorkingMemory::new(memory / 32),
         status_memory: WorkingMemory::new(memory / 64),
         admin_memory: WorkingMemory::new(memory / 64),
@@ -121,6 +124,7 @@ pub async fn run(
         _ = server.serve(listener, gateway.clone(), stop) => {}
         () = gateway.metrics.history.keep(&gateway.metrics) => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
+        () = gateway.reach.watch(&gateway.catalog, &gateway.replicas) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
     Ok(())

@@ -24,6 +24,7 @@ use crate::door::Door;
 use crate::memory::{Footprint, REQUEST_EXPANSION, WorkingMemory};
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
+use crate::reach::Reach;
 use crate::session::Session;
 use crate::{admin, context, copy, get, multipart, names, put, validate};
 
@@ -47,6 +48,7 @@ pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
     pub(crate) door: Door,
+    pub(crate) reach: Reach,
     /// For lists of objects.
     pub(crate) list_memory: WorkingMemory,
     /// For status reports, which may wait long for a keeper.
@@ -108,6 +110,7 @@ impl Service for Gateway {
 
     fn connected(&self, session: &Session, probe: Probe) {
         self.access.watch(session.pass.clone(), probe.clone());
+        self.reach.add(probe.clone());
         self.observer.add(session.client(), probe);
     }
 
@@ -184,7 +187,8 @@ impl Gateway {
             })
             .collect();
         let (gateway, stripe_bytes) = (self.node.name().to_owned(), self.replicas.stripe_bytes());
-        encode(&Welcome { gateway, time_ms: now_ms(), gateways, stripe_bytes })
+        let cut_off = self.reach.is_cut_off();
+        encode(&Welcome { gateway, time_ms: now_ms(), gateways, stripe_bytes, cut_off })
     }
 }
 

@@ -212,6 +212,11 @@ impl Connection {
         self.shared().with(|state| state.lag(within))
     }
 
+    /// Whether the server says that it is cut off from what it needs for its work (T-53).
+    pub fn is_cut_off(&self) -> bool {
+        self.shared().with(|state| state.is_cut_off())
+    }
+
     /// Cancels the streams that are at least as cheap to repeat as `which`. To their holders it
     /// looks as if the connection was lost.
     pub fn give_up(&self, which: Repeatable) {

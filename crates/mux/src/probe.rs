@@ -56,6 +56,11 @@ impl Probe {
         self.0.upgrade().inspect(|shared| shared.lose(Loss::Dismissed(code)));
     }
 
+    /// Tells the client whether this server is cut off from what it needs for its work (T-53).
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.0.upgrade().inspect(|shared| shared.with(|state| state.set_cut_off(is_cut_off)));
+    }
+
     /// Whether the connection and all its streams are gone.
     pub fn is_dead(&self) -> bool {
         self.0.strong_count() == 0

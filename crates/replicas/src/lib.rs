@@ -196,6 +196,12 @@ impl Replicas {
         [&node.reads, &node.seals].map(node::recent_latency)
     }
 
+    /// False if the links to more than half of the storage nodes in use are down, and to two at
+    /// least. Nodes that the keeper cannot reach either do not count: that is not our trouble.
+    pub fn reaches_most_nodes(&self) -> bool {
+        self.topology().reaches_most_nodes()
+    }
+
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.
     pub fn stripe_bytes(&self) -> u32 {
         let scheme = self.shared.maps.borrow().scheme();

@@ -90,6 +90,10 @@ impl Link {
         self.down.load(Relaxed)
     }
 
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(*self.state.borrow(), State::Open(_))
+    }
+
     /// The open connection, or the result of the next dial.
     pub(crate) async fn connection(self: &Arc<Self>) -> Result<Connection, Error> {
         self.used.store(true, Relaxed);

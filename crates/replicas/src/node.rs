@@ -135,6 +135,13 @@ impl Node {
         self.full.is_active(Instant::now())
     }
 
+    /// Whether its links work. `None` if it has none to go by.
+    pub(crate) fn is_reachable(&self) -> Option<bool> {
+        let links = [&self.small_link, &self.bulk_link];
+        let is_down = links.iter().any(|link| link.is_down());
+        (is_down || links.iter().any(|link| link.is_open())).then_some(!is_down)
+    }
+
     fn standing(&self, health: &Health, now: Instant) -> Standing {
         if self.small_link.is_down() || self.bulk_link.is_down() {
             Standing::Down

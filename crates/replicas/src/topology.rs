@@ -68,6 +68,14 @@ impl Topology {
         self.map.groups.get(number as usize).ok_or_else(|| not_in_map(format!("group {number}")))
     }
 
+    /// See [`Replicas::reaches_most_nodes`](crate::Replicas::reaches_most_nodes).
+    pub(crate) fn reaches_most_nodes(&self) -> bool {
+        let nodes = self.nodes.values().filter(|node| !node.reported_down.load(Relaxed));
+        let verdicts = Vec::from_iter(nodes.filter_map(|node| node.is_reachable()));
+        let lost = verdicts.iter().filter(|is_reachable| !**is_reachable).count();
+        lost < 2 || 2 * lost <= verdicts.len()
+    }
+
     pub(crate) fn quorum(&self) -> usize {
         self.map.write_quorum.max(1) as usize
     }

@@ -194,6 +194,9 @@ impl Header {
                 forfeited: counter(&mut bytes)?,
                 connection_forfeited: counter(&mut bytes)?,
             },
+            kind::CUT_OFF | kind::IN_TOUCH if self.stream == StreamId::CONNECTION => {
+                Content::CutOff(self.kind == kind::CUT_OFF)
+            }
             _ => Content::Ignored,
         })
     }

@@ -74,6 +74,8 @@ pub enum Content<B> {
     Pong(u64),
     /// The sender is leaving, and will not process streams after `last`.
     GoAway { last: StreamId, code: Code, payload: Bytes },
+    /// CUT_OFF if true, and IN_TOUCH if false: whether another server would probably do better.
+    CutOff(bool),
     /// An optional frame from a later version.
     Ignored,
 }
@@ -101,6 +103,8 @@ pub(crate) mod kind {
     pub(crate) const FORFEIT: u8 = 0x23;
     /// This and higher types are ignored by those who do not know them.
     pub(crate) const FIRST_OPTIONAL: u8 = 0x80;
+    pub(crate) const CUT_OFF: u8 = 0x90;
+    pub(crate) const IN_TOUCH: u8 = 0x91;
 }
 
 impl<B> Frame<B> {
@@ -176,6 +180,8 @@ impl<B> Content<B> {
             Self::GoAway { last, code, payload } => {
                 put(kind::GOAWAY, &[&last.0.to_be_bytes(), &code.0.to_be_bytes(), payload])
             }
+            Self::CutOff(true) => kind::CUT_OFF,
+            Self::CutOff(false) => kind::IN_TOUCH,
             Self::Ignored => kind::FIRST_OPTIONAL,
         }
     }

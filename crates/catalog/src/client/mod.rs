@@ -161,6 +161,13 @@ impl Catalog {
         self.router.maps.refresh().await
     }
 
+    /// Whether the root shard's leader answers this process, however slowly. It costs one small
+    /// read, which is given `patience`.
+    pub async fn reaches_root(&self, patience: Duration) -> bool {
+        let read = tokio::time::timeout(patience, self.has_map()).await;
+        matches!(read, Ok(Ok(_))) || self.router.maps.root.shard.0.reaches_leader()
+    }
+
     /// Whether the root shard holds a map just now.
     pub async fn has_map(&self) -> Result<bool> {
         self.router.maps.exists().await

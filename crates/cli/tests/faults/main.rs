@@ -3,6 +3,7 @@
 
 mod catalog;
 mod coded;
+mod cut_off;
 mod files;
 mod growth;
 mod seals;

@@ -121,6 +121,7 @@ impl Directory {
                     token,
                     welcomed_at: Instant::now(),
                     welcomed_ms: welcome.time_ms,
+                    was_cut_off: welcome.cut_off,
                 }))
             }
             Err(fault) => {

@@ -34,6 +34,8 @@ pub(crate) struct Pool {
     dealt: SetOnce<()>,
     /// Why the last round of dials failed, unless a dial has succeeded since.
     dial_error: Mutex<Option<Error>>,
+    /// Held by the one place that may look for a gateway that is not cut off. There may be none.
+    search: tokio::sync::Mutex<()>,
     /// Small operations wait apart from the rest, since they may take slots that those may not.
     queue: Queue,
     small_queue: Queue,
@@ -70,6 +72,8 @@ pub(crate) struct Link {
     welcomed_at: Instant,
     /// The gateway's clock at that time, in Unix milliseconds.
     welcomed_ms: u64,
+    /// The gateway was cut off from the cluster at that time (O-79).
+    was_cut_off: bool,
 }
 
 impl Link {
@@ -125,6 +129,7 @@ impl Pool {
             changed: Notify::new(),
             dealt: SetOnce::new(),
             dial_error: Mutex::new(None),
+            search: Default::default(),
             queue: Queue::default(),
             small_queue: Queue::default(),
         });

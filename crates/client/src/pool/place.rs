@@ -1,6 +1,7 @@
 //! The task that keeps one place in the pool connected: it redials when the connection is lost,
-//! leaves a gateway that is silent or slow, and goes home when it can.
+//! leaves a gateway that is silent, slow or cut off, and goes home when it can.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,10 @@ const HEDGE_AFTER: Duration = Duration::from_millis(1500);
 /// The same when leaving a gateway, which is no storm, though others may have gone silent with it.
 /// It doubles with each dial.
 const EAGER_HEDGE_AFTER: Duration = Duration::from_millis(150);
+
+/// The pauses (and up to twice them) between dials in search of a gateway that is not cut off. They
+/// double, so an outage of the catalog costs each client a handshake every few seconds.
+const SEARCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(125)..=Duration::from_secs(4);
 
 /// How often (and up to twice it) a place that is away from home tries to return.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
@@ -78,13 +83,19 @@ impl Connector<'_> {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a slow gateway");
                     Some(other)
                 }
+                other = self.leave_cut_off(&link) => {
+                    tracing::info!(from = %link.gateway, to = %other.gateway, "left a gateway that is cut off");
+                    Some(other)
+                }
                 home = self.go_home(&link) => Some(home),
             };
             let is_short_lived = link.welcomed_at.elapsed() < SHORT_LIVED;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
             self.retire(&link);
-            // Stalled downloads would keep the old connection open for ever.
-            if replacement.as_ref().is_some_and(|next| next.address != link.address) {
+            // Stalled downloads would keep the old connection open for ever. Those on a gateway
+            // that is cut off are left to `watch`.
+            let has_moved = replacement.as_ref().is_some_and(|next| next.address != link.address);
+            if has_moved && !link.connection.is_cut_off() {
                 link.connection.give_up(Repeatable::Download);
             }
             next = match replacement {
@@ -115,7 +126,7 @@ impl Connector<'_> {
         let home = directory.gateways.lock().home(self.index);
         let Some(home) = home.filter(|home| *home != link.address) else { return link };
         match timeout(HEDGE_AFTER, directory.dial(self.index, home)).await {
-            Ok(Ok(at_home)) => at_home,
+            Ok(Ok(at_home)) if !at_home.was_cut_off => at_home,
             _ => link,
         }
     }
@@ -239,6 +250,39 @@ impl Connector<'_> {
         }
     }
 
+    /// Returns a connection to a gateway that is in touch with the cluster, while `link`'s is not.
+    /// If all are cut off, `link` is kept: it still serves whatever the outage has spared.
+    async fn leave_cut_off(self, link: &Link) -> Arc<Link> {
+        loop {
+            link.until(|standing| standing == Standing::CutOff).await;
+            tokio::select! {
+                other = self.find_in_touch(&link.address) => return other,
+                () = link.until(|standing| standing != Standing::CutOff) => {}
+            }
+            self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
+        }
+    }
+
+    /// Dials the gateways other than `except`, one at a time, until one is not cut off.
+    async fn find_in_touch(self, except: &Address) -> Arc<Link> {
+        let (directory, _turn) = (&self.pool.directory, self.pool.search.lock().await);
+        let (mut tried, mut pause) = (vec![except.clone()], *SEARCH_PAUSES.start());
+        loop {
+            let next = directory.gateways.lock().choose(self.index, &tried);
+            if let Some(address) = next {
+                tried.push(address.clone());
+                match timeout(HEDGE_AFTER, directory.dial(self.index, address)).await {
+                    Ok(Ok(link)) if !link.was_cut_off => return link,
+                    _ => {}
+                }
+            } else {
+                tried.truncate(1);
+            }
+            sleep(at_least(pause)).await;
+            pause = (2 * pause).min(*SEARCH_PAUSES.end());
+        }
+    }
+
     /// A retired connection that could be taken up again, to a gateway that is `wanted`.
     fn recall(self, wanted: impl Fn(&Address) -> bool) -> Option<Arc<Link>> {
         let token = self.pool.directory.credentials.token();
@@ -278,6 +322,7 @@ impl Connector<'_> {
             }
             if (is_old || home != link.address)
                 && let Ok(link) = directory.dial(self.index, home).await
+                && !link.was_cut_off
             {
                 return link;
             }

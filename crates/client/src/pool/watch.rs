@@ -4,6 +4,8 @@
 //! are two responses. The cheap one is prompt: small operations use the pool's other connections
 //! while a gateway is *ejected*. The dear one, a new connection, is for a gateway that is silent or
 //! stays slow, because the old connection lingers for as long as it has uploads.
+//!
+//! A gateway that is cut off from the cluster answers pings promptly, so it has to say so itself.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -32,6 +34,10 @@ const SLOW_FOR: Duration = Duration::from_secs(2);
 /// How long a ping goes unanswered, with nothing else heard, before we look for another gateway.
 pub(super) const SILENT_AFTER: Duration = Duration::from_millis(600);
 
+/// Transfers are taken from a gateway that is cut off once another has been in touch for this long.
+/// When all are cut off, they do not all notice at once, and a download that moved could not resume.
+const CUT_OFF_ALONE_FOR: Duration = Duration::from_secs(2);
+
 /// Each return to a gateway that has not mended delays some requests by about half a second.
 pub(super) const COOLDOWNS: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(64);
@@ -43,21 +49,24 @@ pub(super) enum Standing {
     Good,
     Ejected,
     Slow,
+    CutOff,
     Silent,
 }
 
 pub(super) async fn watch(pool: Arc<Pool>) {
     let mut slow_since = HashMap::new();
+    let mut cut_off_since = HashMap::new();
     loop {
         sleep(PERIOD).await;
         let now = Instant::now();
         let retiring = pool.places.iter().flat_map(|place| place.retiring.lock().clone());
         let links: Vec<_> = pool.links().chain(retiring).collect();
-        let slow = judge_gateways(&links, now);
-        slow_since = slow.map(|it| (it.clone(), *slow_since.get(it).unwrap_or(&now))).collect();
+        slow_since = since(judge_gateways(&links, now), &slow_since, now);
         for link in &links {
             let standing = if link.connection.silence() >= SILENT_AFTER {
                 Standing::Silent
+            } else if link.connection.is_cut_off() {
+                Standing::CutOff
             } else if slow_since.get(&link.address).is_some_and(|since| now >= *since + SLOW_FOR) {
                 Standing::Slow
             } else if link.health.is_ejected(now) {
@@ -74,10 +83,17 @@ pub(super) async fn watch(pool: Arc<Pool>) {
         for link in links.iter().filter(|link| has_alternative && !link.is_good()) {
             link.connection.give_up(Repeatable::Small);
         }
+        let cut_off =
+            links.iter().filter(|it| has_alternative && it.standing() == Standing::CutOff);
+        cut_off_since = since(cut_off.map(|link| &link.address), &cut_off_since, now);
+        let is_cut_off_alone = |link: &Link| {
+            cut_off_since.get(&link.address).is_some_and(|since| now >= *since + CUT_OFF_ALONE_FOR)
+        };
         for (index, place) in pool.places.iter().enumerate() {
             let has_successor = pool.link(index).is_some_and(|link| link.is_good());
             place.retiring.lock().retain(|link| {
-                let is_dead = has_successor && link.standing() == Standing::Silent;
+                let is_dead = has_successor
+                    && (link.standing() == Standing::Silent || is_cut_off_alone(link));
                 if is_dead {
                     link.connection.abort();
                 }
@@ -85,6 +101,15 @@ pub(super) async fn watch(pool: Arc<Pool>) {
             });
         }
     }
+}
+
+/// Since when each of `gateways` has been in some state, given the same from the last look.
+fn since<'a>(
+    gateways: impl Iterator<Item = &'a Address>,
+    last: &HashMap<Address, Instant>,
+    now: Instant,
+) -> HashMap<Address, Instant> {
+    gateways.map(|it| (it.clone(), *last.get(it).unwrap_or(&now))).collect()
 }
 
 /// Gives each gateway's health its worst ping since the last look, and returns those that are slow.

@@ -230,6 +230,15 @@ impl State {
         self.liveness.lag(within, Instant::now())
     }
 
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.wire.is_cut_off()
+    }
+
+    pub(crate) fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.wire.set_cut_off(is_cut_off);
+        self.wake_driver();
+    }
+
     pub(crate) fn give_up(&mut self, which: Repeatable) {
         let mut has_closed = false;
         for (&id, entry) in &mut self.streams {

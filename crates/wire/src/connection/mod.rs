@@ -44,6 +44,7 @@ pub struct Connection<B> {
     slots: Slots,
     reserved: ReservedSlots,
     pings: Pings,
+    cut_off: CutOff,
     /// Streams that may have a control frame due, each at most once.
     control: VecDeque<StreamId>,
     turns: Turns,
@@ -90,6 +91,14 @@ struct Pings {
     to_answer: Option<u64>,
 }
 
+/// Whether the server is cut off from what it needs for its work (T-53).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct CutOff {
+    now: bool,
+    /// What has been written or read.
+    on_wire: bool,
+}
+
 impl<B> Connection<B> {
     /// A connection on which HELLO and WELCOME have passed. It has no slots and no credit.
     pub fn new(side: Side) -> Self {
@@ -100,6 +109,7 @@ impl<B> Connection<B> {
             slots: Slots::default(),
             reserved: ReservedSlots::default(),
             pings: Pings::default(),
+            cut_off: CutOff::default(),
             control: VecDeque::new(),
             reclaiming: BTreeSet::new(),
             turns: Turns::default(),
@@ -263,6 +273,17 @@ impl<B> Connection<B> {
     /// Asks the peer for a sign of life.
     pub fn ping(&mut self) {
         self.pings.due = true;
+    }
+
+    /// Tells the client whether this server is cut off, if that is news (T-53).
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        assert!(self.side == Side::Server);
+        self.cut_off.now = is_cut_off;
+    }
+
+    /// Whether the server says that it is cut off.
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off.now
     }
 
     /// Stops new streams, and tells the peer why (T-55).

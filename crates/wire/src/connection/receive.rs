@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Connection, Side};
+use super::{Connection, CutOff, Side};
 use crate::credit::{Outflow, Reclaim};
 use crate::stream::{Heard, Stream};
 use crate::{Code, Content, Frame, StreamId, Violation};
@@ -102,6 +102,12 @@ impl<B> Connection<B> {
                 Ok(Some(Event::GoAway { code, payload }))
             }
             Content::Hello(_) | Content::Welcome(_) => Err(Violation::UnexpectedFrame),
+            Content::CutOff(is_cut_off) => {
+                if self.side == Side::Client {
+                    self.cut_off = CutOff { now: is_cut_off, on_wire: is_cut_off };
+                }
+                Ok(None)
+            }
             Content::Ignored => Ok(None),
         }
     }

@@ -16,6 +16,7 @@ impl<B> Connection<B> {
         (self.poll_goaway())
             .or_else(|| self.poll_stream_control())
             .or_else(|| self.poll_slots().map(Frame::connection))
+            .or_else(|| self.poll_cut_off().map(Frame::connection))
             .or_else(|| self.poll_pings().map(Frame::connection))
             .or_else(|| self.poll_block())
             .or_else(|| self.poll_settlement().map(Frame::connection))
@@ -106,6 +107,11 @@ impl<B> Connection<B> {
                 Content::WantSlots(StreamId(slots.asked))
             }
         })
+    }
+
+    fn poll_cut_off(&mut self) -> Option<Content<B>> {
+        let now = self.cut_off.now;
+        (std::mem::replace(&mut self.cut_off.on_wire, now) != now).then_some(Content::CutOff(now))
     }
 
     fn poll_pings(&mut self) -> Option<Content<B>> {

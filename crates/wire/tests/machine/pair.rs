@@ -63,6 +63,8 @@ pub(crate) fn name(content: &Content<Vec<u8>>) -> &'static str {
         Content::Ping(_) => "PING",
         Content::Pong(_) => "PONG",
         Content::GoAway { .. } => "GOAWAY",
+        Content::CutOff(true) => "CUT_OFF",
+        Content::CutOff(false) => "IN_TOUCH",
         Content::Ignored => "optional",
     }
 }

@@ -208,6 +208,20 @@ fn t_32_keeping_the_allowance_costs_the_connection() {
 }
 
 #[test]
+fn t_53_a_server_says_each_change_once_and_takes_no_advice_itself() {
+    use keelhaul_wire::{Connection, Side};
+    let [mut client, mut server] = [Side::Client, Side::Server].map(Connection::<Bytes>::new);
+    for is_cut_off in [true, false] {
+        server.set_cut_off(is_cut_off);
+        assert_eq!(client.handle(server.poll_frame().unwrap()), Ok(None));
+        server.set_cut_off(is_cut_off);
+        assert_eq!((client.is_cut_off(), server.poll_frame()), (is_cut_off, None));
+    }
+    assert_eq!(server.handle(frame(0, CutOff(true))), Ok(None));
+    assert!(!server.is_cut_off());
+}
+
+#[test]
 fn t_51_a_pong_answers_a_ping_once() {
     let (mut client, _) = pair(0);
     client.ping();

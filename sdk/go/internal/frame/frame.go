@@ -40,6 +40,8 @@ const (
 	Reclaim       Type = 0x22
 	Forfeit       Type = 0x23
 	Optional      Type = 0x80 // and all above it
+	CutOff        Type = 0x90
+	InTouch       Type = 0x91
 )
 
 // Frame is any frame. A and B are its numeric fields, in the order of T-6's table.
@@ -91,7 +93,15 @@ var layouts = [Optional + 1]layout{
 
 func (t Type) layout() *layout { return &layouts[min(t, Optional)] }
 
-func (t Type) String() string { return t.layout().name }
+func (t Type) String() string {
+	switch t {
+	case CutOff:
+		return "CUT_OFF"
+	case InTouch:
+		return "IN_TOUCH"
+	}
+	return t.layout().name
+}
 
 // Append encodes f at the end of out.
 func (f Frame) Append(out []byte) []byte {

@@ -89,6 +89,7 @@ type Conn struct {
 	err     error
 	goodbye []byte // the last frame to write
 	retired bool   // it takes no more streams, and closes after the last
+	cutOff  bool   // T-53
 
 	streams               map[uint32]*Stream
 	unopened              []*Stream // waiting for slots, in order
@@ -136,6 +137,7 @@ func newConn(link net.Conn, memory *budget.Budget) *Conn {
 type State struct {
 	Usable  bool
 	Silent  bool // a ping is overdue, and nothing else has been heard
+	CutOff  bool // the gateway says that it cannot reach the cluster
 	Streams int
 }
 
@@ -143,7 +145,7 @@ type State struct {
 func (c *Conn) State() State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return State{c.err == nil && !c.retired, c.silentTicks >= silenceTicks, c.load()}
+	return State{c.err == nil && !c.retired, c.silentTicks >= silenceTicks, c.cutOff, c.load()}
 }
 
 // Lag is how much longer than the best ever the latest ping has taken, or is taking. It is known

@@ -59,6 +59,9 @@ func (c *Conn) onData(f frame.Frame, page *budget.Page) error {
 }
 
 func (c *Conn) onControl(f frame.Frame) error {
+	if f.Stream == 0 && (f.Type == frame.CutOff || f.Type == frame.InTouch) {
+		c.cutOff = f.Type == frame.CutOff
+	}
 	if f.Type >= frame.Optional {
 		return nil // T-7
 	}

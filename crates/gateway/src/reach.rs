@@ -1,0 +1,68 @@
+//! Notices that the gateway is cut off from the cluster, and tells its clients (O-79).
+//!
+//! That is only advice, and every request is served as before. A gateway cannot know whether the
+//! trouble is its own or everyone's. A client can, by asking another gateway.
+
+use std::time::Duration;
+
+use keelhaul_catalog::Catalog;
+use keelhaul_mux::Probe;
+use keelhaul_replicas::Replicas;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+/// Each check costs the root shard one small read.
+const CHECK_EVERY: Duration = Duration::from_millis(400);
+
+/// Longer than an election usually takes, since every client acts on the news.
+const ROOT_PATIENCE: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(crate) struct Reach(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    is_cut_off: bool,
+    connections: Vec<Probe>,
+}
+
+impl Reach {
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.0.lock().is_cut_off
+    }
+
+    /// Keeps a new connection's client informed.
+    pub(crate) fn add(&self, connection: Probe) {
+        let mut state = self.0.lock();
+        connection.set_cut_off(state.is_cut_off);
+        state.connections.push(connection);
+    }
+
+    /// Never returns.
+    pub(crate) async fn watch(&self, catalog: &Catalog, replicas: &Replicas) {
+        let mut reached_storage = true;
+        loop {
+            let reaches_root = catalog.reaches_root(ROOT_PATIENCE).await;
+            // Links can seem down for a moment when this machine is what stalls.
+            let reaches_storage = replicas.reaches_most_nodes();
+            let has_lost_storage = !reaches_storage && !reached_storage;
+            reached_storage = reaches_storage;
+            match (self.announce(!reaches_root || has_lost_storage), self.is_cut_off()) {
+                (false, true) => tracing::warn!(reaches_root, reaches_storage, "cut off"),
+                (true, false) => tracing::info!("in touch with the cluster again"),
+                _ => {}
+            }
+            sleep(CHECK_EVERY).await;
+        }
+    }
+
+    /// Returns whether the gateway was cut off before.
+    fn announce(&self, is_cut_off: bool) -> bool {
+        let mut state = self.0.lock();
+        state.connections.retain(|connection| !connection.is_dead());
+        if state.is_cut_off != is_cut_off {
+            state.connections.iter().for_each(|connection| connection.set_cut_off(is_cut_off));
+        }
+        std::mem::replace(&mut state.is_cut_off, is_cut_off)
+    }
+}
