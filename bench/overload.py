@@ -17,7 +17,7 @@ from .trial import Rig
 WORKLOAD = ROOT / "workloads/overload.toml"
 CLASSES = ["small-get", "small-put", "bulk-get", "bulk-put"]
 SECONDS = 5
-# A client has four connections of 128 streams, so these fill a fifth of a gateway's memory.
+# A client has four connections of 128 streams, so this is 16,384 streams.
 CROWD = 32
 
 
@@ -95,14 +95,17 @@ def overload(rig: Rig) -> dict[str, float]:
             speeds = tenant.speeds(clients)
             figures[f"x{times}_clients"], figures[f"x{times}_work"] = clients, work(speeds)
             figures[f"x{times}_mb_s"] = sum(speeds.values())
-    return figures | {"wrong": tenant.wrong}
+    peak = max(figures[f"x{times}_mb_s"] for times in (1, 2, 4))
+    return figures | {"x2_percent_of_peak": 100 * figures["x2_mb_s"] / peak, "wrong": tenant.wrong}
 
 
 def greedy(rig: Rig) -> dict[str, float]:
-    """One client at the workload's rates, beside another tenant's crowd that has no limit."""
+    """One client at the workload's rates: alone, then beside another tenant's unlimited crowd."""
     figures = {}
     with one_gateway(rig) as folder:
         modest, other = Tenant(rig, folder, "modest"), Tenant(rig, folder, "greedy")
+        alone_ms = modest.finish(modest.start(1))["small-get"]["p99_ms"]
+        figures["alone_get_p99_ms"] = alone_ms
         for title, flat_out in [*((name, [name]) for name in CLASSES), ("all", CLASSES)]:
             with other.start(CROWD, flat_out) as crowd:
                 classes = modest.finish(modest.start(1))
@@ -111,6 +114,7 @@ def greedy(rig: Rig) -> dict[str, float]:
                 f"{title}_greedy_mb_s": sum(row["mb_s"] for row in taken.values()),
                 f"{title}_modest_mb_s": sum(row["mb_s"] for row in classes.values()),
                 f"{title}_get_p99_ms": classes["small-get"]["p99_ms"],
+                f"{title}_get_p99_over_alone": classes["small-get"]["p99_ms"] / alone_ms,
                 f"{title}_put_p99_ms": classes["small-put"]["p99_ms"],
                 f"{title}_bulk_p99_ms": max(classes[name]["p99_ms"] for name in CLASSES[2:]),
             }
