@@ -39,6 +39,11 @@ impl<W: Waiter> Backlog<W> {
         self.tenants.is_empty()
     }
 
+    /// The tenants that are waiting.
+    pub fn tenants(&self) -> impl Iterator<Item = Tenant> {
+        self.tenants.iter().map(|(tenant, _)| *tenant)
+    }
+
     /// Puts `waiter` behind the tenant's others.
     pub fn push(&mut self, tenant: Tenant, waiter: W) {
         let Some(waiters) = self.of(tenant) else {

@@ -17,6 +17,9 @@ use crate::{Backlog, RequestContext, Tenant, backlog};
 /// waits at twice the capacity, which reach twice the limit, would meet the catalog's timeout of 8 s.
 const MAX_AGE: Duration = Duration::from_secs(3);
 
+/// At each refill, what a tenant has spent fades by one part in this many.
+const FADES_BY: u64 = 16;
+
 /// The least time for which a refused client is asked to stay away.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -45,6 +48,10 @@ struct Pool {
     /// The weight that each tenant holds, if it holds any.
     held: Vec<(Tenant, u64)>,
     backlog: Backlog<Waiter>,
+    /// The weight that has been given out since the last refill.
+    spent: u64,
+    /// So much may be taken in advance of the next one.
+    last_refill: i64,
 }
 
 #[derive(Debug)]
@@ -77,7 +84,13 @@ impl FairQueue {
     pub fn new<const PRIORITIES: usize>(permits: [u32; PRIORITIES]) -> Self {
         const { assert!(PRIORITIES > 0) };
         let pool = |permits: u32| {
-            Mutex::new(Pool { room: permits.into(), held: Vec::new(), backlog: Backlog::default() })
+            Mutex::new(Pool {
+                room: permits.into(),
+                held: Vec::new(),
+                backlog: Backlog::default(),
+                spent: 0,
+                last_refill: 0,
+            })
         };
         Self(Arc::new(permits.map(pool)))
     }
@@ -97,7 +110,7 @@ impl FairQueue {
         granted.await.expect("the queue drops only those who have left it")
     }
 
-    /// A permit, if there is room that nobody is waiting for.
+    /// A permit, if there is room, and nobody who waits for it should go first.
     pub fn try_acquire(&self, request: &RequestContext, weight: u32) -> Option<Permit> {
         let (index, weight) = (self.pool_of(request), weight.max(1));
         let is_taken = self.lock(index).try_take(request.tenant, weight);
@@ -111,6 +124,43 @@ impl FairQueue {
         pool.backlog.oldest(request.tenant).is_some_and(|oldest| {
             oldest.since.elapsed() >= request.time_left().map_or(MAX_AGE, |left| left.min(MAX_AGE))
         })
+    }
+
+    /// For a resource whose permits are [spent](Permit::spend): gives each priority room for so many
+    /// more, but lets none save up more than that. What a tenant has spent fades from what it holds.
+    ///
+    /// Returns how much was spent since the last call, and whether anyone is still waiting.
+    pub fn refill(&self, permits: &[u32]) -> (u64, bool) {
+        let (mut spent, mut is_waited_for) = (0, false);
+        for (index, &permits) in (0..self.0.len() as u8).zip(permits) {
+            let mut pool = self.lock(index);
+            spent += mem::take(&mut pool.spent);
+            pool.last_refill = permits.into();
+            pool.room = pool.room.min(0) + pool.last_refill;
+            pool.held.retain_mut(|(_, held)| {
+                *held -= held.div_ceil(FADES_BY);
+                *held > 0
+            });
+            drop(pool);
+            self.pass_on(index, None);
+            is_waited_for |= !self.lock(index).backlog.is_empty();
+        }
+        (spent, is_waited_for)
+    }
+
+    /// Takes back a permit that has `ended`, and serves as many waiters as there is room for.
+    ///
+    /// The permit of one who has just left is passed on by this loop. If it were simply dropped,
+    /// a thousand who were leaving could make a recursion a thousand deep.
+    fn pass_on(&self, index: u8, mut ended: Option<(Tenant, u32)>) {
+        loop {
+            let mut pool = self.lock(index);
+            ended.into_iter().for_each(|(tenant, weight)| pool.give_back(tenant, weight));
+            let Some((Waiter { weight, reply, .. }, tenant)) = pool.serve_next() else { return };
+            drop(pool);
+            let unwanted = reply.send(self.permit(index, tenant, weight)).err();
+            ended = unwanted.map(|mut permit| (tenant, mem::take(&mut permit.weight)));
+        }
     }
 
     fn pool_of(&self, request: &RequestContext) -> u8 {
@@ -127,17 +177,23 @@ impl FairQueue {
 }
 
 impl Pool {
-    /// There can be room while others wait, but then a permit that is ending is about to serve them.
+    /// A tenant that would be the next to be served need not wait for the next refill.
     fn try_take(&mut self, tenant: Tenant, weight: u32) -> bool {
-        let is_free = self.room > 0 && self.backlog.is_empty();
+        let is_next = || self.backlog.tenants().all(|other| self.held(tenant) < self.held(other));
+        let is_free = self.room + self.last_refill > 0 && is_next();
         if is_free {
             self.take(tenant, weight);
         }
         is_free
     }
 
+    fn held(&self, tenant: Tenant) -> u64 {
+        held_by(&self.held, tenant)
+    }
+
     fn take(&mut self, tenant: Tenant, weight: u32) {
         self.room -= i64::from(weight);
+        self.spent += u64::from(weight);
         match self.held.iter_mut().find(|(holder, _)| *holder == tenant) {
             Some((_, held)) => *held += u64::from(weight),
             None => self.held.push((tenant, weight.into())),
@@ -147,36 +203,35 @@ impl Pool {
     fn give_back(&mut self, tenant: Tenant, weight: u32) {
         self.room += i64::from(weight);
         self.held.retain_mut(|(holder, held)| {
-            *held -= if *holder == tenant { weight.into() } else { 0 };
+            *held = held.saturating_sub(if *holder == tenant { weight.into() } else { 0 });
             *held > 0
         });
     }
 
     /// Gives room to the next waiter, if there is any of both.
     fn serve_next(&mut self) -> Option<(Waiter, Tenant)> {
-        let held = |tenant| self.held.iter().find(|it| it.0 == tenant).map_or(0, |it| it.1);
         let grant = |tenant, _: &_| (self.room > 0).then_some(tenant);
-        let (waiter, tenant) = self.backlog.pop(|tenant, _| held(tenant), grant)?;
+        let (waiter, tenant) = self.backlog.pop(|tenant, _| held_by(&self.held, tenant), grant)?;
         self.take(tenant, waiter.weight);
         Some((waiter, tenant))
     }
 }
 
+fn held_by(held: &[(Tenant, u64)], tenant: Tenant) -> u64 {
+    held.iter().find(|(holder, _)| *holder == tenant).map_or(0, |(_, weight)| *weight)
+}
+
+impl Permit {
+    /// Uses it up. Its room comes back only with a [`refill`](FairQueue::refill).
+    pub fn spend(mut self) {
+        self.weight = 0;
+    }
+}
+
 impl Drop for Permit {
-    /// The permit of one who has just left is passed on by this loop. If it were simply dropped,
-    /// a thousand who were leaving could make a recursion a thousand deep.
     fn drop(&mut self) {
-        if self.weight == 0 {
-            return;
-        }
-        let mut ended = Some((self.tenant, self.weight));
-        loop {
-            let mut pool = self.queue.lock(self.pool);
-            ended.into_iter().for_each(|(tenant, weight)| pool.give_back(tenant, weight));
-            let Some((Waiter { weight, reply, .. }, tenant)) = pool.serve_next() else { return };
-            drop(pool);
-            let unwanted = reply.send(self.queue.permit(self.pool, tenant, weight)).err();
-            ended = unwanted.map(|mut permit| (tenant, mem::take(&mut permit.weight)));
+        if self.weight > 0 {
+            self.queue.pass_on(self.pool, Some((self.tenant, self.weight)));
         }
     }
 }
@@ -238,6 +293,19 @@ mod tests {
             |priority| queue.try_acquire(&RequestContext { priority, ..request("a", None) }, 1);
         let permits = [Priority::Bulk, Priority::Background, Priority::Small].map(take);
         assert_eq!(permits.each_ref().map(Option::is_some), [true, false, true]);
+    }
+
+    #[test]
+    fn a_spent_permit_is_paid_off_by_refills_and_idle_time_saves_nothing_up() {
+        let queue = FairQueue::new([0]);
+        (0..100).for_each(|_| _ = queue.refill(&[4]));
+        take(&queue, "a", 10).unwrap().spend();
+        let mut waiting = join(&queue, "a", 1);
+        assert_eq!(queue.refill(&[4]), (10, true));
+        assert!(take(&queue, "a", 1).is_none());
+        take(&queue, "modest", 1).expect("it is next, and may borrow from a refill").spend();
+        assert_eq!(queue.refill(&[4]), (1, false));
+        assert!((&mut waiting).now_or_never().is_some());
     }
 
     #[test]
