@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use keelhaul_wire::{Code, Content, Frame, Side, StreamId, Violation};
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
@@ -44,7 +44,7 @@ pub trait Service: Send + Sync + 'static {
         session: Arc<Self::Session>,
         request: Bytes,
         stream: Stream,
-    ) -> impl Future<Output = ()> + Send;
+    ) -> impl Future<Output = ()> + Send + 'static;
 
     /// The runtime for a connection and its requests, if it is not the listener's.
     fn runtime(_session: &Self::Session) -> Option<&Handle> {
@@ -237,10 +237,8 @@ impl Connections {
             driver.run(move |id, request| {
                 let (service, session) = (service.clone(), session.clone());
                 let (stream, slot) = (Stream::new(shared.clone(), id), Slot(shared.clone(), id));
-                task::spawn(async move {
-                    let _slot = slot;
-                    service.serve(session, request, stream).await;
-                });
+                // Not an async block, which would keep a second copy of all that it passes on.
+                task::spawn(service.serve(session, request, stream).map(|()| drop(slot)));
             }),
         ));
     }

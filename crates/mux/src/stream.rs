@@ -1,14 +1,15 @@
 //! One request, as either end sees it.
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use futures::future::Either;
 use keelhaul_wire::{Code, StreamId};
 
 use crate::Error;
-use crate::budget::{Account, Block, Charge};
+use crate::budget::{Account, Block, Charge, Purpose};
 use crate::io::Adapter;
 use crate::state::Shared;
 
@@ -206,6 +207,17 @@ impl Stream {
     /// for. `None` if the tenant is at its limit, or the server is full.
     pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
         self.shared.account.try_charge(bytes)
+    }
+
+    /// Waits for memory that this request holds only while other nodes work for it. The request must
+    /// not wait for its client until it has dropped the result. Towards a tenant's limit, this stands
+    /// in for the one page that each stream may always have, so it must be smaller than that.
+    pub fn charge_work(&self, bytes: u64) -> impl Future<Output = Charge> + Unpin + use<> {
+        let (account, budget) = (&self.shared.account, self.shared.account.budget());
+        match budget.try_take(Purpose::Work, bytes) {
+            Some(charge) => Either::Left(ready(charge)),
+            None => Either::Right(budget.enqueue(Purpose::Work, Some(account.tenant()), bytes)),
+        }
     }
 
     /// The client's end mark, once it has come and every block before it has been taken.

@@ -137,7 +137,7 @@ fn is_overloaded(nodes: &[Arc<Node>], quorum: usize, caller: &Caller) -> bool {
 pub(crate) struct OpenChunk {
     destination: Arc<Destination>,
     /// Every node that has been sent any of it.
-    nodes: Vec<Arc<Node>>,
+    nodes: Box<[Arc<Node>]>,
     copies: Copies,
     /// Of a coded chunk, whose `nodes` are in order of position.
     pieces: Option<Box<Pieces>>,
@@ -182,7 +182,7 @@ impl OpenChunk {
         Self {
             copies: Copies::new(&nodes, quorum),
             pieces: chunk.scheme().is_coded().then(|| Box::new(Pieces::new(chunk.scheme()))),
-            nodes,
+            nodes: nodes.into(),
             chunk,
             held: Vec::new(),
             too_old: Box::pin(sleep(destination.replicas.shared.config.max_chunk_age)),

@@ -44,7 +44,8 @@ pub(crate) struct Copies {
 
 struct Member {
     node: Arc<Node>,
-    appends: FuturesUnordered<BoxFuture<'static, Result<(), Error>>>,
+    /// `None` between appends, when a slow upload should cost as little as it can.
+    appends: Option<FuturesUnordered<BoxFuture<'static, Result<(), Error>>>>,
     answered: u32,
     /// It was not in good standing even when the chunk was opened.
     on_probation: bool,
@@ -55,7 +56,7 @@ impl Copies {
         let now = Instant::now();
         let member = |node: &Arc<Node>| Member {
             node: node.clone(),
-            appends: FuturesUnordered::new(),
+            appends: None,
             answered: 0,
             on_probation: node.write_standing(now) != Standing::Good,
         };
@@ -71,7 +72,12 @@ impl Copies {
 
     /// The most appends that any replica has yet to answer.
     pub(crate) fn in_flight(&self) -> usize {
-        self.members.iter().map(|member| member.appends.len()).max().unwrap_or(0)
+        self.members
+            .iter()
+            .flat_map(|member| &member.appends)
+            .map(FuturesUnordered::len)
+            .max()
+            .unwrap_or(0)
     }
 
     /// How far a replica may fall behind. When every disk is busy, which of three is last is a
@@ -98,7 +104,7 @@ impl Copies {
         for Member { node, appends, .. } in &mut self.members {
             let (node, caller) = (node.clone(), caller.clone());
             let ((append, blocks), guard) = (append_for(node.id), guard.clone());
-            appends.push(Box::pin(async move {
+            appends.get_or_insert_default().push(Box::pin(async move {
                 let _guard = guard;
                 node.write(&caller, append, blocks).await
             }));
@@ -135,6 +141,7 @@ impl Copies {
     /// Each replica that may still come to hold the whole chunk. No append may follow.
     pub(crate) fn close(&mut self) -> Vec<(Arc<Node>, CaughtUp)> {
         let close = |Member { node, appends, .. }| {
+            let appends: FuturesUnordered<_> = Option::unwrap_or_default(appends);
             (node, appends.try_for_each(|()| async { Ok(()) }).boxed().shared())
         };
         self.members.drain(..).map(close).collect()
@@ -178,10 +185,12 @@ impl Copies {
 
 impl Member {
     fn drive(&mut self, context: &mut Context<'_>) -> Result<(), Error> {
-        while let Poll::Ready(Some(result)) = self.appends.poll_next_unpin(context) {
+        let Some(appends) = &mut self.appends else { return Ok(()) };
+        while let Poll::Ready(Some(result)) = appends.poll_next_unpin(context) {
             result?;
             self.answered += 1;
         }
+        self.appends.take_if(|appends| appends.is_empty());
         Ok(())
     }
 }

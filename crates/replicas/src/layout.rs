@@ -102,10 +102,11 @@ pub(crate) struct Seeker {
 }
 
 impl Seeker {
-    pub(crate) fn new(layout: Layout) -> Result<Self, Error> {
+    pub(crate) fn new(mut layout: Layout) -> Result<Self, Error> {
         if layout.encoding != Encoding::Plain as i32 {
             return Err(Error::new(ErrorKind::Unsupported, "the object's encoding is too new"));
         }
+        layout.extents.shrink_to_fit();
         Ok(Self { root: layout.extents, leaf: Vec::new(), leaf_start: 0 })
     }
 

@@ -92,7 +92,7 @@ impl Reader {
     /// The memory that a reader of `layout` keeps for it: its extents, and those of one manifest.
     pub fn layout_bytes(layout: &Layout) -> u64 {
         let has_manifest = layout.extents.iter().any(|extent| extent.depth > 0);
-        let extents = layout.extents.capacity() + if has_manifest { MAX_EXTENTS } else { 0 };
+        let extents = layout.extents.len() + if has_manifest { MAX_EXTENTS } else { 0 };
         (extents * size_of::<Extent>()) as u64
     }
 

@@ -36,5 +36,8 @@ impl Drop for Call<'_> {
         if let Some(index) = calls.iter().position(|call| *call == self.1) {
             calls.swap_remove(index);
         }
+        if calls.is_empty() {
+            *calls = Vec::new();
+        }
     }
 }

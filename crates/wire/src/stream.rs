@@ -21,7 +21,8 @@ pub(crate) struct Stream<B> {
     /// Its request goes in a reserved slot.
     pub(crate) is_reserved: bool,
     pub(crate) head: Option<Bytes>,
-    pub(crate) note: Option<Bytes>,
+    /// Boxed, since few streams ever have one.
+    pub(crate) note: Option<Box<Bytes>>,
     /// Blocks waiting for credit or for their turn, with their checksums.
     pub(crate) blocks: VecDeque<(u32, B)>,
     /// Blocks that the application would add, given credit.
@@ -94,7 +95,7 @@ impl<B> Stream<B> {
         next_ping: u64,
     ) -> Option<Content<B>> {
         (self.head.take().map(Content::Head))
-            .or_else(|| self.note.take().map(Content::Note))
+            .or_else(|| self.note.take().map(|note| Content::Note(*note)))
             .or_else(|| self.poll_inflow(balance, next_ping))
             .or_else(|| self.poll_outflow(balance))
             .or_else(|| self.poll_last(balance))

@@ -16,6 +16,7 @@ use super::request::request_digest;
 use super::retry::Retry;
 use crate::engine::Work;
 use crate::format::commands::{self, Action, Completion, Content, Intent, PartNumber, WriteStep};
+use crate::format::keys;
 use crate::format::records::{Multipart, Outcome, Progress, Receipt};
 use crate::format::replies::Reply;
 use crate::{Assembly, Catalog, Error, Result, WriteRequest};
@@ -79,7 +80,6 @@ pub struct Write(Arc<Attempt>);
 struct Attempt {
     catalog: Catalog,
     bucket: Known,
-    name: String,
     upload: UploadId,
     intent: Intent,
     /// Whether a replay must bring the same bytes. A copy's source may have changed since.
@@ -87,7 +87,7 @@ struct Attempt {
     /// An earlier call to commit may yet take effect.
     in_doubt: AtomicBool,
     /// The key's, if a step has seen it. A slow replay can outlast the receipt.
-    result: OnceLock<Receipt>,
+    result: OnceLock<Box<Receipt>>,
 }
 
 impl Write {
@@ -110,7 +110,6 @@ impl Write {
         Ok(Self(Arc::new(Attempt {
             catalog: catalog.clone(),
             bucket,
-            name: name.to_owned(),
             upload,
             intent: Intent {
                 position,
@@ -129,7 +128,7 @@ impl Write {
 
     /// What this attempt's chunks must be sealed with.
     pub fn owner(&self) -> Owner {
-        Owner { bucket_id: self.0.bucket.id, name: self.0.name.clone() }
+        keys::owner_at(self.0.intent.position.as_bytes()).expect("a position names its owner")
     }
 
     /// The result that the key has, if any. A put's body is not compared until its commit.
@@ -250,7 +249,7 @@ impl Write {
                 {
                     retry.deadline = router.retry().deadline;
                 }
-                Err(error) => break self.0.result.get().copied().ok_or(error),
+                Err(error) => break self.0.result.get().map(|it| **it).ok_or(error),
             }
         };
         self.0.in_doubt.store(retry.in_doubt, Ordering::Relaxed);
@@ -260,12 +259,12 @@ impl Write {
     /// Takes a step that comes before the commit point. Whatever became of that step, the write
     /// has had no effect, so its outcome is never unknown.
     async fn step(&self, step: WriteStep) -> Result<Reply> {
-        if let Some(&receipt) = self.0.result.get() {
+        if let Some(&receipt) = self.0.result.get().map(Box::as_ref) {
             return Ok(Reply::Decided(receipt));
         }
         match self.execute(&step, &mut self.0.catalog.router.retry()).await {
             Ok(Reply::Decided(receipt)) => {
-                Ok(Reply::Decided(*self.0.result.get_or_init(|| receipt)))
+                Ok(Reply::Decided(**self.0.result.get_or_init(|| Box::new(receipt))))
             }
             Err(Error::Unknown(reason)) => Err(Error::Unavailable(reason)),
             reply => reply,

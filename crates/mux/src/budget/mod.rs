@@ -4,8 +4,8 @@
 //! the more it is needed to free other memory, the higher that is:
 //!
 //! ```text
-//!   0%                                  75%         85%        91%     98%         100%
-//!   | surplus: larger windows, read-ahead | admission | progress | small | essential |
+//!   0%                                  75%         85%        91%     98%    99%         100%
+//!   | surplus: larger windows, read-ahead | admission | progress | small | work | essential |
 //! ```
 //!
 //! So pressure first stops windows from growing, then admits fewer streams, and still leaves each
@@ -44,6 +44,8 @@ pub(crate) const PAGE_BYTES: u64 = BLOCK_SIZE as u64;
 pub(crate) enum Purpose {
     /// A link or a request to another node, without which held pages could not be passed on.
     Essential,
+    /// What a request holds while other nodes work for it. It waits for no client meanwhile.
+    Work,
     /// What an admitted stream needs to go on at all, such as its first page.
     Progress,
     /// A stream slot.
@@ -62,7 +64,8 @@ pub(crate) enum Purpose {
 
 impl Purpose {
     /// Those that may wait in line, most urgent first.
-    const QUEUED: [Self; 4] = [Self::Essential, Self::Progress, Self::Stream, Self::Handshake];
+    const QUEUED: [Self; 5] =
+        [Self::Essential, Self::Work, Self::Progress, Self::Stream, Self::Handshake];
 
     /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
     /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
@@ -71,6 +74,8 @@ impl Purpose {
     fn ceilings(self) -> (u64, u64) {
         match self {
             Self::Essential => (100, 100),
+            // Past all that pages can fill, since a request that waits for this may hold some.
+            Self::Work => (99, 100),
             Self::Progress => (91, 100),
             // Past all that a tenant can fill, so that a full server can still say that it is full.
             Self::Handshake => (98, 100),
@@ -85,7 +90,7 @@ impl Purpose {
     /// Whether the memory comes back soon, whatever the peer does. It then does not count towards
     /// the ceilings on overhead.
     fn is_brief(self) -> bool {
-        matches!(self, Self::Progress | Self::Handshake)
+        matches!(self, Self::Work | Self::Progress | Self::Handshake)
     }
 }
 

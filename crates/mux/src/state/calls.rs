@@ -135,7 +135,7 @@ impl State {
     ) -> Poll<Result<Bytes, Error>> {
         let entry = self.entry(id);
         if let Some(note) = entry.note.take() {
-            return Poll::Ready(Ok(note));
+            return Poll::Ready(Ok(*note));
         }
         entry.check_open()?;
         entry.wait(Interest::Note, cx.waker());
@@ -173,6 +173,10 @@ impl State {
         // Waiting until half the backlog has gone keeps the pieces large.
         if room > 0 && queued <= backlog / 2 {
             return Poll::Ready(Ok(room));
+        }
+        if credit == 0 {
+            // It may now be parked for long, and does not keep the room that it needed when it was fast.
+            self.wire.shrink(id);
         }
         if taken >= credit && self.wire.expect(id, promised.saturating_add(1)) {
             self.wake_driver();

@@ -29,7 +29,8 @@ pub(super) struct Entry {
     pub(super) is_starving: bool,
 
     pub(super) head: Option<Bytes>,
-    pub(super) note: Option<Bytes>,
+    /// Boxed, since few streams ever have one.
+    pub(super) note: Option<Box<Bytes>>,
     pub(super) trailer: Option<Bytes>,
     /// How the stream ended; a successful answer is `Closed` with the code OK.
     pub(super) ending: Option<Error>,
@@ -48,8 +49,8 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub(super) fn new(window: Option<Window>, holders: u8, charge: Option<Charge>) -> Self {
-        Self {
+    pub(super) fn new(window: Option<Window>, holders: u8, charge: Option<Charge>) -> Box<Self> {
+        Box::new(Self {
             window,
             doorbell: None,
             is_starving: false,
@@ -62,10 +63,11 @@ impl Entry {
             is_reserved: false,
             label: None,
             low_water: 0,
-            waiters: Vec::new(),
+            // One task is the rule, and it waits for two things at most.
+            waiters: Vec::with_capacity(2),
             holders,
             _charge: charge,
-        }
+        })
     }
 
     pub(super) fn unread(&self) -> u32 {

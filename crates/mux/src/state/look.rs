@@ -14,7 +14,7 @@ impl State {
     }
 
     pub(crate) fn look(&self) -> Option<Vec<StreamLook>> {
-        let look = |(&id, entry): (&StreamId, &Entry)| {
+        let look = |id: StreamId, entry: &Entry| {
             let window = entry.window.as_ref();
             Some(StreamLook {
                 label: entry.label.clone()?,
@@ -27,6 +27,7 @@ impl State {
                 queued: self.wire.queued(id),
             })
         };
-        self.loss.is_none().then(|| self.streams.iter().filter_map(look).collect())
+        let looks = self.streams.iter().filter_map(|(id, entry)| look(*id, entry));
+        self.loss.is_none().then(|| looks.collect())
     }
 }

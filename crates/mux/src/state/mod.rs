@@ -60,7 +60,8 @@ pub(crate) struct State {
     wire: Wire,
     config: Config,
     account: Account,
-    streams: FxHashMap<StreamId, Entry>,
+    /// Boxed, because half of a table's places may be empty.
+    streams: FxHashMap<StreamId, Box<Entry>>,
     role: Role,
     liveness: Liveness,
 

@@ -119,7 +119,7 @@ impl State {
             }
             Event::Note { id, note } => {
                 let entry = streams.get_mut(&id)?;
-                entry.note = Some(note);
+                entry.note = Some(Box::new(note));
                 entry.wake(Interest::Note, wakes);
             }
             Event::CreditChanged { id } => streams.get_mut(&id)?.wake(Interest::Write, wakes),

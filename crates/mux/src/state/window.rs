@@ -241,6 +241,9 @@ impl Window {
     pub(super) fn sweep(&mut self, patience: u8) -> bool {
         if !self.unread.is_empty() {
             self.unhurried_sweeps = self.unhurried_sweeps.saturating_add(1);
+        } else if self.idle.spent_since_sweep == 0 {
+            // A stream that was fast once does not keep the room that it needed then.
+            self.unread = VecDeque::new();
         }
         let idle = self.renews && !self.is_kept && self.idle.sweep(self.credit.pages()) >= patience;
         if idle {

@@ -156,7 +156,7 @@ impl<B> Connection<B> {
     /// Sends a note, in place of any that has not left yet.
     pub fn send_note(&mut self, id: StreamId, note: Bytes) {
         assert!(note.len() <= MAX_NOTE);
-        self.change(id, |stream| stream.note = Some(note));
+        self.change(id, |stream| stream.note = Some(Box::new(note)));
     }
 
     /// Queues a block, which must not be empty. Returns false if the body has ended.
@@ -231,6 +231,13 @@ impl<B> Connection<B> {
         self.change(id, |stream| {
             stream.inflow.as_mut().map(|flow| flow.unannounced += u64::from(blocks))
         });
+    }
+
+    /// Frees the memory of a stream's queue, if that is empty.
+    pub fn shrink(&mut self, id: StreamId) {
+        if let Some(stream) = self.streams.get_mut(&id).filter(|it| it.blocks.is_empty()) {
+            stream.blocks.shrink_to_fit();
+        }
     }
 
     /// Asks for a stream's unspent credit back, and pings to find out whether it came (T-25).
