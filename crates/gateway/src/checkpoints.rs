@@ -6,6 +6,7 @@
 use std::future::pending;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use keelhaul_catalog::{Checkpoint, Error as CatalogError, Write};
 use keelhaul_model::checksum::BodySum;
@@ -32,7 +33,7 @@ pub(crate) struct Checkpoints<'a> {
     call: Call<'a>,
     write: &'a Write,
     /// The longest durable prefix, and when it should next be recorded.
-    latest: Option<(Checkpoint, Instant)>,
+    latest: Option<Box<(Checkpoint, Instant)>>,
     recording: Option<BoxFuture<'a, Result<Option<BodySum>, CatalogError>>>,
     /// The client cannot let go of its bytes until a checkpoint covers this many.
     wanted: u64,
@@ -78,11 +79,11 @@ impl<'a> Checkpoints<'a> {
     /// Takes note of what `writer` has saved, and hurries it if the client is waiting.
     pub(crate) fn follow(&mut self, writer: &mut Writer) {
         let (saved, position) = (writer.saved(), writer.position());
-        let known = self.latest.as_ref().map_or(0, |(checkpoint, _)| checkpoint.sum.size);
+        let known = self.latest.as_deref().map_or(0, |(checkpoint, _)| checkpoint.sum.size);
         if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment) {
             let layout = saved.layout.clone();
             let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
-            self.latest = Some((checkpoint, Instant::now()));
+            self.latest = Some(Box::new((checkpoint, Instant::now())));
         }
         if position.offset >= self.wanted {
             writer.flush(self.wanted);
@@ -92,20 +93,25 @@ impl<'a> Checkpoints<'a> {
     /// Records the next checkpoint when it is due, and tells the client. Cancel-safe. An error
     /// means that the upload cannot succeed.
     pub(crate) async fn keep(&mut self) -> Result<(), Error> {
-        let Some((latest, due)) = &mut self.latest else { return self.reserve().await };
-        let uncharged = latest.layout.extents.len().saturating_sub(self.charged_extents);
-        if uncharged > 0 {
-            self.call.hold(uncharged as u64 * BYTES_PER_EXTENT)?;
-            self.charged_extents += uncharged;
+        self.charge_for_layout()?;
+        if self.recording.is_none() {
+            let due = self.latest.as_deref().map(|(_, due)| *due).or(self.reserve_at);
+            let Some(due) = due else { return pending().await };
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
         }
+        let Some((latest, due)) = self.latest.as_deref_mut() else {
+            return Box::pin(self.reserve()).await;
+        };
         let recording = match &mut self.recording {
             Some(recording) => recording,
             idle => {
-                if *due > Instant::now() {
-                    sleep_until(*due).await;
-                }
+                // First, so that whoever settles the recording does not wait for memory.
+                let charge = self.call.charge_work().await;
                 *due = Instant::now() + REFRESH_EVERY;
-                idle.insert(Box::pin(record(self.write, latest.clone(), !self.looked_up)))
+                let recording = record(self.write, latest.clone(), !self.looked_up);
+                idle.insert(Box::pin(recording.inspect(|_| drop(charge))))
             }
         };
         let result = recording.await;
@@ -135,12 +141,19 @@ impl<'a> Checkpoints<'a> {
         Ok(())
     }
 
+    fn charge_for_layout(&mut self) -> Result<(), Error> {
+        let extents = self.latest.as_deref().map_or(0, |(latest, _)| latest.layout.extents.len());
+        if extents > self.charged_extents {
+            self.call.hold((extents - self.charged_extents) as u64 * BYTES_PER_EXTENT)?;
+            self.charged_extents = extents;
+        }
+        Ok(())
+    }
+
     async fn reserve(&mut self) -> Result<(), Error> {
-        let Some(due) = self.reserve_at else { return pending().await };
-        sleep_until(due).await;
         // If the key has been refused, the commit says so.
         let is_passing = |error| Error::from(error).outcome() != Outcome::Failed;
-        let failed = Box::pin(self.write.reserve()).await.is_err_and(is_passing);
+        let failed = self.call.work(|| self.write.reserve()).await.is_err_and(is_passing);
         self.reserve_at = failed.then(|| Instant::now() + RETRY_AFTER);
         Ok(())
     }

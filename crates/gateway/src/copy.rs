@@ -86,6 +86,7 @@ async fn rewrite(
     let mut last = Vec::new();
     while !reader.is_done() {
         let blocks = read(call, &mut reader, &mut writer, &mut checkpoints).await?;
+        crate::put::pay_for_blocks(call, blocks.len(), &mut writer).await?;
         if reader.is_done() {
             last = blocks;
         } else {

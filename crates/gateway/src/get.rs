@@ -5,23 +5,33 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::FutureExt;
 use keelhaul_catalog::{Object, holds};
+use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::object::range::{Bounded, Kind};
-use keelhaul_model::object::{Condition, Get, GetStart};
-use keelhaul_model::{Error, ErrorKind, Priority};
+use keelhaul_model::object::{self, Condition, Get, GetStart};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_replicas::Reader;
 use keelhaul_turns::RequestContext;
 use prost::Message;
 
+use crate::cpu_queue::Step;
 use crate::service::{Answer, Call, encode, gone};
 
 /// While one read is in flight, another is worth its request only for this many blocks, or for all
 /// that it could have: a small range may lie across two cells.
 const MIN_READ_AHEAD: u32 = 16;
 
+/// If a download queued for the CPU before every read, its client's credit would lie idle and be taken
+/// back, and its reads would stay short.
+const READS_PAID_AT_ONCE: u32 = 8;
+
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
-    let mut download = Box::pin(Download::start(call, get)).await?;
+    let find = || find(call, (&get.bucket, &get.name), get.version, get.condition);
+    let start = Box::pin(Download::start(call, call.work(find).await?, get.range));
+    let mut download = start.await?;
     download.run().await?;
     Ok(Bytes::new())
 }
@@ -67,13 +77,19 @@ struct Download<'a> {
     head: Option<Bytes>,
     /// Then the body leaves in one write with its CLOSE.
     is_small: bool,
+    /// The offset up to which it has spent permits of the gateway's CPU, and the one at which it ends.
+    paid_to: u64,
+    end: u64,
 }
 
 impl<'a> Download<'a> {
-    async fn start(call: Call<'a>, get: Get) -> Result<Self, Error> {
-        let Object { info, layout } =
-            find(call, (&get.bucket, &get.name), get.version, get.condition).await?;
-        let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
+    async fn start(
+        call: Call<'a>,
+        object: Object,
+        range: Option<object::Range>,
+    ) -> Result<Self, Error> {
+        let Object { info, layout } = object;
+        let Range { start, end } = select(range.and_then(|range| range.kind), info.size)?;
         // The description is held decoded until the head is made, and then as the head.
         call.hold(3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;
         // A small part of a large object is a small operation.
@@ -94,7 +110,7 @@ impl<'a> Download<'a> {
             first_block_offset: first.offset,
             salt: first.salt,
         };
-        Ok(Self { call, reader, head: Some(encode(&head)), is_small })
+        Ok(Self { call, reader, head: Some(encode(&head)), is_small, paid_to: first.offset, end })
     }
 
     /// Returns when the body has left, or if it is small, when all of it is queued.
@@ -129,6 +145,15 @@ impl<'a> Download<'a> {
     async fn fetch(&mut self) -> Result<(), Error> {
         let stream = self.call.stream;
         let room = stream.room(0).await.map_err(gone)?;
+        if room > 0 && !self.has_paid() && !self.try_pay(room) {
+            // By then the room may be gone, so the caller comes back to ask again.
+            let (step, paid_to) = self.payment(room);
+            tokio::select! {
+                () = self.call.gateway.cpu.spend(self.call.context, step) => self.paid_to = paid_to,
+                error = stream.closed() => return Err(gone(error)),
+            }
+            return Ok(());
+        }
         if room > 0 {
             tokio::select! {
                 biased;
@@ -157,8 +182,35 @@ impl<'a> Download<'a> {
                 self.drop_read_ahead();
                 return Ok(());
             }
-            may_read_ahead = self.reader.fetch_ahead(room + least - 1);
+            let room = room + least - 1;
+            may_read_ahead =
+                (self.has_paid() || self.try_pay(room)) && self.reader.fetch_ahead(room);
         }
+    }
+
+    fn has_paid(&self) -> bool {
+        self.is_small || self.asked_to() < self.paid_to
+    }
+
+    fn asked_to(&self) -> u64 {
+        self.reader.position().offset + u64::from(self.reader.promised()) * BLOCK_BYTES
+    }
+
+    /// What to spend for the next few reads of `room` blocks, and how far that pays.
+    fn payment(&self, room: u32) -> (Step, u64) {
+        let blocks = room.saturating_mul(READS_PAID_AT_ONCE).min(MAX_TRANSFER_BLOCKS);
+        let paid_to = self.end.min(self.asked_to() + u64::from(blocks) * BLOCK_BYTES);
+        let blocks = paid_to.saturating_sub(self.paid_to).div_ceil(BLOCK_BYTES);
+        (Step::ReadBlocks(blocks as u32), paid_to)
+    }
+
+    fn try_pay(&mut self, room: u32) -> bool {
+        let (step, paid_to) = self.payment(room);
+        let is_paid = self.call.gateway.cpu.try_spend(self.call.context, step);
+        if is_paid {
+            self.paid_to = paid_to;
+        }
+        is_paid
     }
 
     fn send(&mut self, blocks: Vec<Block>) -> Result<(), Error> {

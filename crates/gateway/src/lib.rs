@@ -14,7 +14,7 @@ mod checkpoints;
 mod config;
 mod context;
 mod copy;
-mod door;
+mod cpu_queue;
 mod get;
 mod memory;
 mod metrics;
@@ -36,11 +36,12 @@ use keelhaul_mux::Server;
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{Node, Shutdown};
 use keelhaul_replicas::Replicas;
+use tokio::task::JoinSet;
 
 pub use config::Config;
 
 use access::Access;
-use door::Door;
+use cpu_queue::CpuQueue;
 use memory::WorkingMemory;
 use metrics::Metrics;
 use observe::{Gauges, Observer};
@@ -98,7 +99,7 @@ pub async fn run(
     let observer = Observer::new(config.stall_after.0);
     let gateway = Arc::new(Gateway {
         node,
-        door: Door::new(),
+        cpu: Arc::new(CpuQueue::new()),
         reach: Reach::default(),
         list_memory: WorkingMemory::new(memory / 32),
         status_memory: WorkingMemory::new(memory / 64),
@@ -113,6 +114,9 @@ pub async fn run(
     });
     let gauges = Gauges(Arc::downgrade(&gateway));
     gateway.node.register(|registry| registry.register_collector(Box::new(gauges)));
+
+    let mut refills = JoinSet::new();
+    refills.spawn(gateway.cpu.clone().run());
 
     gateway.node.set_ready(true);
     tracing::info!(address = %config.node.listen, "the gateway is serving");

@@ -1,9 +1,14 @@
 //! The memory that a request holds besides its pages (P5.l).
 //!
-//! A stream's slot pays for its task and for a request of ordinary size. Anything more, such as long
-//! names, much metadata or the layout of a very large object, is charged to the request's tenant
-//! before it is held. If that is refused, the request ends as `Busy`. It does not wait, because
-//! requests that each hold a slot and wait for more could wait for one another for ever.
+//! A stream's slot pays for what a put or a get of ordinary size holds while it waits for its client.
+//! There are two kinds of memory beyond that.
+//!
+//! - Long names, much metadata or the layout of a very large object are held for as long as the
+//!   client likes. They are charged to the request's tenant first, and if that is refused, the request
+//!   ends as `Busy`. It does not wait, because requests that each hold a slot and wait for more could
+//!   wait for one another for ever.
+//! - A lookup or a commit holds its futures and messages only until other nodes have answered. That
+//!   memory always comes back, so a request waits for it, and is never refused.
 
 use std::collections::HashMap;
 
@@ -14,8 +19,13 @@ use parking_lot::Mutex;
 
 use crate::service::{Call, gone};
 
-/// The part of a slot's charge that is left when the task and the stream's state have had theirs.
-const INCLUDED_BYTES: u64 = 4 << 10;
+/// How much [`Call::hold`] takes a slot to have paid for: a request of 192 bytes. The tests in
+/// `neighbours/parked.rs` measure such a stream against its slot's charge.
+const INCLUDED_BYTES: u64 = 192 * REQUEST_EXPANSION;
+
+/// The futures of a request's lookup or commit, with those of its calls to the catalog and of the
+/// seals of its last chunk.
+pub(crate) const WORK_BYTES: u64 = 12 << 10;
 
 /// What a request is taken to hold for each byte that it arrived as. A name is copied into the
 /// catalog's keys and into each chunk's seal, and metadata into the commit's records.
@@ -31,10 +41,23 @@ impl Call<'_> {
         let (held, charges) = &mut *self.footprint.0.lock();
         let uncovered = (*held + bytes).saturating_sub(INCLUDED_BYTES.max(*held));
         if uncovered > 0 {
+            charges.reserve_exact(1);
             charges.push(self.charge(uncovered)?);
         }
         *held += bytes;
         Ok(())
+    }
+
+    /// Runs a step that waits only for other nodes, in memory that is charged for as long as it takes.
+    pub(crate) async fn work<F: Future>(self, step: impl FnOnce() -> F) -> F::Output {
+        const { assert!(size_of::<F>() as u64 <= WORK_BYTES / 2) };
+        let _charge = self.charge_work().await;
+        Box::pin(step()).await
+    }
+
+    /// Waits for the memory for one such step. Never wait for this while holding it.
+    pub(crate) fn charge_work(self) -> impl Future<Output = Charge> + Unpin + use<> {
+        self.stream.charge_work(WORK_BYTES)
     }
 
     /// Charges for `bytes` until the result is dropped.

@@ -19,6 +19,7 @@ use prost::Message;
 use tokio::time::timeout;
 
 use crate::checkpoints::Checkpoints;
+use crate::cpu_queue::Step;
 use crate::service::{Answer, Call, encode, gone};
 use crate::validate;
 
@@ -27,18 +28,50 @@ use crate::validate;
 /// tenth more.
 const END_MARK_LINGER: Duration = Duration::from_millis(10);
 
-pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
+/// What lives across the wait for the body is part of what every parked upload costs. So the rest of
+/// the request is dropped first, and the other steps have futures of their own.
+pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
     if call.context.priority.is_small() {
         call.stream.expect_small_body();
     }
+    let (write, start) = call.work(|| start(call, &put)).await?;
+    let mut writer = match start {
+        Start::Writing(writer) => writer,
+        Start::Committed(sum) => return Box::pin(replay(call, *put, write, sum)).await,
+    };
+    let mut intake =
+        Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
+    let metadata = put.metadata.take().map(Box::new);
+    drop(put);
+    let mut checkpoints = Checkpoints::new(call, &write);
+    intake.forward(&mut writer, &mut checkpoints).await?;
+
+    let _work = driving(&mut writer, call.charge_work()).await?;
+    Box::pin(async {
+        let (sum, tag) = end_mark(call, intake.declared)?;
+        let (layout, ()) = tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
+        let body = Body { sum, layout: layout?, metadata: metadata.map(|it| *it), tag };
+        Ok(encode(&write.commit(body).await?))
+    })
+    .await
+}
+
+/// What is left for an attempt to do.
+enum Start {
+    Writing(Box<Writer>),
+    /// An earlier attempt has committed a body with this sum.
+    Committed(BodySum),
+}
+
+async fn start(call: Call<'_>, put: &Put) -> Result<(Write, Start), Error> {
     let id = new_upload_id();
-    let write = Box::pin(begin(call, &put, id)).await?;
+    let write = begin(call, put, id).await?;
     let (mut salt, mut saved) = (put.salt, Saved::default());
     if put.start_over {
-        Box::pin(write.start_over()).await?;
+        write.start_over().await?;
     }
     if put.resume {
-        match Box::pin(write.resume()).await? {
+        match write.resume().await? {
             Resume::Afresh => {}
             Resume::From(checkpoint) => {
                 salt = checkpoint.salt;
@@ -46,28 +79,45 @@ pub(crate) async fn put(call: Call<'_>, put: Put) -> Answer {
             }
             Resume::Committed(written) => {
                 let sum = BodySum { size: written.size, checksum: written.checksum };
-                return Box::pin(replay(call, put, write, sum)).await;
+                return Ok((write, Start::Committed(sum)));
             }
         }
         send_start(call, saved.sum, salt);
     }
-
     let upload = Upload { id, owner: write.owner(), salt };
     let mut writer = Writer::new(&call.replicas(*call.context), upload, saved);
     if put.size.is_none_or(|size| size > SMALL_BYTES) {
         writer = writer.coding_bursts(call.stream.account());
     }
-    let mut checkpoints = Checkpoints::new(call, &write);
-    let mut intake =
-        Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
-    let (sum, tag) = intake.forward(&mut writer, &mut checkpoints).await?;
+    Ok((write, Start::Writing(Box::new(writer))))
+}
 
-    Box::pin(async {
-        let finish = writer.finish(intake.blocks, sum);
-        let (layout, ()) = tokio::join!(finish, checkpoints.settle());
-        Ok(encode(&write.commit(Body { sum, layout: layout?, metadata: put.metadata, tag }).await?))
-    })
-    .await
+/// Waits until so many more blocks of a bulk body may be written.
+pub(crate) async fn pay_for_blocks(
+    call: Call<'_>,
+    blocks: usize,
+    writer: &mut Writer,
+) -> Result<(), Error> {
+    let (cpu, step) = (&call.gateway.cpu, Step::WriteBlocks(blocks as u32));
+    if call.context.priority.is_small() || blocks == 0 || cpu.try_spend(call.context, step) {
+        return Ok(());
+    }
+    driving(writer, Box::pin(cpu.spend(call.context, step))).await
+}
+
+/// Waits for `future`. The writer's appends keep moving meanwhile, since they hold permits and pages
+/// that other requests need.
+async fn driving<F: Future + Unpin>(
+    writer: &mut Writer,
+    mut future: F,
+) -> Result<F::Output, Error> {
+    loop {
+        tokio::select! {
+            biased;
+            output = &mut future => return Ok(output),
+            result = writer.progress() => result?,
+        }
+    }
 }
 
 pub(crate) fn new_upload_id() -> UploadId {
@@ -106,7 +156,7 @@ async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> A
     if body.sum != committed {
         return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
     }
-    Ok(encode(&write.commit(body).await?))
+    Ok(encode(&call.work(|| write.commit(body)).await?))
 }
 
 fn send_start(call: Call<'_>, saved: BodySum, salt: u64) {
@@ -138,7 +188,7 @@ struct Intake<'a> {
 }
 
 impl Intake<'_> {
-    /// Moves the body to `writer`, and returns the end mark. The blocks that came with that are
+    /// Moves the body to `writer`, until the end mark has come. The blocks that came with that are
     /// left in `self.blocks`, so that a small object is one request to each replica.
     ///
     /// Blocks are taken only when storage has room for them, and the client's credit is renewed
@@ -147,28 +197,32 @@ impl Intake<'_> {
         &mut self,
         writer: &mut Writer,
         checkpoints: &mut Checkpoints<'_>,
-    ) -> Result<(BodySum, Option<Tag>), Error> {
+    ) -> Result<(), Error> {
         let stream = self.call.stream;
         loop {
             checkpoints.follow(writer);
             let room = writer.room() as usize;
-            tokio::select! {
+            let has_received = tokio::select! {
                 biased;
-                result = writer.progress() => result?,
-                result = checkpoints.keep() => result?,
+                result = writer.progress() => result.map(|()| false)?,
+                result = checkpoints.keep() => result.map(|()| false)?,
                 note = stream.note() => {
                     let wanted = CheckpointWanted::decode(note.map_err(gone)?);
                     checkpoints.want(wanted.map_err(validate::undecodable)?.size);
+                    false
                 }
                 received = stream.recv_many(&mut self.blocks, room), if room > 0 => {
-                    received.map_err(gone)?;
-                    self.verify(0)?;
-                    if self.has_ended().await? {
-                        return end_mark(self.call, self.declared);
-                    }
-                    writer.announce(|| stream.peer_wants());
-                    writer.write(mem::take(&mut self.blocks))?;
+                    received.map(|_| true).map_err(gone)?
                 }
+            };
+            if has_received {
+                self.verify(0)?;
+                pay_for_blocks(self.call, self.blocks.len(), writer).await?;
+                if self.has_ended().await? {
+                    return Ok(());
+                }
+                writer.announce(|| stream.peer_wants());
+                writer.write(mem::take(&mut self.blocks))?;
             }
         }
     }

@@ -1,12 +1,14 @@
 //! Admits connections, and hands each request to the code for its operation.
 
+use std::mem;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, TryFutureExt};
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::request::Operation;
@@ -20,8 +22,8 @@ use prost::Message;
 use tokio::sync::watch;
 
 use crate::access::Access;
-use crate::door::Door;
-use crate::memory::{Footprint, REQUEST_EXPANSION, WorkingMemory};
+use crate::cpu_queue::{CpuQueue, Step};
+use crate::memory::{Footprint, REQUEST_EXPANSION, WORK_BYTES, WorkingMemory};
 use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::reach::Reach;
@@ -47,7 +49,7 @@ const WARNING_SPACING_MS: u64 = 100;
 pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
-    pub(crate) door: Door,
+    pub(crate) cpu: Arc<CpuQueue>,
     pub(crate) reach: Reach,
     /// For lists of objects.
     pub(crate) list_memory: WorkingMemory,
@@ -64,9 +66,19 @@ pub(crate) struct Gateway {
     pub(crate) dealt: AtomicU64,
 }
 
-/// One request that is being served.
+/// One request that is being served. It is a single pointer, since every future keeps two copies.
 #[derive(Clone, Copy)]
-pub(crate) struct Call<'a> {
+pub(crate) struct Call<'a>(&'a CallParts<'a>);
+
+impl<'a> Deref for Call<'a> {
+    type Target = CallParts<'a>;
+
+    fn deref(&self) -> &CallParts<'a> {
+        self.0
+    }
+}
+
+pub(crate) struct CallParts<'a> {
     pub(crate) gateway: &'a Arc<Gateway>,
     pub(crate) session: &'a Session,
     pub(crate) stream: &'a Stream,
@@ -84,6 +96,30 @@ impl Call<'_> {
     /// The storage nodes, for this request, which has `context` from here on.
     pub(crate) fn replicas(self, context: RequestContext) -> Replicas {
         self.gateway.replicas.for_request(context, self.activity.waits.clone())
+    }
+
+    async fn admit(self) -> Result<(), Error> {
+        let step = match self.activity.kind() {
+            // An operator who is only watching is not refused, and does not count as a second tenant.
+            Kind::Admin => return Ok(()),
+            Kind::Get | Kind::Head | Kind::Rejected => Step::Lookup,
+            _ => Step::Write,
+        };
+        self.gateway.cpu.admit(self.context, step).await
+    }
+
+    fn finish(self, answer: Answer) {
+        let (code, payload) = match answer {
+            Ok(payload) => {
+                log_success(self.context.id, self.activity);
+                (Code::OK, payload)
+            }
+            Err(error) => {
+                note_failure(&self.gateway.metrics, self.context, self.activity.kind(), &error);
+                error.encode()
+            }
+        };
+        self.stream.finish(code, payload);
     }
 }
 
@@ -114,48 +150,43 @@ impl Service for Gateway {
         self.observer.add(session.client(), probe);
     }
 
-    async fn serve(self: Arc<Self>, session: Arc<Session>, request: Bytes, stream: Stream) {
-        let request_bytes = REQUEST_EXPANSION * request.len() as u64;
-        let (id, time_left_ms, operation) = decode(request);
-        let context = &context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
-        let activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
-        stream.set_label(activity.clone());
-        let kind = activity.kind();
-        let footprint = &Footprint::default();
-        let call = Call {
-            gateway: &self,
-            session: &session,
-            stream: &stream,
-            activity: &activity,
-            footprint,
-            context,
-        };
-        let work = match operation.and_then(|it| call.hold(request_bytes).map(|()| it)) {
-            Ok(operation) => dispatch(call, operation),
-            Err(error) => ready(Err(error)).boxed(),
-        };
-        let in_flight = self.metrics.begin(kind);
-        self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
-        let work = async {
-            // An operator who is only watching should not make a lone tenant share the door.
-            if !matches!(kind, Kind::Admin) {
-                self.door.enter(context, activity.started).await?;
-            }
-            work.await
-        };
-        let answer = work.await;
-        in_flight.end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
-        let (code, payload) = match answer {
-            Ok(payload) => {
-                log_success(id, &activity);
-                (Code::OK, payload)
-            }
-            Err(error) => {
-                note_failure(&self.metrics, context, kind, &error);
-                error.encode()
-            }
-        };
-        stream.finish(code, payload);
+    /// What lives across an await here is part of what every parked stream costs.
+    #[allow(clippy::manual_async_fn, reason = "an async fn keeps two copies of its arguments")]
+    fn serve(
+        self: Arc<Self>,
+        session: Arc<Session>,
+        mut request: Bytes,
+        stream: Stream,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        async move {
+            let (context, activity, parts);
+            let footprint = Footprint::default();
+            let work = {
+                let request_bytes = REQUEST_EXPANSION * request.len() as u64;
+                let (id, time_left_ms, operation) = decode(mem::take(&mut request));
+                context = context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
+                activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
+                parts = CallParts {
+                    gateway: &self,
+                    session: &session,
+                    stream: &stream,
+                    activity: &activity,
+                    footprint: &footprint,
+                    context: &context,
+                };
+                let call = Call(&parts);
+                let work = operation
+                    .and_then(|it| call.hold(request_bytes).and_then(|()| dispatch(call, it)));
+                work.unwrap_or_else(|error| ready(Err(error)).boxed())
+            };
+            stream.set_label(activity.clone());
+            let in_flight = self.metrics.begin(activity.kind());
+            self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
+            let answer = Call(&parts).admit().and_then(|()| work).await;
+            in_flight
+                .end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
+            Call(&parts).finish(answer);
+        }
     }
 }
 
@@ -203,17 +234,20 @@ fn decode(request: Bytes) -> (u64, u32, Result<Operation, Error>) {
     }
 }
 
-/// Each operation's future is boxed, so that a parked stream pays only for its own.
-fn dispatch(call: Call<'_>, operation: Operation) -> BoxFuture<'_, Answer> {
+/// Each operation's future is boxed, so that a parked stream pays only for its own. The four common
+/// ones take their working memory only while they need it, and the rest are charged for it at once.
+fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer>, Error> {
     match operation {
-        Operation::Put(put) => put::put(call, put).boxed(),
+        Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
+        Operation::Copy(_) => call.hold(WORK_BYTES + COPY_SOURCE_BYTES)?,
+        _ => call.hold(WORK_BYTES)?,
+    }
+    Ok(match operation {
+        Operation::Put(put) => put::put(call, Box::new(put)).boxed(),
         Operation::Get(get) => get::get(call, get).boxed(),
-        Operation::Copy(copy) => match call.hold(COPY_SOURCE_BYTES) {
-            Ok(()) => copy::copy(call, copy).boxed(),
-            Err(error) => ready(Err(error)).boxed(),
-        },
-        Operation::Head(head) => names::head(call, head).boxed(),
-        Operation::Delete(delete) => names::delete(call, delete).boxed(),
+        Operation::Copy(copy) => copy::copy(call, copy).boxed(),
+        Operation::Head(head) => call.work(move || names::head(call, head)).boxed(),
+        Operation::Delete(delete) => call.work(move || names::delete(call, delete)).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),
         Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
@@ -227,7 +261,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> BoxFuture<'_, Answer> {
         Operation::AdminView(view) => admin::view(call, view).boxed(),
         Operation::AdminPolicy(it) => admin::policy(call, it).boxed(),
         Operation::AdminApply(apply) => admin::apply(call, apply).boxed(),
-    }
+    })
 }
 
 fn log_success(id: u64, activity: &Activity) {

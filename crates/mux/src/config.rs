@@ -7,8 +7,8 @@ use std::time::Duration;
 pub struct Config {
     /// The most streams that a server lets one connection have at once.
     pub max_streams: u32,
-    /// What a server charges to its budget for each stream slot. It stands for the request, the
-    /// answer, and the task that serves them.
+    /// What a server charges to its budget for each stream slot. It stands for what a stream holds
+    /// while it waits for its client: its state here, an ordinary request, and the task that serves it.
     pub stream_charge: u64,
     /// The most credit that a stream starts with. The default, 256 KiB, lets a small object
     /// arrive in one round trip. Credit costs budget, but no real memory until it is spent.
@@ -39,7 +39,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             max_streams: 128,
-            stream_charge: 12 * 1024,
+            stream_charge: 4 * 1024,
             first_window: 16,
             max_window: 1024,
             opening_allowance: 128,

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod memory;
+mod parked;
 mod rude;
 mod slots;
 mod strangers;

@@ -40,7 +40,7 @@ const STALLED_BY_THE_CATALOG: &[&str] = &[
 ];
 
 /// The allocator gives freed memory back to the kernel within this time.
-const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
+pub(crate) const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
 
 const STORAGE_BUDGET: usize = 64 * MIB;
 
@@ -48,6 +48,14 @@ async fn farm(gateway_budget: usize) -> Farm {
     let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).busy();
     let cluster = cluster.set(&format!("storage.node.memory={STORAGE_BUDGET}B"));
     Farm::on(cluster.gateway_memory(&format!("{gateway_budget}B")).start(), |_| {}).await
+}
+
+/// A process's resident memory, without the pages of the program's own file: no request makes more
+/// of those.
+pub(crate) fn resident(pid: i32) -> Option<usize> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let line = status.lines().find(|line| line.starts_with("RssAnon:"))?;
+    Some(line.split_whitespace().nth(1)?.parse::<usize>().ok()? * KIB)
 }
 
 /// How far a node's resident memory has risen since this was made.
@@ -59,12 +67,7 @@ struct Growth {
 impl Growth {
     fn watch(cluster: &Cluster, node: &str) -> Self {
         let pid = cluster.node(node).pid.unwrap();
-        // The pages of the program's own file are left out: no request makes more of them.
-        let resident = move || {
-            let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-            let line = status.lines().find(|line| line.starts_with("RssAnon:"))?;
-            Some(line.split_whitespace().nth(1)?.parse::<usize>().ok()? * KIB)
-        };
+        let resident = move || resident(pid);
         let (idle, peak) = (resident().unwrap(), Arc::new(AtomicUsize::new(0)));
         let watched = Arc::downgrade(&peak);
         std::thread::spawn(move || {

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use crate::support::{BUCKET, Farm, KIB, connect, random_bytes};
 
 pub(crate) const TENANT: &str = "rude";
-const STREAMS_PER_CONNECTION: usize = 128;
+pub(crate) const STREAMS_PER_CONNECTION: usize = 128;
 pub(crate) const OBJECTS: usize = 1000;
 pub(crate) const UPLOADS: usize = 256;
 
@@ -35,7 +35,8 @@ pub(crate) struct Rude {
     cluster_id: String,
     /// The id of a multipart upload for [`longest_name`] 0.
     upload: Vec<u8>,
-    block: Block,
+    /// The first block of a body.
+    pub(crate) block: Block,
 }
 
 /// Streams that stay open until this is dropped.
@@ -76,7 +77,7 @@ impl Rude {
         rude
     }
 
-    async fn dial(&self) -> Option<Connection> {
+    pub(crate) async fn dial(&self) -> Option<Connection> {
         let name = Role::Gateway.dns_name();
         Some(self.dialer.dial(&self.address, &name, self.hello.clone()).await.ok()?.0)
     }

@@ -28,11 +28,11 @@ use crate::{Config, Loss};
 ///
 /// | KiB | |
 /// |---|---|
-/// | 16 | TLS keys and state, and this crate's |
+/// | 24 | TLS keys and state, and this crate's, with its tables of streams |
 /// | 42 | one incoming TLS record, and one unfinished block or message |
 /// | 36 | a small batch, encrypted and waiting for the kernel |
 /// | 54 | the kernel's socket, with one and a half such batches in it |
-/// | 12 | one stream slot |
+/// | 4 | one stream slot |
 ///
 /// What waits in the kernel's receive queue was sent on credit, and is paid for by that.
 pub const CONNECTION_BYTES: u64 = 160 * 1024;

@@ -13,7 +13,9 @@ use crate::support::{MIB, PAGE, Peak, Peer, eventually, used, within};
 
 /// A server whose streams stall until their clients cancel them.
 async fn stalling(budget: u64) -> Peer {
-    let mut peer = Peer::start(budget, Config::default()).await;
+    // With larger slots, fewer streams fill it.
+    let config = Config { stream_charge: 12 << 10, ..Config::default() };
+    let mut peer = Peer::start(budget, config).await;
     peer.serve(|_, stream| async move { stream.closed().await });
     peer
 }

@@ -1,0 +1,259 @@
+//! The fair queue in front of the gateway's own cores.
+//!
+//! When those are the limit, work piles up in the runtime's queue of tasks and in the kernel's. They
+//! know nothing of tenants or priorities, and a request waits there again after every hop. So work is
+//! started only as fast as keeps those queues short. The rest waits here, before it reads anything,
+//! and the tenant that has lately used least goes first.
+//!
+//! Permits are spent, not held, so a request that waits for a client, a disk or a shard keeps nobody
+//! out (P5.e). They are refilled at a rate that follows the *scheduling delay*, which is how late a
+//! task that sleeps for one tick gets to run.
+
+use std::future::poll_fn;
+use std::mem;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::future::join;
+use keelhaul_model::{Error, Priority};
+use keelhaul_turns::{FairQueue, Permit, RequestContext, Tenant, overloaded};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+/// The time between refills. Timers are rounded up to a millisecond, so it comes to about two.
+const TICK: Duration = Duration::from_millis(1);
+
+/// While tenants share the gateway, the rate falls if a tick takes longer than this. A lower target
+/// shortens a modest tenant's waits, and leaves the cores idle for more of the time.
+const SHARED_TARGET: Duration = Duration::from_millis(3);
+
+/// The same for a tenant that is alone. Longer queues of tasks make larger batches, which cost less,
+/// and they delay nobody else.
+const ALONE_TARGET: Duration = Duration::from_millis(12);
+const ALONE_AFTER: Duration = Duration::from_secs(1);
+
+/// In permits a millisecond, for each thread. The least is about a quarter of what a core can do, so
+/// that a delay which other processes cause cannot stop the gateway.
+const LEAST_RATE: f64 = 9.0;
+const MOST_RATE: f64 = 1000.0;
+
+/// The parts of each refill for small work and for bulk. The rate rises until the cores are busy, so
+/// either has them all if the other is idle, and under overload neither can starve the other.
+const SHARES: [f64; 2] = [2.0 / 3.0, 1.0 / 3.0];
+
+/// What a step costs, in permits of about 25 microseconds of the cluster's CPU. The figures need only
+/// be in proportion, since the rate adapts.
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    /// Starting a request that changes nothing.
+    Lookup,
+    /// Starting one that will commit.
+    Write,
+    /// Reading so many blocks of a bulk transfer.
+    ReadBlocks(u32),
+    /// Writing so many.
+    WriteBlocks(u32),
+}
+
+impl Step {
+    fn permits(self) -> (Priority, u32) {
+        match self {
+            Self::Lookup => (Priority::Small, 4),
+            Self::Write => (Priority::Small, 16),
+            Self::ReadBlocks(blocks) => (Priority::Bulk, 4 + blocks),
+            Self::WriteBlocks(blocks) => (Priority::Bulk, 8 + 3 * blocks),
+        }
+    }
+}
+
+pub(crate) struct CpuQueue {
+    queue: FairQueue,
+    /// Whose step was the last to come, and when that last changed.
+    latest: Mutex<(Option<Tenant>, Option<Instant>)>,
+    /// Someone has found no permit left.
+    exhausted: Notify,
+}
+
+impl CpuQueue {
+    pub(crate) fn new() -> Self {
+        Self { queue: FairQueue::new([0, 0]), latest: Mutex::default(), exhausted: Notify::new() }
+    }
+
+    /// Returns when a request may start, or refuses it (O-75, O-76).
+    pub(crate) async fn admit(&self, request: &RequestContext, step: Step) -> Result<(), Error> {
+        if !self.try_spend(request, step) {
+            if self.queue.is_overloaded(&placed(request, step).0) {
+                return Err(overloaded("the gateway"));
+            }
+            Box::pin(self.wait(request, step)).await;
+        }
+        if request.is_expired() { Err(overloaded("the gateway")) } else { Ok(()) }
+    }
+
+    /// Returns when a request that has begun may take a further step.
+    pub(crate) async fn spend(&self, request: &RequestContext, step: Step) {
+        if !self.try_spend(request, step) {
+            Box::pin(self.wait(request, step)).await;
+        }
+    }
+
+    /// Whether the step may be taken at once.
+    pub(crate) fn try_spend(&self, request: &RequestContext, step: Step) -> bool {
+        let (request, permits) = placed(request, step);
+        self.note_tenant(request.tenant);
+        self.queue.try_acquire(&request, permits).map(Permit::spend).is_some()
+    }
+
+    async fn wait(&self, request: &RequestContext, step: Step) {
+        let (request, permits) = placed(request, step);
+        // In this order, or the refill could come and go before there was a waiter to see.
+        let signal = async { self.exhausted.notify_one() };
+        join(self.queue.acquire(&request, permits), signal).await.0.spend();
+    }
+
+    fn note_tenant(&self, tenant: Tenant) {
+        let (latest, changed_at) = &mut *self.latest.lock();
+        if latest.replace(tenant).is_some_and(|latest| latest != tenant) {
+            *changed_at = Some(Instant::now());
+        }
+    }
+
+    fn target(&self) -> Duration {
+        let is_shared = self.latest.lock().1.is_some_and(|at| at.elapsed() < ALONE_AFTER);
+        if is_shared { SHARED_TARGET } else { ALONE_TARGET }
+    }
+
+    /// Refills the queue. It must be a task like any other, to feel their delay. Never returns.
+    pub(crate) async fn run(self: Arc<Self>) {
+        let threads = Handle::current().metrics().num_workers() as f64;
+        let (mut rate, mut tick) = (MOST_RATE, TICK);
+        loop {
+            let target = self.target();
+            let permits = SHARES.map(|share| (share * threads * refill(rate, tick, target)) as u32);
+            let (spent, is_waited_for) = self.queue.refill(&permits);
+            // A gateway that starts next to nothing is not the cause of its delay, and need not tick.
+            let is_busy = is_waited_for || spent as f64 >= LEAST_RATE * threads * millis(tick);
+            if !is_busy && rate >= MOST_RATE {
+                self.exhausted.notified().await;
+                continue;
+            }
+            let started = Instant::now();
+            sleep(TICK).await;
+            one_round().await;
+            tick = started.elapsed();
+            rate = next_rate(rate, if is_busy { tick.div_duration_f64(target) } else { 0.0 });
+        }
+    }
+}
+
+/// The permits for one thread after a `tick`. A late tick is made up for only at the least rate, or the
+/// burst would make the next one late too.
+fn refill(rate: f64, tick: Duration, target: Duration) -> f64 {
+    (rate * millis(tick.min(target))).max(LEAST_RATE * millis(tick))
+}
+
+fn millis(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e3
+}
+
+/// `lateness` is how long a tick took, over the target. The rate falls by a tenth to a half after a
+/// late tick, and rises by 3% after any other. So about one tick in five comes to be late.
+fn next_rate(rate: f64, lateness: f64) -> f64 {
+    let factor = if lateness > 1.0 { 1.0 - 0.1 * lateness.min(5.0) } else { 1.03 };
+    (rate * factor).clamp(LEAST_RATE, MOST_RATE)
+}
+
+fn placed(request: &RequestContext, step: Step) -> (RequestContext, u32) {
+    let (priority, permits) = step.permits();
+    (RequestContext { priority, ..*request }, permits)
+}
+
+/// Goes to the back of the runtime's queue. Tokio's `yield_now` would also wait for a look at the
+/// sockets, which a busy thread takes only every few dozen tasks.
+async fn one_round() {
+    let mut has_left = false;
+    poll_fn(|context| {
+        if mem::replace(&mut has_left, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::JoinSet;
+    use tokio::time::advance;
+
+    use super::*;
+
+    fn running() -> Arc<CpuQueue> {
+        let cpu = Arc::new(CpuQueue::new());
+        tokio::spawn(cpu.clone().run());
+        cpu
+    }
+
+    fn request(tenant: &str) -> RequestContext {
+        RequestContext { tenant: Tenant::named(tenant), ..RequestContext::default() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p5_i_a_request_does_not_wait_behind_a_flood_of_another_tenants() {
+        let (cpu, mut flood) = (running(), JoinSet::new());
+        cpu.admit(&request("modest"), Step::Lookup).await.unwrap();
+        for _ in 0..40_000 {
+            let cpu = cpu.clone();
+            flood.spawn(async move { cpu.admit(&request("greedy"), Step::Write).await.unwrap() });
+        }
+        sleep(10 * TICK).await;
+        let started = Instant::now();
+        cpu.admit(&request("modest"), Step::Lookup).await.unwrap();
+        assert!(started.elapsed() <= SHARED_TARGET);
+        flood.join_all().await;
+        assert!(started.elapsed() > 50 * SHARED_TARGET, "the flood was not held back");
+    }
+
+    /// The cores get through so many permits a millisecond, and a tick waits for all that came before.
+    #[test]
+    fn the_rate_keeps_the_cores_busy_and_their_queue_short() {
+        for capacity in [10.0, 40.0, 200.0] {
+            let (mut rate, mut tick_ms, mut done, mut elapsed_ms) = (MOST_RATE, 2.0_f64, 0.0, 0.0);
+            for number in 0..2000 {
+                let started = refill(rate, Duration::from_secs_f64(tick_ms / 1e3), SHARED_TARGET);
+                tick_ms = (started / capacity).max(2.0);
+                rate = next_rate(rate, tick_ms / millis(SHARED_TARGET));
+                (done, elapsed_ms) = (done + started, elapsed_ms + tick_ms);
+                assert!(number < 200 || tick_ms < 6.0, "a tick took {tick_ms} ms");
+            }
+            assert!(done / elapsed_ms > 0.85 * capacity, "{} of {capacity}", done / elapsed_ms);
+        }
+    }
+
+    #[tokio::test]
+    async fn p6_d_a_request_whose_time_has_run_out_is_not_begun() {
+        let request = RequestContext { deadline: Some(Instant::now()), ..request("late") };
+        assert!(running().admit(&request, Step::Lookup).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_target_is_low_only_while_tenants_share_the_gateway() {
+        let cpu = CpuQueue::new();
+        let target_after = |tenant| {
+            cpu.note_tenant(Tenant::named(tenant));
+            cpu.target()
+        };
+        assert_eq!(
+            ["one", "one", "other"].map(target_after),
+            [ALONE_TARGET, ALONE_TARGET, SHARED_TARGET]
+        );
+        advance(ALONE_AFTER / 2).await;
+        assert_eq!(target_after("other"), SHARED_TARGET);
+        advance(ALONE_AFTER / 2).await;
+        assert_eq!(target_after("other"), ALONE_TARGET);
+    }
+}
