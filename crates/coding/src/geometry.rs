@@ -124,6 +124,13 @@ impl CodedChunk {
         Column { group: self.0.group, position: Some(position as u8) }
     }
 
+    /// The columns whose pieces have no bytes. Those are known without being read, so they count
+    /// towards decoding even if their nodes have lost them.
+    pub fn empty_columns(self) -> impl Iterator<Item = Column> {
+        let is_empty = move |index: &usize| self.geometry().piece_size(*index) == 0;
+        (0..self.0.scheme().data()).filter(is_empty).map(move |index| self.column_of(index))
+    }
+
     /// What the checksum of a piece's block in `row` is bound to. Each index has a salt of its own,
     /// so a block of one piece never passes for a block of another.
     pub fn binding(&self, index: usize, row: u32) -> Position {

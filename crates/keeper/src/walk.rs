@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use futures::future::try_join_all;
+use keelhaul_coding::CodedChunk;
 use keelhaul_model::Error;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, Holding, Inventory, InventoryPage, Owner, Scheme, UploadId,
@@ -77,8 +78,11 @@ impl Copies {
     }
 
     pub(crate) fn scheme(&self) -> Scheme {
-        let chunk = self.model().or(self.held.first().map(|(_, it)| it)).and_then(|it| it.chunk);
-        chunk.map_or(Scheme::Copies, |chunk| chunk.scheme())
+        self.chunk().map_or(Scheme::Copies, |chunk| chunk.scheme())
+    }
+
+    fn chunk(&self) -> Option<Chunk> {
+        self.model().or(self.held.first().map(|(_, holding)| holding))?.chunk
     }
 
     /// Whether it could still be read without any one of its intact copies or pieces.
@@ -90,8 +94,10 @@ impl Copies {
     /// for it. Nearly always its upload failed half way through the seals, or the collector could
     /// not reach all of it. If the catalog does name it, it is for the audit to report as lost.
     pub(crate) fn is_remnant(&self) -> bool {
-        self.held.iter().all(|(_, holding)| !holding.damaged)
-            && distinct(self.held.iter().map(|(holder, _)| *holder)) < self.scheme().data()
+        let Some(coded) = self.chunk().and_then(CodedChunk::new) else { return false };
+        let held = self.held.iter().map(|(holder, _)| holder.column);
+        let known: HashSet<_> = held.chain(coded.empty_columns()).map(|it| it.position).collect();
+        known.len() < self.scheme().data() && self.held.iter().all(|(_, it)| !it.damaged)
     }
 
     pub(crate) fn owner(&self) -> Option<&Owner> {
@@ -236,18 +242,26 @@ pub(crate) mod tests {
 
     #[test]
     fn p1_h_two_holders_of_one_position_have_one_piece() {
-        let pieces = |positions: &[u8], damaged| {
-            let mut holding = holding(1, 7, damaged);
-            holding.chunk.iter_mut().for_each(|chunk| chunk.set_scheme(Scheme::Rs4Plus2));
-            let held =
-                (1..).zip(positions).map(|(node, &at)| (pieces_on(node, at), holding.clone()));
-            let copies = Copies { key: Key::of(&Chunk::default()), held: held.collect() };
-            (copies.has_spare(), copies.is_remnant())
-        };
-        assert_eq!(pieces(&[0, 1, 2, 3, 5], false), (true, false));
-        assert_eq!(pieces(&[0, 1, 2, 3, 3, 0], false), (false, false));
-        assert_eq!(pieces(&[0, 1, 2, 2, 2, 2], false), (false, true));
-        assert_eq!(pieces(&[0, 1], true), (false, false));
+        assert_eq!(judge(1 << 20, &[0, 1, 2, 3, 5], false), (true, false));
+        assert_eq!(judge(1 << 20, &[0, 1, 2, 3, 3, 0], false), (false, false));
+        assert_eq!(judge(1 << 20, &[0, 1, 2, 2, 2, 2], false), (false, true));
+        assert_eq!(judge(1 << 20, &[0, 1], true), (false, false));
+    }
+
+    #[test]
+    fn p1_h_a_chunk_of_one_block_is_no_remnant_while_it_has_a_piece_that_is_not_empty() {
+        assert_eq!(judge(100, &[5], false), (false, false));
+        assert_eq!(judge(100, &[1, 2, 3], false), (false, true));
+    }
+
+    /// Whether a chunk of 4+2 has a spare, and whether it is a remnant. Its positions are its indexes.
+    fn judge(size: u32, positions: &[u8], damaged: bool) -> (bool, bool) {
+        let mut holding = holding(1, 7, damaged);
+        let scheme = Scheme::Rs4Plus2.into();
+        holding.chunk = holding.chunk.map(|chunk| Chunk { size, scheme, ..chunk });
+        let held = (1..).zip(positions).map(|(node, &at)| (pieces_on(node, at), holding.clone()));
+        let copies = Copies { key: Key::of(&Chunk::default()), held: held.collect() };
+        (copies.has_spare(), copies.is_remnant())
     }
 
     #[test]

@@ -169,11 +169,21 @@ fn p4_f_parity_that_was_computed_wrongly_is_found_and_computed_again() {
 
 #[test]
 fn p1_h_objects_with_too_few_different_pieces_are_named_and_no_others() {
-    let cluster = Harness::start(nodes(7));
-    let sizes = || (1..=40).map(|n| CELL + n);
-    cluster.save("objects", sizes());
+    exactly_the_unreadable_are_named(7, 3, CELL);
+}
+
+/// In 6+3, the last piece of data of a chunk of 19 blocks is empty.
+#[test]
+fn p1_h_an_empty_piece_is_not_needed_to_read_or_repair_its_chunk() {
+    exactly_the_unreadable_are_named(10, 4, 18 * BLOCK);
+}
+
+/// Wipes more of `count` nodes than objects of just over `size` are sure to survive.
+fn exactly_the_unreadable_are_named(count: usize, wiped: usize, size: usize) {
+    let cluster = Harness::start(nodes(count));
+    cluster.save("objects", (1..=40).map(|n| size + n));
     cluster.wait_healthy();
-    (0..3).for_each(|node| cluster.wipe(&storage(node)));
+    (0..wiped).for_each(|node| cluster.wipe(&storage(node)));
     cluster.start_all();
     let status = cluster.wait_status("the audit has ended", |status| {
         has_problem(status, "too few pieces") && status["problems"].as_array().unwrap().len() == 1
@@ -193,4 +203,8 @@ fn p1_h_objects_with_too_few_different_pieces_are_named_and_no_others() {
     lost.iter().for_each(|name| cluster.delete(name));
     cluster.verify();
     cluster.wait_healthy();
+    // The rest have been repaired, so they survive as many losses as a new object would.
+    cluster.stop_repair();
+    (count - wiped + 1..count).for_each(|node| cluster.wipe(&storage(node)));
+    cluster.verify();
 }

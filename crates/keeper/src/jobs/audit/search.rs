@@ -7,9 +7,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
+use keelhaul_coding::CodedChunk;
 use keelhaul_model::chunk::{Chunk, Status};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::column::Holder;
+use keelhaul_model::column::{Column, Holder};
 
 use crate::fleet::{CHUNKS_PER_FIND, Fleet};
 use crate::survey::{Survey, ids};
@@ -74,8 +75,10 @@ async fn ask_in_turn(
     nodes: impl Fn(&Chunk) -> Vec<Holder>,
 ) -> Vec<Presence> {
     let mut presences = vec![Presence::Absent; chunks.len()];
-    // A bit for each position whose piece has been found.
-    let mut found = vec![0u32; chunks.len()];
+    // A bit for each position whose piece has been found, or is empty.
+    let bit = |column: Column| 1u32.unbounded_shl(column.position.unwrap_or(0).into());
+    let empty = |&chunk| CodedChunk::new(chunk).map_or(0, |it| it.empty_columns().map(bit).sum());
+    let mut found: Vec<u32> = chunks.iter().map(empty).collect();
     for round in 0.. {
         let mut by_node = HashMap::<_, Vec<_>>::new();
         for (at, chunk) in chunks.iter().enumerate() {
@@ -102,7 +105,7 @@ async fn ask_in_turn(
             match answer {
                 Ok(held) => {
                     for (&(at, column), _) in places.iter().zip(held).filter(|(_, held)| *held) {
-                        found[at] |= 1u32.unbounded_shl(column.position.unwrap_or(0).into());
+                        found[at] |= bit(column);
                         if found[at].count_ones() as usize >= chunks[at].scheme().data() {
                             presences[at] = Presence::Held;
                         }
