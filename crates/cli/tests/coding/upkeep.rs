@@ -104,6 +104,25 @@ fn a_cluster_grows_into_coding_and_cannot_be_drained_below_it() {
 }
 
 #[test]
+fn p1_c_a_cluster_grows_through_both_schemes_and_shrinks_again_while_clients_write() {
+    let cluster = Harness::start(nodes(6).busy());
+    let wait_scheme = |scheme| cluster.wait_status(scheme, |status| status["scheme"] == scheme);
+    cluster.under_load(|| {
+        change(&cluster, "add", &["storage"]);
+        wait_scheme("4+2");
+        (0..3).for_each(|_| change(&cluster, "add", &["storage"]));
+        wait_scheme("6+3");
+        cluster.save("widest", (1..=12).map(|n| n * 300_007));
+        change(&cluster, "drain", &["storage-0"]);
+        wait_scheme("4+2");
+    });
+    cluster.wait_status("all is in place", |status| status["healthy"] == true && is_whole(status));
+    cluster.stop_repair();
+    (0..3).for_each(|node| cluster.wipe(&storage(node)));
+    cluster.verify();
+}
+
+#[test]
 fn p1_b_the_manifest_of_coded_parts_survives_what_they_do() {
     const PART: usize = CELL + 1;
     const PARTS: usize = 70;
@@ -149,7 +168,10 @@ fn a_restored_catalog_finds_pieces_that_have_moved_since_its_backup() {
     cluster.names("catalog").iter().for_each(|member| cluster.start_node(member));
     catalog("restore");
     cluster.start_all();
-    cluster.wait_status("all is in place", |status| status["healthy"] == true && is_whole(status));
+    // The restored map has storage-0 in its groups again, so it is refilled and then drained once more.
+    cluster.wait_status("all is in place", |status| {
+        status["healthy"] == true && is_whole(status) && status["changes"] == serde_json::json!([])
+    });
     cluster.stop_repair();
     (0..3).for_each(|node| cluster.wipe(&storage(node)));
     cluster.verify();
