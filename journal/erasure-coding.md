@@ -94,6 +94,20 @@ With 7,000 uploads that each announced a stripe and stopped, a gateway with 256 
 
 Two soaks of five minutes found no violation and no failed call: 57 faults on 4+2, and 98 on 6+3, three at a time, while nodes were added and removed.
 
+## What a second reading found
+
+Each of these has a test on real nodes that failed before it was mended.
+
+- **A tenant with a memory limit could hold the whole pool.** An upload took its permit and then waited, for up to 1 s, for pages within its tenant's limit.
+  A tenant of 16 MiB thus held all 42 permits with a few stripes, and too few of those were late for anyone to stop waiting. The permit is now given back first.
+- **One tenant's stalled stripes turned everyone's uploads into copies,** which doubles their writes and survives one failure less than 6+3. We weighed having a late stripe give
+  back its permit, but then a few tenants could fill the surplus with stalled stripes. Instead the tenants that are not to blame get a bounded overdraft.
+- **Decoded blocks escaped their tenant's limit.** They were charged to the connection, so their stream seemed to hold nothing, and a stream that holds nothing is always given
+  more. They now count against the stream. Those pages can also come from the reserve for newcomers now, as a stream's first page can (this has only a unit test).
+- **Empty pieces were taken to be needed.** A chunk of one block, such as a manifest, can be read from any one of its `m + 1` pieces that have bytes. With fewer than `k` records
+  it counted as a remnant all the same, so repair left it alone. The audit then named readable objects as lost. A manifest, which the audit reads, would not have been reported at all.
+- **A resumed upload forgot that it had been coded,** and kept a short tail as copies.
+
 ## Not done
 
 - A cluster that has coded groups can never again have fewer nodes than they are wide, even if they are empty. Taking a group off the map safely needs a protocol of its own.

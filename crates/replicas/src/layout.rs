@@ -67,9 +67,11 @@ pub(crate) async fn write_manifest(
     let account =
         destination.replicas.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
     // It must survive whatever its chunks do.
-    let has_coded = extents.iter().filter_map(|it| it.chunk).any(|it| it.scheme().is_coded());
-    let scheme =
-        if has_coded { destination.replicas.topology().map.scheme() } else { Scheme::Copies };
+    let scheme = if has_coded(extents) {
+        destination.replicas.topology().map.scheme()
+    } else {
+        Scheme::Copies
+    };
     let mut lease = account.lease_units(1 + scheme.parity() as u32, 1).await;
     let mut page = lease.page().ok_or_else(|| malformed("no page to hold it"))?;
     page.extend(&bytes);
@@ -84,6 +86,10 @@ pub(crate) async fn write_manifest(
     // A whole stream waits for this one block, whatever its own priority.
     let chunk = destination.write_whole(origin, vec![block], Priority::Small, false).await?;
     Ok(folded(extents, chunk))
+}
+
+pub(crate) fn has_coded(extents: &[Extent]) -> bool {
+    extents.iter().filter_map(|extent| extent.chunk).any(|chunk| chunk.scheme().is_coded())
 }
 
 /// How many of the object's bytes `extent` stands for.

@@ -72,8 +72,9 @@ impl Writer {
     #[must_use]
     pub fn coding_bursts(mut self, account: &Account) -> Self {
         if self.destination.replicas.stripe_bytes() > 0 {
-            self.coding =
-                Some(Box::new(Coding { striper: Striper::new(account.clone()), next: None }));
+            let has_coded = layout::has_coded(&self.saved.layout.extents);
+            let striper = Striper::new(account.clone(), has_coded);
+            self.coding = Some(Box::new(Coding { striper, next: None }));
         }
         self
     }
@@ -254,9 +255,11 @@ impl Writer {
             Some(batch) => Poll::Ready(batch),
             None => striper.poll_next(&self.destination.replicas, open, context),
         };
-        if let Poll::Ready(batch) = batch {
-            let rest = self.place(batch)?;
-            self.coding.iter_mut().zip(rest).for_each(|(coding, rest)| coding.next = Some(rest));
+        if let Poll::Ready(batch) = batch
+            && let Some(rest) = self.place(batch)?
+            && let Some(coding) = &mut self.coding
+        {
+            coding.next = Some(rest);
         }
         Ok(before != (self.sum.size, self.room()))
     }

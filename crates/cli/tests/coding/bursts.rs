@@ -103,6 +103,25 @@ fn o_27_a_checkpoint_that_is_wanted_within_a_stripe_does_not_wait_for_it() {
     assert_eq!((coded, cluster.gateway_metric("stalled_stripes_total")), (3 * MIB, 0));
 }
 
+#[test]
+fn p1_b_the_tail_of_a_coded_upload_is_coded_though_another_attempt_sends_it() {
+    let cluster = Harness::start(nodes(7));
+    let body = body(4, MIB + KIB);
+    cluster.runtime.block_on(async {
+        let raw = Raw::connect(&cluster).await;
+        let (blocks, first) = (raw.blocks(&body), raw.put("resumed").await);
+        first.want_checkpoint(MIB);
+        first.send(&blocks[..STRIPE_BLOCKS]).await;
+        while first.checkpoint().await.size < MIB as u64 {}
+        let second = raw.resume(first).await;
+        second.send(&blocks[STRIPE_BLOCKS..]).await;
+        second.end(&body).await;
+    });
+    cluster.record("resumed", 4, body.len());
+    cluster.verify();
+    assert_eq!(cluster.coded_bytes(), body.len());
+}
+
 /// The client here has no retries that could hide a failed attempt.
 #[test]
 fn p1_c_one_attempt_outlasts_a_node_that_is_killed_or_paused_between_its_stripes() {

@@ -8,6 +8,7 @@ mod bursts;
 mod harness;
 mod losses;
 mod raw;
+mod tenants;
 mod upkeep;
 
 use keelhaul_client::{GetOptions, PutOptions};

@@ -1,14 +1,17 @@
 //! A client that sends exactly what it is told to, when it is told to, and never retries.
 
+use std::ops::Range;
+
 use futures::FutureExt;
 use keelhaul_client::Config;
 use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{
-    CheckpointWanted, Hello, IdempotencyKey, Progress, Put, PutEnd, Request, Welcome,
+    self, CheckpointWanted, Get, Hello, IdempotencyKey, Progress, Put, PutEnd, Request, Welcome,
 };
 use keelhaul_mux::tls::{self, Trust};
-use keelhaul_mux::{Account, Block, Budget, Connection, Dialer, Open, Stream};
+use keelhaul_mux::{Account, Block, Budget, Connection, Credit, Dialer, Open, Stream};
 use keelhaul_node::{Role, files};
 use keelhaul_testkit::Cluster;
 use prost::Message;
@@ -27,7 +30,11 @@ pub(crate) struct Raw {
 
 impl Raw {
     pub(crate) async fn connect(cluster: &Cluster) -> Self {
-        let config = Config::load(cluster.client_config()).unwrap();
+        Self::connect_with(cluster, Config::load(cluster.client_config()).unwrap()).await
+    }
+
+    /// Connects to the first gateway of `config`, with its token.
+    pub(crate) async fn connect_with(cluster: &Cluster, config: Config) -> Self {
         let authority = files::read(&cluster.dir().join("ca.pem")).unwrap();
         let tls = tls::client_config(&Trust::from_pem(authority.as_bytes()).unwrap(), None);
         let dialer =
@@ -57,12 +64,36 @@ impl Raw {
         let key = Some(IdempotencyKey { id: rand::random::<[u8; 16]>().into(), issued_ms: 0 });
         let put =
             Put { bucket: BUCKET.into(), name: name.into(), key, salt: SALT, ..Put::default() };
-        let request = Request { operation: Some(Operation::Put(put)), ..Request::default() };
-        Upload(self.connection.open(Open::new(request.encode_to_vec())).await.unwrap())
+        self.open_put(put).await
+    }
+
+    /// Begins another attempt of `earlier`, which goes on from its checkpoint.
+    pub(crate) async fn resume(&self, earlier: Upload) -> Upload {
+        let upload = self.open_put(Put { resume: true, ..earlier.1 }).await;
+        upload.0.head().await.unwrap();
+        upload
+    }
+
+    async fn open_put(&self, put: Put) -> Upload {
+        let operation = Some(Operation::Put(put.clone()));
+        let request = Request { operation, ..Request::default() };
+        Upload(self.connection.open(Open::new(request.encode_to_vec())).await.unwrap(), put)
+    }
+
+    /// Asks for a range of whole blocks, with credit for all of them.
+    pub(crate) async fn get(&self, name: &str, range: Range<usize>) -> Stream {
+        let lease = self.account.try_lease((range.len() / BLOCK) as u32).unwrap();
+        let bounded = Bounded { start: range.start as u64, end: range.end as u64 };
+        let range = Some(object::Range { kind: Some(Kind::Bounded(bounded)) });
+        let get = Get { bucket: BUCKET.into(), name: name.into(), range, ..Get::default() };
+        let request = Request { operation: Some(Operation::Get(get)), ..Request::default() };
+        let (end, credit) = (Some(Default::default()), Credit::Exactly(lease));
+        let open = Open { end, credit, ..Open::new(request.encode_to_vec()) };
+        self.connection.open(open).await.unwrap()
     }
 }
 
-pub(crate) struct Upload(Stream);
+pub(crate) struct Upload(Stream, Put);
 
 impl Upload {
     /// Queues them all at once, and waits until they have left.

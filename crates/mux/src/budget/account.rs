@@ -94,14 +94,7 @@ impl Account {
                 return lease;
             }
             if held == 0 {
-                return self.adopt(match self.try_first_page() {
-                    Some(charge) => charge,
-                    None => {
-                        self.budget()
-                            .enqueue(Purpose::Progress, Some(self.tenant()), PAGE_BYTES)
-                            .await
-                    }
-                });
+                return self.adopt(self.for_progress(PAGE_BYTES).await);
             }
             poll_fn(|cx| match self.watch(held, cx.waker()) {
                 true => Poll::Pending,
@@ -123,26 +116,34 @@ impl Account {
     }
 
     /// Takes `unit` pages, or a multiple up to `most`, for work that is of no use with fewer and
-    /// that gives them back soon. It waits for one unit if there is no surplus.
+    /// that gives nearly all of them back soon. It waits for one unit if there is no surplus.
+    ///
+    /// They may be more than this account's share, but they count against it. So whatever the work
+    /// keeps holds the account back from taking more.
     pub async fn lease_units(&self, unit: u32, most: u32) -> Lease {
-        if let Some(lease) = self.try_lease_units(unit, most) {
-            return lease;
+        let mut pages = self.take_units(unit, most);
+        if pages == 0 {
+            self.for_progress(u64::from(unit) * PAGE_BYTES).await.into_pages();
+            pages = unit;
         }
-        let bytes = u64::from(unit) * PAGE_BYTES;
-        self.budget().enqueue(Purpose::Progress, Some(self.tenant()), bytes).await.into_pages();
-        self.parent().count(unit)
+        self.count(pages)
     }
 
-    /// Takes `unit` pages of surplus, or a multiple up to `most`, or none. A unit may be more than
-    /// a stream's share, so the pages are charged to the account's parent.
+    /// Takes `unit` pages of surplus, or a multiple up to `most`, or none. They are charged to the
+    /// account's parent, so a stream's window is none the smaller for them.
     pub fn try_lease_units(&self, unit: u32, most: u32) -> Option<Lease> {
-        let parent = self.parent();
-        let units = |free| (parent.share(free) / u64::from(unit)).min(most.into()) as u32;
+        let pages = self.take_units(unit, most);
+        (pages > 0).then(|| self.parent().count(pages))
+    }
+
+    /// A unit may be more than a stream's share of the surplus, so this goes by the parent's.
+    fn take_units(&self, unit: u32, most: u32) -> u32 {
+        let units = |free| (self.parent().share(free) / u64::from(unit)).min(most.into()) as u32;
         let pages = self.budget().take_surplus(self.0.class, |free| units(free) * unit);
         if pages == 0 {
             self.budget().note_refusal();
         }
-        (pages > 0).then(|| parent.count(pages))
+        pages
     }
 
     /// How many more pages of the surplus it could take now.
@@ -163,8 +164,20 @@ impl Account {
 
     /// The memory for a page that a stream cannot move without, if it need not wait in line for it.
     pub(crate) fn try_first_page(&self) -> Option<Charge> {
-        let charge = self.budget().try_take(Purpose::Progress, PAGE_BYTES);
-        charge.or_else(|| self.tenant().take_reserve(self.budget(), PAGE_BYTES))
+        self.try_for_progress(PAGE_BYTES)
+    }
+
+    /// Memory that a stream cannot move without.
+    async fn for_progress(&self, bytes: u64) -> Charge {
+        match self.try_for_progress(bytes) {
+            Some(charge) => charge,
+            None => self.budget().enqueue(Purpose::Progress, Some(self.tenant()), bytes).await,
+        }
+    }
+
+    fn try_for_progress(&self, bytes: u64) -> Option<Charge> {
+        let charge = self.budget().try_take(Purpose::Progress, bytes);
+        charge.or_else(|| self.tenant().take_reserve(self.budget(), bytes))
     }
 
     /// Turns a charge for one page into a lease of it.
@@ -304,5 +317,23 @@ impl Drop for Lease {
         if self.pages > 0 {
             self.account.release(self.pages);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn p5_i_a_newcomer_can_decode_though_another_tenant_has_filled_the_budget() {
+        let budget = Budget::new(100 << 20);
+        let _connections = ["rude", "newcomer"].map(|it| budget.admit(it, 0, 1).unwrap());
+        let _hoard =
+            Vec::from_iter(iter::from_fn(|| budget.try_take(Purpose::Progress, PAGE_BYTES)));
+        let stream = budget.account("newcomer").child();
+        let lease = stream.lease_units(7, 16).now_or_never().unwrap();
+        assert_eq!((lease.pages(), stream.held()), (7, 7));
     }
 }

@@ -5,7 +5,12 @@
 //! them depends on who has them. Stripes that wait for disks are worth waiting for, since going on
 //! as copies would double the disks' work. Stripes that wait for their clients are not (P5), and
 //! neither are those whose disks have stopped (P5.e).
+//!
+//! One tenant cannot take the pool from the others (P5.i). While it waits for pages within its own
+//! limit, it holds no permit. And while its late stripes fill the pool, each of the others may
+//! have a few stripes beyond the pool's capacity.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,13 +24,16 @@ use keelhaul_turns::{FairQueue, Permit, RequestContext, Tenant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// Stripes may have this fraction of the budget.
 const BUDGET_DIVISOR: u64 = 4;
 
-/// How long a stripe that has its permit waits for its tenant's other stripes to free pages.
-const PAGES_PATIENCE: Duration = Duration::from_secs(1);
+/// While the pool is stalled, a tenant that is not to blame may have this fraction of it again.
+const OVERDRAFT_DIVISOR: u32 = 4;
+
+/// How long an upload waits for its tenant's other stripes to make room for its own.
+const TENANT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How long uploads wait for a pool in which no stripe at all is freed.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -36,10 +44,17 @@ pub(crate) struct StripePool {
     queue: FairQueue,
     /// The pages of the stripes that are late in being filled.
     late_pages: watch::Sender<u32>,
-    /// How many stripes each tenant has.
-    stripes: Mutex<FxHashMap<Tenant, u32>>,
-    freed: Notify,
+    /// Of the tenants that have any stripe.
+    tenants: Mutex<FxHashMap<Tenant, TenantStripes>>,
     freed_count: AtomicU64,
+}
+
+#[derive(Default)]
+struct TenantStripes {
+    pages: u32,
+    late_pages: u32,
+    /// Wakes one waiter for each stripe that is freed, and all of them after the last.
+    freed: Arc<Notify>,
 }
 
 /// A stripe's place in the pool. It is kept until storage nodes have taken the stripe.
@@ -48,16 +63,17 @@ pub(crate) struct Reservation {
     tenant: Tenant,
     pages: u32,
     is_late: bool,
-    _permit: Permit,
+    /// `None` for an overdraft.
+    _permit: Option<Permit>,
 }
 
 impl StripePool {
     pub(crate) fn new(budget: &Budget) -> Arc<Self> {
         let pages = budget.usage().limit / BUDGET_DIVISOR / BLOCK_SIZE as u64;
         let capacity = u32::try_from(pages).unwrap_or(u32::MAX).max(1);
-        let (late_pages, stripes, freed, freed_count) = Default::default();
+        let (late_pages, tenants, freed_count) = Default::default();
         let queue = FairQueue::new([capacity]);
-        Arc::new(Self { capacity, queue, late_pages, stripes, freed, freed_count })
+        Arc::new(Self { capacity, queue, late_pages, tenants, freed_count })
     }
 
     /// The memory for one stripe, or `None` if it is better to go on without.
@@ -67,21 +83,50 @@ impl StripePool {
         context: RequestContext,
         account: Account,
     ) -> Option<(Reservation, Lease)> {
-        let (pages, tenant) = (scheme.pieces() as u32 * CELL_BLOCKS, context.tenant);
-        let mut late_pages = self.late_pages.subscribe();
-        let reserve = async {
-            let permit = self.queue.acquire(&context, pages).await;
-            let lease =
-                timeout(PAGES_PATIENCE, self.lease(pages, tenant, &account)).await.ok()??;
-            *self.stripes.lock().entry(tenant).or_default() += 1;
-            let pool = self.clone();
-            Some((Reservation { pool, tenant, pages, is_late: false, _permit: permit }, lease))
-        };
         tokio::select! {
             biased;
-            reserved = reserve => reserved,
-            _ = late_pages.wait_for(|&pages| self.is_stalled(pages)) => None,
+            reserved = self.wait_for(scheme.pieces() as u32 * CELL_BLOCKS, &context, &account) => reserved,
             () = self.stuck() => None,
+        }
+    }
+
+    /// The pages come from the surplus, within the shares of the connection and of its tenant.
+    async fn wait_for(
+        self: &Arc<Self>,
+        pages: u32,
+        context: &RequestContext,
+        account: &Account,
+    ) -> Option<(Reservation, Lease)> {
+        let (tenant, mut late_pages) = (context.tenant, self.late_pages.subscribe());
+        let mut deadline = None;
+        loop {
+            let permit = tokio::select! {
+                biased;
+                permit = self.queue.acquire(context, pages) => Some(permit),
+                _ = late_pages.wait_for(|&pages| self.is_stalled(pages)) => None,
+            };
+            let freed = {
+                let mut tenants = self.tenants.lock();
+                let (held, late) =
+                    tenants.get(&tenant).map_or((0, 0), |it| (it.pages, it.late_pages));
+                if permit.is_none() && 2 * late > held {
+                    return None;
+                }
+                if (permit.is_some() || held <= self.capacity / OVERDRAFT_DIVISOR)
+                    && let Some(lease) = account.try_lease_units(pages, 1)
+                {
+                    tenants.entry(tenant).or_default().pages += pages;
+                    let (pool, is_late) = (self.clone(), false);
+                    return Some((
+                        Reservation { pool, tenant, pages, is_late, _permit: permit },
+                        lease,
+                    ));
+                }
+                tenants.get(&tenant)?.freed.clone().notified_owned()
+            };
+            drop(permit);
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + TENANT_PATIENCE);
+            timeout_at(deadline, freed).await.ok()?;
         }
     }
 
@@ -92,18 +137,6 @@ impl StripePool {
             if self.freed_count.load(Relaxed) == before {
                 return;
             }
-        }
-    }
-
-    /// The pages come from the surplus, within the shares of the connection and of its tenant.
-    async fn lease(&self, pages: u32, tenant: Tenant, account: &Account) -> Option<Lease> {
-        loop {
-            let freed = self.freed.notified();
-            let lease = account.try_lease_units(pages, 1);
-            if lease.is_some() || !self.stripes.lock().contains_key(&tenant) {
-                return lease;
-            }
-            freed.await;
         }
     }
 
@@ -118,8 +151,12 @@ impl Reservation {
         if std::mem::replace(&mut self.is_late, is_late) == is_late {
             return;
         }
+        let adjust = |late: &mut u32| {
+            *late = if is_late { *late + self.pages } else { *late - self.pages };
+        };
+        self.pool.tenants.lock().entry(self.tenant).and_modify(|it| adjust(&mut it.late_pages));
         self.pool.late_pages.send_if_modified(|pages| {
-            *pages = if is_late { *pages + self.pages } else { *pages - self.pages };
+            adjust(pages);
             self.pool.is_stalled(*pages)
         });
     }
@@ -132,21 +169,19 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.set_late(false);
-        let mut stripes = self.pool.stripes.lock();
-        match stripes.get_mut(&self.tenant) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = stripes.remove(&self.tenant),
-        }
-        drop(stripes);
         self.pool.freed_count.fetch_add(1, Relaxed);
-        self.pool.freed.notify_waiters();
+        if let Entry::Occupied(mut tenant) = self.pool.tenants.lock().entry(self.tenant) {
+            tenant.get_mut().pages -= self.pages;
+            match tenant.get().pages {
+                0 => tenant.remove().freed.notify_waiters(),
+                _ => tenant.get().freed.notify_one(),
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
     use super::*;
 
     /// A pool with every stripe of 4+2 taken, and a way to ask for another.

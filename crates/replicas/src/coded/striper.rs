@@ -93,17 +93,18 @@ enum State {
 }
 
 impl Striper {
-    /// Stripes are charged to the parent of `account`.
-    pub(crate) fn new(account: Account) -> Self {
+    /// Stripes are charged to the parent of `account`. An upload that is resumed `has_coded` if an
+    /// earlier attempt had.
+    pub(crate) fn new(account: Account, has_coded: bool) -> Self {
         let now = Instant::now();
         Self {
             account,
             held: Vec::new(),
-            state: State::Copying,
+            state: if has_coded { State::Between } else { State::Copying },
             recent: (now, 0),
             announced: 0,
             is_flushing: false,
-            has_coded: false,
+            has_coded,
             charge: None,
             ignore_bursts_until: now,
             backoff: FIRST_BACKOFF,
@@ -206,11 +207,13 @@ impl Striper {
         let topology = replicas.topology();
         let scheme = topology.map.scheme();
         let has_group = open == Some(scheme) || topology.choose_coded_group(scheme).is_some();
+        if !(scheme.is_coded() && has_group) {
+            return Box::pin(async { None });
+        }
         let (pool, context) = (replicas.shared.stripes.clone(), replicas.caller.context);
         let reserving = pool.reserve(scheme, context, self.account.clone());
         Box::pin(async move {
-            let (reservation, lease) =
-                (scheme.is_coded() && has_group).then_some(reserving)?.await?;
+            let (reservation, lease) = reserving.await?;
             Some(Box::new(Stripe { scheme, blocks: Vec::new(), lease, reservation }))
         })
     }
