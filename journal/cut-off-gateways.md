@@ -47,11 +47,11 @@ downloads went on, and waiting calls were answered within 0.3 s of its return.
 
 That run's history of `rivals` was not kept, so the cause is not proved. The load generator pins each call to a connection, and the code had two ways to send a retry back there.
 
-- A retry leaves only if another connection has a stream slot free at that instant. Otherwise it queues on its own. Gateways grant about eight slots beyond recent demand, and busy machines are slow to grant more.
+- A retry left only if another connection had a stream slot free at that instant. Otherwise it queued on its own. Gateways grant about eight slots beyond recent demand, and busy machines are slow to grant more.
 - A connection that had been silent for 200 ms ranked below the gateway to avoid. The other gateways' machines were 70 to 100% busy, and the one that was cut off had nothing to do.
 
-The first is still so, and the second holds for a gateway that is ejected. Neither leads back to a gateway that says it is cut off, since its connection is replaced.
-We made a pinned retry wait half a second for a slot elsewhere, and took that out again: 120 calls that were refused together all went to the other gateway without it.
+A pinned retry now asks the other connections for a slot, and goes back only after half a second. The test sends 120 calls that are refused together. It passed 6 runs of 6 with that rule, and 2 of 6 without,
+though after the first of those two we wrongly took the rule out. The second way still holds when the other gateways are ejected, but never leads to a gateway that says it is cut off.
 
 ## What is left
 

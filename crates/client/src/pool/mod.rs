@@ -8,6 +8,7 @@ mod watch;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -16,13 +17,17 @@ use keelhaul_mux::{Budget, Connection, Health, Open, Stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::dial::Directory;
 use self::gateways::Address;
 use self::watch::Standing;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
+
+/// How long a pinned retry waits for a slot elsewhere, before it goes back to the gateway that failed
+/// it. Slots follow demand, so a burst of retries finds none free until it has asked for more.
+const SLOT_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pool {
     places: Box<[Place]>,
@@ -115,6 +120,12 @@ pub(crate) struct Route<'a> {
     pub(crate) is_small: bool,
 }
 
+impl Route<'_> {
+    fn avoids(&self, link: &Link) -> bool {
+        self.avoid == Some(&link.gateway)
+    }
+}
+
 impl Pool {
     pub(crate) fn start(
         config: &Config,
@@ -201,8 +212,7 @@ impl Pool {
 
     /// The connection to try without waiting, if that would pass nobody in the queue.
     fn best_link(&self, route: Route<'_>) -> Option<Arc<Link>> {
-        let is_avoided = |link: &Link| route.avoid == Some(&link.gateway);
-        let will_do = |link: &Link| !is_avoided(link) && (!route.is_small || link.is_good());
+        let will_do = |link: &Link| !route.avoids(link) && (!route.is_small || link.is_good());
         let pinned = match route.place.map(|place| self.link(place)) {
             Some(Some(link)) if !will_do(&link) => Some(link),
             Some(pinned) => return pinned,
@@ -212,15 +222,16 @@ impl Pool {
         let best = self.links().min_by_key(|link| {
             let connection = &link.connection;
             let is_full = connection.free_slots() == 0;
-            (link.standing(), is_avoided(link), is_full, connection.open_streams())
+            (link.standing(), route.avoids(link), is_full, connection.open_streams())
         });
         best.filter(|link| pinned.is_none() || will_do(link)).or(pinned)
     }
 
     /// The connections on which an attempt waits for a slot.
     fn links_for(&self, route: Route<'_>) -> Vec<Arc<Link>> {
-        let mut links: Vec<_> = match route.place {
-            Some(place) => self.link(place).into_iter().collect(),
+        let mut links: Vec<_> = match route.place.map(|place| self.link(place)) {
+            Some(Some(pinned)) if route.avoids(&pinned) => self.links().collect(),
+            Some(pinned) => pinned.into_iter().collect(),
             None => self.links().collect(),
         };
         if route.is_small && links.iter().any(|link| !link.is_good()) {
@@ -254,9 +265,16 @@ impl Pool {
             // Stalled streams may hold one connection's slots for ever, so wait on them all.
             // Only the future that completes has sent anything.
             let mut opens = FuturesUnordered::new();
+            // The queue's first attempt does not hold up the rest in the hope of a better gateway.
+            let can_be_choosy = place.is_some() && !links.iter().all(|link| route.avoids(link));
             for link in links {
                 let open = open(&link)?;
-                opens.push(async move { (link.open(open, route.is_small).await, link) });
+                opens.push(async move {
+                    if can_be_choosy && route.avoids(&link) {
+                        sleep(SLOT_PATIENCE).await;
+                    }
+                    (link.open(open, route.is_small).await, link)
+                });
             }
             tokio::select! {
                 biased;
