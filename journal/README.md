@@ -10,6 +10,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Why not HTTP/2 or QUIC](why-not-http2-or-quic.md) | Neither can take credit back, so a stalled stream either freezes its connection or pins memory. |
 | [The credit design](credit.md) | Credit is counted in blocks, each backed by a page. No floor; a reserve for streams that can move. |
 | [Charging a request for what it holds](charging-requests.md) | Real memory was several times the budget. Large requests, layouts and unread lists are now charged to their tenant. |
+| [What a parked stream costs](parked-streams.md) | Under 4 KiB, measured from outside. What a request needs only while other nodes work for it is charged apart. |
 | [Connections that never show credentials](strangers.md) | Every listener evicts the oldest of them to make room, after a grace that follows honest peers' times. |
 | [Slots for small operations](reserved-slots.md) | A client may ask for four slots on each connection that slow streams cannot take. |
 | [Where the specification fell short](specification-gaps.md) | A client written from the text alone found thirteen gaps, none in the credit rules. |
@@ -85,6 +86,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
 | [Moves by files](moves-by-files.md) | Table files, then a numbered log of changes. The median is estimated from 64 paths through the names. |
 | [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. That holds overload back, and refuses nothing. |
+| [One fair queue, and a short queue for the CPU](one-fair-queue.md) | The tenant that holds least goes next. A modest tenant really waited for a core, so work is started only as fast as keeps the scheduling delay short. |
 | [A burst costs nothing after it ends](overload.md) | Deadlines go to every hop, a standing queue refuses its own tenant's new work, and retries have a budget. |
 | [Runs on separate machines](separate-machines.md) | Only a slow gateway or leader is felt, and both are now left. The whole farm ran once: it grew 3.7 times from ten gateways, and hot names held it back. |
 | [What is each stream waiting for?](seeing.md) | Streams do not report; a census works it out when someone looks. |

@@ -3,6 +3,8 @@
 A stream's slot pays for a request of ordinary size. Whatever a request holds beyond that is charged to its tenant first, and the request ends as
 `Busy` if the charge is refused. Metadata is kept in a compact form, and a page of a list waits for its reader in the stream's own pages.
 
+*A slot now pays for less: see [What a parked stream costs](parked-streams.md).*
+
 ## The problem
 
 Every test of the budget read the budget's own counters, so memory that was never counted could not fail one. Measured from outside, one write token

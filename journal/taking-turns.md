@@ -1,5 +1,7 @@
 # Taking turns
 
+*The round robin and the door have been replaced: see [One fair queue](one-fair-queue.md).*
+
 ## The problem
 
 Tenants had fair shares of a gateway's memory and stream slots, and we had taken that for fairness. Then we ran one modest client beside another tenant's 32, all of
