@@ -38,3 +38,20 @@ fn p1_a_b_e_p4_f_hold_for_coded_chunks_through_faults_of_power_and_disks() {
         assert_coded(suite);
     });
 }
+
+/// Copies, 4+2 and 6+3 are then all on the disks, and the drain moves each kind.
+#[test]
+fn p1_c_a_cluster_grows_into_each_scheme_and_drains_a_node_under_load() {
+    Suite::run(&Plan { min_success: 1.0, ..coded(6) }, |suite| {
+        for (count, scheme) in [("1", "4+2"), ("3", "6+3")] {
+            suite.change(&["add", "storage", "--count", count]);
+            suite.lab().wait_status("the scheme has changed", |it| it["scheme"] == scheme);
+            suite.endure(&[]);
+            assert_coded(suite);
+        }
+        suite.change(&["drain", "storage-0"]);
+        // Once it is empty, its disk no longer counts as a loss.
+        suite
+            .endure(&["storage-0", "storage-1", "storage-2"].map(|it| briefly(Kind::LostDisk, it)));
+    });
+}
