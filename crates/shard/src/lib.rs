@@ -14,6 +14,7 @@ pub mod replica;
 mod server;
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use keelhaul_node::{Node, Role, Shutdown, reload};
 use tokio::runtime::Handle;
@@ -23,7 +24,7 @@ pub use self::config::{Config, Member};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
 use self::replica::{DiskError, Store};
-use self::server::{Server, open_folder, start_raft_thread};
+use self::server::{CLOSED_POLL, Server, open_folder, start_raft_thread};
 
 /// Why a member cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -73,6 +74,21 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     }
     log.claim(&config.identity(), true)?;
     Ok(store)
+}
+
+/// Blocks until a member that has stopped has closed its files, or `limit` has passed, and says which.
+///
+/// Its last tasks end on other threads. RocksDB aborts the process if one of them closes the store
+/// while C's `exit` runs, so a program that returns from `main` must wait for this first.
+pub fn wait_until_closed(config: &Config, limit: Duration) -> bool {
+    let began = Instant::now();
+    while let Err(Error::InUse) = open_folder(config) {
+        if began.elapsed() > limit {
+            return false;
+        }
+        std::thread::sleep(CLOSED_POLL);
+    }
+    true
 }
 
 /// Runs a member until `shutdown`. If it leads by then, it first hands over to another.

@@ -66,7 +66,33 @@ pub(crate) struct Cluster {
     metrics: SocketAddr,
     /// Stands in for a keeper, to look at the storage nodes directly.
     inspector: Node,
+    _member: CatalogMember,
     dir: TempDir,
+}
+
+/// A shard of one member. It has a runtime of its own, so that it can be closed before the test ends.
+struct CatalogMember {
+    config: keelhaul_shard::Config,
+    runtime: Option<tokio::runtime::Runtime>,
+}
+
+impl CatalogMember {
+    fn start(config: keelhaul_shard::Config) -> Self {
+        keelhaul_shard::create(&config).unwrap();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        runtime.spawn(keelhaul_shard::run(config.clone(), None, Shutdown::new()));
+        Self { config, runtime: Some(runtime) }
+    }
+}
+
+impl Drop for CatalogMember {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+        keelhaul_shard::wait_until_closed(&self.config, PATIENCE);
+    }
 }
 
 impl Cluster {
@@ -98,8 +124,7 @@ impl Cluster {
         let member = provision(Role::Catalog, "catalog");
         let endpoints = vec![member.listen.to_string()];
         let member = keelhaul_shard::Config::alone(member, dir.path().join("catalog"));
-        keelhaul_shard::create(&member).unwrap();
-        tokio::spawn(keelhaul_shard::run(member, None, Shutdown::new()));
+        let member = CatalogMember::start(member);
         let inspector =
             Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
         let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
@@ -134,6 +159,7 @@ impl Cluster {
             gateway,
             metrics,
             inspector,
+            _member: member,
             dir,
         };
         let peer = cluster.connect(&Claims::unrestricted(TENANT, "test", HOUR)).await;

@@ -38,7 +38,7 @@ const INBOX_EVENTS: usize = 1024;
 /// How long a member leaves a disk that has failed before it tries it again.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// How often it looks whether the files of the run that failed have been closed.
-const CLOSED_POLL: Duration = Duration::from_millis(10);
+pub(crate) const CLOSED_POLL: Duration = Duration::from_millis(10);
 
 type Caller = oneshot::Sender<Result<Vec<Bytes>, CallError>>;
 type Replica = replica::Replica<RocksStore, DiskLog, Caller>;

@@ -22,6 +22,9 @@ use super::{eventually, relay};
 /// How often a shard's clock ticks.
 const CLOCK_PERIOD: Time = Time::millis(50);
 
+/// Only a test that is failing waits this long for a member to close its files.
+const CLOSING: Duration = Duration::from_secs(60);
+
 pub(crate) struct Shards {
     /// By shard.
     members: Vec<Vec<Member>>,
@@ -131,10 +134,7 @@ impl Shards {
     /// Gives the only member of `shard` an empty folder, as a newly created one has.
     pub(crate) fn wipe(&self, shard: usize) {
         self.restart(shard, |config| {
-            // The member's last tasks end on a thread of their own.
-            while let Err(keelhaul_shard::Error::InUse) = keelhaul_shard::create(config) {
-                std::thread::sleep(Duration::from_millis(10));
-            }
+            assert!(keelhaul_shard::wait_until_closed(config, CLOSING));
             std::fs::remove_dir_all(&config.data_dir).unwrap();
             keelhaul_shard::create(config).unwrap();
         });
@@ -169,6 +169,13 @@ impl Member {
     /// From now on it hears nothing from the other members, but still hears clients.
     pub(crate) fn deafen(&self) {
         self.deaf.store(true, SeqCst);
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        self.kill();
+        keelhaul_shard::wait_until_closed(&self.config, CLOSING);
     }
 }
 
