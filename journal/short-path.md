@@ -2,7 +2,7 @@
 
 Connections, requests and Raft's driver run in *slices*: a thread runs one task, then the tasks that it woke, for up to 100 us, and only then shares what is left
 with other threads. A thread that has finished a sync writes the replies itself. The gateway is now woken about once for each hop of a small request. At the farm's rate,
-a get costs an eighth less CPU than in `01ce931`, and a put a quarter less. We had aimed for half, and this entry says why that is out of reach.
+a get costs 5 to 10% less CPU than in `01ce931`, and a put a quarter less. We had aimed for half, and this entry says why that is out of reach.
 
 **About the figures.** They are from two VMs of 8 cores (AMD EPYC), each running a whole cluster and its clients: one gateway of 8 threads, 6 storage nodes, 2 shards
 of three members. The hosts were shared. In some minutes they took three of the eight cores away, and the same run's CPU moved by a third. So at the farm's rate,
@@ -68,6 +68,30 @@ CPU for one operation, in us, in three runs; a column is one run of all its buil
 | Slices of 80 us, which start with four tasks at most, not eight | 0.90, 1.19, 0.86 | 3.1, 4.7, 3.0 | 6.1, 9.3, 5.1 | 1.5, 2.0, 1.5 | 6.4, 7.2, 6.0 | 800 |
 
 The differences are near the noise, but the shorter slice had the better waits in the quietest runs, for 4% more CPU on a lone get. Waiting comes first, so we took 100 us.
+
+## Where it ended
+
+These are of `0c922c6` over `01ce931`, so they include the catalog on Raft and the clients' bursts. The flat-out rows are medians of five runs in turn, while the
+host took one or two cores.
+
+| | `01ce931` | Now | Ratio | Aim |
+|---|---|---|---|---|
+| A get at the farm's rate, us | 946, 1,063, 991 | 861, 1,007, 922 | 0.93 | 0.5 |
+| A put, us | 4,419, 4,903, 4,772 | 3,323, 3,642, 3,577 | 0.75 | 0.5 |
+| Both: put p99, ms (a plain sync's) | 5.6 (1.2), 5.5 (1.0) | 4.2 (0.8), one quiet run | 0.76 | 0.67 |
+| `farm-mix`: get p99, ms | 4.8 | 6.0, 7.6 | | 2.7, which is the control's and 1 |
+| ... put p99 (a plain sync's) | 11.8 (2.9) | 10.0 (2.4), 11.6 (3.1) | | 5.2 |
+| A quarter of `farm-names`, us an operation | 640, 613, 639 | 604, 502, 609 | 0.95 | 0.5 |
+| ... get and put p99, ms, in the quiet run | 55 and 328 | 25 and 37 | 0.46 and 0.11 | 0.1 |
+| `small-get`, us | 112 | 120 | 1.07 | 0.7 |
+| `small-put`, us | 646 | 551 | 0.85 | 0.6 |
+| `bulk-get`, s/GB | 2.04 | 2.27 | 1.11 | 1 |
+
+Every aim is missed, and three figures are worse than they were.
+
+- `small-get` also lost a sixth of its throughput. Its excess is all in the catalog, which reads RocksDB where the old member had a cache.
+- With slices alone, `bulk-get` had cost 1.61 s/GB against 1.59. We did not find which later change added the rest, or whether it is the host.
+- Before the bursts, and in shorter runs, the get p99 of `farm-mix` was 3.0 ms in the quietest runs. Slices do not seem to be the cause: slices of 20 us gave 7.7 ms against 5.4, for 12% more CPU.
 
 ## Why half is out of reach
 
