@@ -14,7 +14,7 @@ A download has been sent eight blocks. An upload has sent one, and so has an ope
 | Bytes for each stream | Before | After | Charged before | Charged after |
 |---|---|---|---|---|
 | Download | 4,797 | 2,620 to 2,990 | 12,288 | 4,096 |
-| Upload | 6,821 | 3,720 to 3,980 | 12,288 | 4,096 |
+| Upload | 6,821 | 3,700 to 3,880 | 12,288 | 4,096 |
 
 The figures from before include about 130 bytes of the connections' own memory. Those from after are of a cluster that can erasure-code, which adds about 250 bytes to an upload.
 
@@ -56,7 +56,8 @@ The farm's streams are now charged 1.2 GiB on [one gateway](../docs/scale.md#on-
 
 ## Limits
 
-- An upload has about 250 bytes to spare, so the test will fail when someone adds to its state. That is its purpose.
+- An upload has about 250 bytes to spare, so the test will fail when someone adds to its state. That is its purpose. It has done so once, at 4,164 bytes, after the writer had grown past 320 bytes
+  and into the allocator's next size. Shrinking the writer and the transport's entry won back 128.
 - The futures of an append in flight, and of a seal that an old chunk starts by itself, are not charged. They are about 4 and 6 KB, and last for as long as storage takes to answer.
   No client can prolong that, but storage that stops altogether can, for 20 s.
 - A connection is still charged 160 KiB, which is mostly for kernel buffers that an idle one does not use.

@@ -30,10 +30,10 @@ pub(crate) type CaughtUp = Shared<BoxFuture<'static, Result<(), Error>>>;
 pub(crate) struct Copies {
     /// Those that have refused nothing.
     members: Vec<Member>,
-    quorum: usize,
+    quorum: u8,
     /// How many of them set the pace. A coded chunk's quorum would not do for that: it is all but
     /// one, so two that hang would hide each other.
-    majority: usize,
+    majority: u8,
     /// Set while a member has answered fewer appends than the majority has: how many it must have
     /// answered, and by when.
     catch_up: Option<(u32, Pin<Box<Sleep>>)>,
@@ -61,7 +61,9 @@ impl Copies {
             on_probation: node.write_standing(now) != Standing::Good,
         };
         let members = nodes.iter().map(member).collect();
-        let majority = quorum.min(nodes.len() / 2 + 1);
+        // Every parked upload has these, so they are kept small.
+        let [quorum, majority] =
+            [quorum, quorum.min(nodes.len() / 2 + 1)].map(|it| it.try_into().unwrap_or(u8::MAX));
         Self { members, quorum, majority, catch_up: None, busy_since: now, is_degraded: false }
     }
 
@@ -85,7 +87,8 @@ impl Copies {
     /// by the slowest of the majority, which one bad node cannot stretch.
     pub(crate) fn lag(&self, least: Duration) -> Duration {
         let times = || self.members.iter().map(|member| member.node.write_time());
-        let has_majority = |time: &Duration| times().filter(|t| t <= time).count() >= self.majority;
+        let has_majority =
+            |time: &Duration| times().filter(|t| t <= time).count() >= self.majority.into();
         least.max(LAG_IN_WRITES * times().filter(has_majority).min().unwrap_or_default())
     }
 
@@ -126,7 +129,7 @@ impl Copies {
         });
         if let Some(error) = failure {
             self.is_degraded = true;
-            if self.members.len() < self.quorum {
+            if self.members.len() < self.quorum.into() {
                 return Err(error);
             }
         }
@@ -152,7 +155,7 @@ impl Copies {
     fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<()> {
         let counts = || self.members.iter().map(|member| member.answered);
         let has_majority =
-            |count: &u32| counts().filter(|other| other >= count).count() >= self.majority;
+            |count: &u32| counts().filter(|other| other >= count).count() >= self.majority.into();
         let (least, by_majority) = (counts().min(), counts().filter(has_majority).max());
         if self.catch_up.take_if(|(target, _)| Some(*target) <= least).is_some() {
             self.busy_since = Instant::now();

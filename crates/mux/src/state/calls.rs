@@ -116,7 +116,7 @@ impl State {
     ) -> Poll<Result<Option<Bytes>, Error>> {
         let entry = self.entry(id);
         if entry.head.is_some() || entry.unread() > 0 {
-            return Poll::Ready(Ok(entry.head.take()));
+            return Poll::Ready(Ok(entry.head.take().map(|head| *head)));
         }
         match &entry.ending {
             Some(Error::Closed { code: Code::OK, .. }) => Poll::Ready(Ok(None)),
@@ -317,7 +317,7 @@ impl State {
 
     pub(crate) fn trailer(&mut self, id: StreamId) -> Option<Bytes> {
         let entry = self.entry(id);
-        entry.trailer.clone().filter(|_| entry.unread() == 0)
+        entry.trailer.as_deref().filter(|_| entry.unread() == 0).cloned()
     }
 
     pub(crate) fn unread(&mut self, id: StreamId) -> u32 {

@@ -28,10 +28,10 @@ pub(super) struct Entry {
     pub(super) doorbell: Option<Waker>,
     pub(super) is_starving: bool,
 
-    pub(super) head: Option<Bytes>,
-    /// Boxed, since few streams ever have one.
+    /// These three are boxed, since a stream that is parked has none of them.
+    pub(super) head: Option<Box<Bytes>>,
     pub(super) note: Option<Box<Bytes>>,
-    pub(super) trailer: Option<Bytes>,
+    pub(super) trailer: Option<Box<Bytes>>,
     /// How the stream ended; a successful answer is `Closed` with the code OK.
     pub(super) ending: Option<Error>,
     pub(super) end_sent: bool,

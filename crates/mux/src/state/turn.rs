@@ -108,12 +108,12 @@ impl State {
             }
             Event::Head { id, head } => {
                 let entry = streams.get_mut(&id)?;
-                entry.head = Some(head);
+                entry.head = Some(Box::new(head));
                 entry.wake(Interest::Read, wakes);
             }
             Event::Ended { id, trailer } => {
                 let entry = streams.get_mut(&id)?;
-                entry.trailer = Some(trailer);
+                entry.trailer = Some(Box::new(trailer));
                 entry.window.as_mut().map(Window::close);
                 entry.wake(Interest::Read, wakes);
             }
