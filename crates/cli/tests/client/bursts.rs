@@ -45,6 +45,16 @@ async fn o_91_a_slow_upload_arrives_a_stripe_at_a_time() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn o_91_part_of_a_stripe_leaves_by_itself_once_its_source_has_stopped() {
+    let (farm, body) = (farm(256 * MIB).await, random_bytes(4, MIB + 32 * KIB));
+    let mut upload = upload(&farm.client, "stopped");
+    upload.write(body.clone()).await.unwrap();
+    eventually("every block has come", || arrived(&farm) == body.len()).await;
+    upload.finish().await.unwrap();
+    farm.assert_holds("stopped", &body).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p5_d_slow_uploads_that_want_more_than_the_budget_leave_room_for_a_fast_pipe() {
     let (farm, body) = (farm(48 * MIB).await, random_bytes(2, 320 * KIB));
     let trickle = async |number| {

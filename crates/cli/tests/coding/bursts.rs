@@ -163,29 +163,55 @@ fn resident_bytes(pid: i32) -> usize {
     line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() * KIB
 }
 
+const CONNECTIONS: usize = 56;
+const UPLOADS_EACH: usize = 125;
+
+/// How an upload stops.
+#[derive(Clone, Copy, PartialEq)]
+enum Stop {
+    /// It announces a stripe, sends one block, and goes on asking for credit.
+    Asking,
+    /// It sends more than its first window, and asks for no more. Together they send seven times the budget.
+    Silent,
+}
+
+/// One after another, so that there is a stripe's memory for the first and a queue for the rest.
+async fn stall(raw: Raw, connection: usize, stop: Stop) -> Vec<Upload> {
+    let (blocks, mut uploads) = (raw.blocks(&body(3, 40 * BLOCK)), Vec::new());
+    for n in 0..UPLOADS_EACH {
+        let upload = raw.put(&format!("stalled/{connection}/{n}")).await;
+        let count = match stop {
+            Stop::Asking => {
+                upload.announce_stripe();
+                1
+            }
+            Stop::Silent => 17,
+        };
+        upload.send(&blocks[..if n == 0 { blocks.len() } else { count }]).await;
+        uploads.push(upload);
+    }
+    uploads
+}
+
 #[test]
 fn p5_g_l_seven_thousand_uploads_that_stop_within_a_stripe_hold_nobody_up_and_keep_to_the_budget() {
+    seven_thousand_uploads(Stop::Asking);
+}
+
+#[test]
+fn p5_g_l_seven_thousand_silent_uploads_also_give_back_enough_for_others_to_be_coded() {
+    seven_thousand_uploads(Stop::Silent);
+}
+
+fn seven_thousand_uploads(stop: Stop) {
     const BUDGET: usize = 256 * MIB;
-    const CONNECTIONS: usize = 56;
-    const UPLOADS_EACH: usize = 125;
 
     let cluster = Harness::start(nodes(7).gateway_memory(&format!("{BUDGET}B")).busy());
     cluster.save("before", [8 * MIB]);
     let pid = cluster.node("gateway-0").pid.unwrap();
     let idle = resident_bytes(pid);
-    // One after another, so that there is a stripe's memory for the first and a queue for the rest.
-    let stall = async |raw: Raw, connection: usize| {
-        let (blocks, mut uploads) = (raw.blocks(&body(3, 40 * BLOCK)), Vec::new());
-        for n in 0..UPLOADS_EACH {
-            let upload = raw.put(&format!("stalled/{connection}/{n}")).await;
-            upload.announce_stripe();
-            upload.send(&blocks[..if n == 0 { blocks.len() } else { 1 }]).await;
-            uploads.push(upload);
-        }
-        uploads
-    };
     let raws = cluster.runtime.block_on(join_all((0..CONNECTIONS).map(|_| Raw::connect(&cluster))));
-    let spawn = |(raw, n)| cluster.runtime.spawn(stall(raw, n));
+    let spawn = |(raw, n)| cluster.runtime.spawn(stall(raw, n, stop));
     let tasks: Vec<_> = raws.into_iter().zip(0..).map(spawn).collect();
 
     let (mut peak, mut times) = (0, Vec::new());
@@ -215,8 +241,11 @@ fn p5_g_l_seven_thousand_uploads_that_stop_within_a_stripe_hold_nobody_up_and_ke
     assert!((1..CONNECTIONS * UPLOADS_EACH / 2).contains(&stalled));
     assert_eq!(cluster.gateway_metric("open_requests"), CONNECTIONS * UPLOADS_EACH);
 
-    drop(tasks);
-    wait_until("all the memory for stripes is back", || {
+    // Those that go on asking keep their credit, which leaves their tenant too little for a stripe.
+    if stop == Stop::Asking {
+        drop(tasks);
+    }
+    wait_until("uploads are coded again", || {
         let coded = cluster.coded_bytes();
         cluster.save("after", [8 * MIB]);
         cluster.coded_bytes() == coded + 8 * MIB

@@ -18,6 +18,9 @@ const NEEDS_OPERATOR: &str = "lost their disks";
 /// A shard in which 100 writes are held by dead members only. The *lagging* members were down when
 /// they were saved, and the *forgetful* one has lost them. All are stopped, and those two kinds
 /// together are a majority.
+///
+/// An old disk's log ends where the lagging members' logs do. If it were longer, Raft itself would refuse
+/// them a vote. If it were shorter, the member would withhold its vote for being behind a majority.
 struct Trap {
     shard: Shard,
     ledger: Ledger,
@@ -37,8 +40,7 @@ impl Trap {
         let mut holders = shard.leader_first().await;
         let forgetful = holders.pop().unwrap();
         let (lagging, ledger) = (holders.split_off(size / 2), Ledger::new(&shard));
-        shard.copy_disk(forgetful).await;
-        shard.kill(&lagging);
+        shard.copy_disk_and_kill(forgetful, &lagging);
         ledger.save(100).await;
         shard.kill(&shard.running());
         shard.members[forgetful].swap_disk(disk);

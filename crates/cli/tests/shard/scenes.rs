@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::engine::Query;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::time::sleep;
 
 use crate::calls::{Swap, get, soon};
@@ -88,14 +88,18 @@ impl Shard {
     /// Restarts a member, to take the copy that [`Disk::Old`] puts back.
     pub(crate) async fn copy_disk(&mut self, index: usize) {
         self.kill(&[index]);
-        let (disk, copy) = (&self.members[index].data_dir, self.members[index].old_disk());
-        let _ = fs::remove_dir_all(&copy);
-        for file in files(disk) {
-            let target = copy.join(file.strip_prefix(disk).unwrap());
-            fs::create_dir_all(target.parent().unwrap()).unwrap();
-            fs::copy(file, target).unwrap();
-        }
+        self.members[index].keep_old_disk();
         self.bring_back(&[index]).await;
+    }
+
+    /// Takes that copy at the instant when `others` are killed, so that its log ends where theirs do.
+    pub(crate) fn copy_disk_and_kill(&mut self, index: usize, others: &[usize]) {
+        let pid = Pid::from_raw(self.members[index].pid() as i32);
+        self.members[index].signal(Signal::STOP);
+        self.kill(others);
+        assert!(waitpid(pid, WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
+        self.members[index].keep_old_disk();
+        self.members[index].signal(Signal::CONT);
     }
 
     /// Waits until every running member has all writes so far in its store's files.
@@ -153,6 +157,16 @@ impl Shard {
 impl Member {
     fn old_disk(&self) -> PathBuf {
         self.data_dir.with_extension("old")
+    }
+
+    fn keep_old_disk(&self) {
+        let (disk, copy) = (&self.data_dir, self.old_disk());
+        let _ = fs::remove_dir_all(&copy);
+        for file in files(disk) {
+            let target = copy.join(file.strip_prefix(disk).unwrap());
+            fs::create_dir_all(target.parent().unwrap()).unwrap();
+            fs::copy(file, target).unwrap();
+        }
     }
 
     /// It must be stopped.
