@@ -2,7 +2,7 @@
 
 CARGO ?= cargo
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
-GO_MODULES := $(patsubst %/go.mod,%,$(wildcard */go.mod sdk/*/go.mod sdk/go/*/go.mod))
+GO_MODULES := $(patsubst %/go.mod,%,$(wildcard testing/*/go.mod sdk/*/go.mod sdk/go/*/go.mod))
 
 # Where rustup and Go's installer put their programs; a shell that is not a login shell lacks them.
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
@@ -28,8 +28,8 @@ demo: build
 ## Keelhaul beside its peers; rewrites docs/benchmarks.md. bench/README.md says what BENCH may hold.
 bench: build
 	$(CARGO) build --locked --release --package keelhaul-bare-relay
-	bench/setup $(TARGET)/bench-venv
-	$(TARGET)/bench-venv/bin/python -m bench compare $(BENCH)
+	bench/compare/setup $(TARGET)/bench-venv
+	$(TARGET)/bench-venv/bin/python -m bench.compare compare $(BENCH)
 
 ## Most tests wait far more than they compute, so their parts run side by side. The fault suite has
 ## the machine to itself afterwards, because it counts the calls that are answered in time.
@@ -45,7 +45,7 @@ TEST_JOBS ?= 4
 OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 # Always the same packages, or Cargo would choose other features, and build everything again.
 CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
-RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/* testing/*/tests/*))))
+RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/* testing/*/tests/* testing/system/*))))
 # The longest come first, so that none of them is left to run alone at the end.
 LONGEST_PARTS := test-rust/security test-rust/keeper
 TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \
@@ -55,7 +55,7 @@ test-programs: setup
 	scripts/setup go observers venv
 	$(CARGO_TEST) --no-run
 	scripts/build-checker $(TARGET)/debug
-	interop/install $(TARGET)
+	testing/interop/install $(TARGET)
 	sdk/python/install $(TARGET) dev
 
 test-rust/%:
@@ -68,17 +68,17 @@ test-python:
 	$(OWN_JOBS) sdk/python/run-tests $(TARGET)
 
 test-s3:
-	interop/run $(TARGET)
+	testing/interop/run $(TARGET)
 
 test-units:
 	$(CARGO_TEST) --lib --bins
 	$(CARGO_TEST) --doc
-	python3 -m unittest bench.test_bench
+	python3 -m unittest bench.compare.test_bench
 
 ## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3
 soak: debug
 	scripts/setup go
-	$(CARGO) run --locked --package keelhaul-faults --bin soak -- --out=$(TARGET)/soak \
+	$(CARGO) run --locked --package keelhaul-lab --bin soak -- --out=$(TARGET)/soak \
 		$(SEED:%=--seed=%) $(DURATION:%=--duration=%) $(FAULTS:%=--faults=%) $(SOAK)
 
 ## Simulates a catalog shard under faults, once for each seed: make sim SEEDS=100000 SEED=0
@@ -96,8 +96,8 @@ sim-mutants: setup
 FUZZ_SECONDS ?= 10
 fuzz: setup
 	scripts/setup go fuzz
-	@set -e; for target in $$($(CARGO) fuzz list); do \
-		$(CARGO) fuzz run --sanitizer none --debug-assertions $$target -- \
+	@set -e; for target in $$($(CARGO) fuzz list --fuzz-dir testing/fuzz); do \
+		$(CARGO) fuzz run --fuzz-dir testing/fuzz --sanitizer none --debug-assertions $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -len_control=0 -verbosity=0 -print_funcs=0 -print_final_stats=1; done
 	go -C sdk/go test ./internal/frame -fuzz FuzzFrames -fuzztime $(FUZZ_SECONDS)0000x
 
@@ -119,8 +119,8 @@ lint: setup $(RUFF)
 	$(RUFF) check
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
-	$(CARGO) fmt --manifest-path fuzz/Cargo.toml --check
-	RUSTFLAGS="--cfg fuzzing" $(CARGO) check --locked --manifest-path fuzz/Cargo.toml --target-dir $(TARGET)/fuzz-lint
+	$(CARGO) fmt --manifest-path testing/fuzz/Cargo.toml --check
+	RUSTFLAGS="--cfg fuzzing" $(CARGO) check --locked --manifest-path testing/fuzz/Cargo.toml --target-dir $(TARGET)/fuzz-lint
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --locked --workspace --no-deps
 	@set -e; for module in $(GO_MODULES); do echo "gofmt and go vet in $$module"; \
 		if gofmt -l $$module | grep .; then exit 1; fi; go -C $$module vet ./...; done

@@ -10,7 +10,7 @@ A stream's slot pays for a request of ordinary size. Whatever a request holds be
 Every test of the budget read the budget's own counters, so memory that was never counted could not fail one. Measured from outside, one write token
 took a gateway with a budget of 1 GiB to 4,918 MiB, and unread lists held 876 MiB under a tenant's limit of 64 MiB.
 
-`crates/cli/tests/neighbours/memory.rs` now stalls every kind of request with the largest names and metadata, and reads the gateway's and a storage node's
+`testing/system/neighbours/memory.rs` now stalls every kind of request with the largest names and metadata, and reads the gateway's and a storage node's
 resident memory from `/proc`. The table gives the gateway's growth in MiB, from one run each of a debug build. The figures from before
 also include about 10 MiB of warming up, which the test now leaves out.
 

@@ -1,6 +1,6 @@
 # The checker, and an audit of the promises
 
-[docs/guarantees.md](../docs/guarantees.md) is the result. This says how the checker came to cope with hot keys, how we know that it
+[docs/spec/guarantees.md](../docs/spec/guarantees.md) is the result. This says how the checker came to cope with hot keys, how we know that it
 can fail, and what the audit found. All times are from a shared machine with a load of about three times its cores.
 
 ## Rules first, then a search

@@ -2,7 +2,7 @@
 
 A gateway has 7,680 streams, most of them slow, and about 136 KiB of memory for each. It cannot collect a chunk before writing it,
 and it cannot give each stream its own stream on each of three storage nodes: 23,040 slots that clients could hold for ever, taken
-three at a time, which is a deadlock as well as a leak. The code is in `crates/replicas` and `crates/gateway`.
+three at a time, which is a deadlock as well as a leak. The code is in `crates/chunks` and `crates/gateway`.
 
 **About the figures.** They come from a 32-core machine that other work kept at a load average of 45 to 190, with six storage nodes
 on tmpfs and shortened workloads. Counts and memory are sound. Latencies are only good for comparing runs that alternated, and one

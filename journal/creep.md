@@ -60,7 +60,7 @@ in a whole window. Its client has every byte, and sends it again. The guard has 
 
 ## The soak did not judge
 
-It wrote tables, and someone had to plot them. It now [fails on creep](../docs/fault-suite.md#creep). Memory alone would not do: with the default window the old leak is 10% of a member's memory over the last quarter of an hour, which
+It wrote tables, and someone had to plot them. It now [fails on creep](../docs/testing/fault-suite.md#creep). Memory alone would not do: with the default window the old leak is 10% of a member's memory over the last quarter of an hour, which
 restarts and changes of shards can hide. So the keeper exports how many records have outlived the window, and the soak judges that too.
 
 With the fixes, that seed's storage nodes had 774, 746, 754, 842 and 816 MiB on disk in each six minutes from the sixth, against 823, 844 and 946 before, and a member's memory stayed at 74 to 76 MiB. Then a new seed, 90201, ran for

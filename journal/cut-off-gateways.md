@@ -5,7 +5,7 @@ gateway that says it is in touch. So the gateway supplies what only it knows, an
 
 ## The problem
 
-In [an audit](../docs/audit.md#a-stall-clients-stay-with-a-gateway-that-is-cut-off), one machine lost the other servers for 45 s, but not its clients. Its gateway held each request for 8 s and then refused it.
+In [an audit](../docs/testing/audit.md#a-stall-clients-stay-with-a-gateway-that-is-cut-off), one machine lost the other servers for 45 s, but not its clients. Its gateway held each request for 8 s and then refused it.
 [Clients judge gateways by pings](peer-health.md), which it answered promptly. Those with one connection got nothing done until the partition ended.
 
 ## Options
@@ -31,7 +31,7 @@ For a client, *cut off* is one more standing of a connection, between slow and s
 
 ## Figures
 
-These come from two runs of [the test](../docs/fault-suite.md#gateways-that-are-cut-off), with a debug build, on a machine that other work kept at a load of 25 to 40 on 32 cores. So they are rough.
+These come from two runs of [the test](../docs/testing/fault-suite.md#gateways-that-are-cut-off), with a debug build, on a machine that other work kept at a load of 25 to 40 on 32 cores. So they are rough.
 Each is the longest wait for a put and a get of 60 KB, by a client with one connection, whose gateway was cut off.
 
 | Cut off from | Rust | Go | Before |

@@ -23,7 +23,7 @@ S3 itself ignores parameters that it does not know, so a list of those that are 
 accept that: a refusal is seen at once, and an overwrite may never be. Reads keep the old rule.
 
 **Wrong guesses.** We expected the bugs in listings, ranges and `aws-chunked`. There were none but a carriage return that was not escaped: 900
-random listings matched a model, and 12,000 requests with random headers caused no panic. [Ceph's suite](../docs/s3.md#how-it-is-tested)
+random listings matched a model, and 12,000 requests with random headers caused no panic. [Ceph's suite](../docs/guide/s3.md#how-it-is-tested)
 was run after these fixes, and found no more.
 
 **The checker** passed two kinds of bad history: a write reported as failed after one of its attempts had succeeded, and a put in doubt that

@@ -1,6 +1,6 @@
 # The fault suite, and what it found
 
-[docs/fault-suite.md](../docs/fault-suite.md) says what it does. This is why, and what came of it.
+[docs/testing/fault-suite.md](../docs/testing/fault-suite.md) says what it does. This is why, and what came of it.
 
 ## Faults from outside
 

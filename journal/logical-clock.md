@@ -7,7 +7,7 @@ This closes [`retention` still trusts clocks](retention-and-clocks.md), and repl
 
 ## The problem
 
-A gateway stamped a result with its wall clock, and the keeper purged it by another. Three tests in `crates/cli/tests/audit/clocks.rs` make clocks
+A gateway stamped a result with its wall clock, and the keeper purged it by another. Three tests in `testing/system/audit/clocks.rs` make clocks
 wrong by two hours. All fail on `01ce931`:
 
 | With | On `01ce931` |

@@ -8,7 +8,7 @@ while the catalog or the storage nodes work for it is charged apart, for just th
 A stream is *parked* when it waits for its client: a download with no credit, or an upload between blocks. Nearly all of the farm's 307,200 streams are parked at any
 moment. At 12 KiB a slot, one gateway of 4 GiB admitted about 220,000 of them. Nobody had measured what a stream really took.
 
-`crates/cli/tests/neighbours/parked.rs` now does. It parks 6,144 streams with a name of 58 bytes and a little metadata, and reads the gateway's resident memory from `/proc`.
+`testing/system/neighbours/parked.rs` now does. It parks 6,144 streams with a name of 58 bytes and a little metadata, and reads the gateway's resident memory from `/proc`.
 A download has been sent eight blocks. An upload has sent one, and so has an open chunk on three nodes.
 
 | Bytes for each stream | Before | After | Charged before | Charged after |

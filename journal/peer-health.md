@@ -51,7 +51,7 @@ We considered a random replica for each gateway. It would read a chunk of middli
 
 ## Figures
 
-`python3 -m bench drill NAME` on release builds (the new one without link-time optimisation), with everything on eight cores and the disks in memory. Old and new ran in
+`python3 -m bench.compare drill NAME` on release builds (the new one without link-time optimisation), with everything on eight cores and the disks in memory. Old and new ran in
 turn, apart from the first pairs of `slow-link` and `lost-machine`, and every run of these two builds is shown. Other work kept the machine's 32 cores at a load average of 16 to 45, so the counts are sound and the times are rough.
 No operation failed.
 
@@ -72,7 +72,7 @@ No operation failed.
 - The old Go client met the aim of 1.5 s in this drill, since it gives each operation to the connection with the fewest streams. Its downloads were what suffered.
 - The most popular object in `noisy` gets 13% of the reads, so even a perfect split would give each of its three nodes 1.3 times the mean. Fewer nodes carry it when one of them is noisy.
 
-`python3 -m bench endure -- --scale 0.15`, one run each, gave these longest small waits in ms:
+`python3 -m bench.compare endure -- --scale 0.15`, one run each, gave these longest small waits in ms:
 
 | | Gateway paused | Gateway killed | Storage node paused | Leader paused |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # `retention` still trusts clocks
 
-**Mended** by [the logical clock](logical-clock.md). An application's key could be applied twice when a gateway's clock was far behind. [The audit](../docs/audit.md#a-run-that-failed-wrong-clocks-shortened-retention) has the command.
+**Mended** by [the logical clock](logical-clock.md). An application's key could be applied twice when a gateway's clock was far behind. [The audit](../docs/testing/audit.md#a-run-that-failed-wrong-clocks-shortened-retention) has the command.
 
 ## How we came to know
 

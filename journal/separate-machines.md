@@ -52,7 +52,7 @@ batches may hold such a key, so every commit queued behind the racers. Letting r
 to 97% and 223 ms. That version nested each rival in the failure branch of the one before. Members now judge an entry's commits in order, which is simpler.
 
 As first written (`0f1c900`) that could lose a row. One entry might now remove a key and put it back, which etcd's own transactions forbid. A compaction at
-just that revision then kept the removal and dropped the row, on every member. [The audit](../docs/audit.md) found it by reading, and an entry now writes each key once.
+just that revision then kept the removal and dropped the row, on every member. [The audit](../docs/testing/audit.md) found it by reading, and an entry now writes each key once.
 
 An offer's turn was also a fixed 40 ms, which is less than a round takes on a slow network. It is now six of the maker's own commits. At the farm's 7,200 puts a second:
 

@@ -1,7 +1,7 @@
 # The shard's simulator
 
 A catalog member is a state machine with no I/O, and `testing/sim` runs that very code under seeded faults, with an oracle that sees everything. 100,000 histories
-showed no violation and no stall, and each of 35 safeguards, taken out in turn, made it fail. [The guide](../docs/simulator.md) says how to run it.
+showed no violation and no stall, and each of 35 safeguards, taken out in turn, made it fail. [The guide](../docs/testing/simulator.md) says how to run it.
 
 ## The problem
 

@@ -75,7 +75,7 @@ The keeper used to let 16 MiB go at a time, which the node then copied flat out.
 4 ms so that small chunks still share syncs (`489d7e1`). Repair gets what clients' traffic on that node leaves of `repair_rate`, and at least a
 quarter. So on a busy cluster data has two copies for up to four times as long. A chunk that is down to one copy gives way to nobody.
 
-`python3 -m bench endure`, at the full scale of `farm-peak`. No run had an error or a wrong answer. p99 in ms, before the fault, in the next
+`python3 -m bench.compare endure`, at the full scale of `farm-peak`. No run had an error or a wrong answer. p99 in ms, before the fault, in the next
 five seconds, and after them:
 
 | Fault | Host | Gets | Puts | Longest wait | Repair, MB/s | Delivered, % |

@@ -1,6 +1,6 @@
 # Where the specification fell short
 
-The Go client in `sdk/go` was written from docs/protocol.md, docs/operations.md, the vectors and object.proto, without reading the
+The Go client in `sdk/go` was written from docs/spec/protocol.md, docs/spec/requests.md, the vectors and object.proto, without reading the
 Rust code. Every question that they left open was put to a running cluster, or to the command line, and the answer was written
 into the specification. This is the list.
 

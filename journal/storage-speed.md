@@ -114,7 +114,7 @@ second change was not measured apart.
 
 ## Faults at peak
 
-`python3 -m bench endure -- --scale 0.3`, with repair made to start after 2 s. No run had an error, and every class delivered 99.9% or more.
+`python3 -m bench.compare endure -- --scale 0.3`, with repair made to start after 2 s. No run had an error, and every class delivered 99.9% or more.
 
 | | Longest small wait, ms | Put p99 before, ms | From 5 s after, ms |
 |---|---|---|---|
@@ -132,7 +132,7 @@ bursts of 16 MiB; [sharing-a-disk.md](sharing-a-disk.md) has what replaced that.
 
 ## One stream alone
 
-`python3 -m bench alone`; median ms, at each boundary and one byte past it:
+`python3 -m bench.compare alone`; median ms, at each boundary and one byte past it:
 
 | | 16 KiB | 256 KiB | 1 MiB | 32 MiB |
 |---|---|---|---|---|

@@ -9,7 +9,7 @@ A gateway allowed 256 handshakes at once, and evicted one only when it was a sec
 that dialled again when closed kept a new client waiting 16 seconds, against its timeout of 10. The test for this used 60 sockets.
 
 Storage nodes and keepers share that code. The monitoring endpoint, the status page and the S3 front were worse: each stopped accepting at its limit, and evicted nothing.
-`crates/cli/tests/neighbours/strangers.rs` sets 4,000 such sockets on five kinds of listener. All five tests failed before the change.
+`testing/system/neighbours/strangers.rs` sets 4,000 such sockets on five kinds of listener. All five tests failed before the change.
 
 ## The options
 

@@ -21,7 +21,7 @@ None of those was built. The third showed us the shape of the answer: a crowd al
 
 ## What we built
 
-`crates/turns` is a semaphore whose permits go round the waiting tenants. There is one in front of each shard's reads, scans and commits, and of each storage node's reads and writes in either lane. Each
+`crates/queue` is a semaphore whose permits go round the waiting tenants. There is one in front of each shard's reads, scans and commits, and of each storage node's reads and writes in either lane. Each
 admits about as much as keeps its part busy. A request's tenant travels in a task-local, as its waits already did.
 
 Three things were learned on the way. These are single runs on a noisy machine, of the modest tenant beside the crowd.

@@ -1,5 +1,5 @@
 # `page` is for what clients feel or what risks data, `ticket` can wait for the morning, and `info`
-# explains the others. docs/observing.md says what to do about each.
+# explains the others. docs/operate/observing.md says what to do about each.
 #
 # The tests run these rules against a live cluster, with the times that are in minutes cut to seconds.
 groups:

@@ -8,7 +8,7 @@
 // A write ends in one of three ways: it succeeds, its error matches [ErrFailed], or its error
 // matches [ErrOutcomeUnknown].
 //
-// Comments cite the requirements of docs/protocol.md (T-n) and docs/operations.md (O-n).
+// Comments cite the requirements of docs/spec/protocol.md (T-n) and docs/spec/requests.md (O-n).
 package keelhaul
 
 import (

@@ -87,7 +87,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::KeyExpired => return ErrorKind::KeyExpired.into(),
             Error::Superseded => return ErrorKind::Superseded.into(),
             Error::UploadNotFound => return ErrorKind::UploadNotFound.into(),
-            Error::Busy => return keelhaul_turns::overloaded("a catalog shard"),
+            Error::Busy => return keelhaul_queue::overloaded("a catalog shard"),
             Error::PartReplaced | Error::SourceChanged => ErrorKind::Superseded,
             Error::SourceNotFound => ErrorKind::NotFound,
             Error::Conflict => ErrorKind::StaleEpoch,

@@ -2,12 +2,9 @@
 
 mod allocator;
 mod commands;
-mod deploy;
 mod exit;
-mod local;
 mod remote;
 mod runtime;
-mod watch;
 
 use clap::Parser;
 

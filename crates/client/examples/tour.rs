@@ -1,4 +1,4 @@
-//! The code in docs/rust.md. It makes the bucket `films`.
+//! The code in docs/guide/rust.md. It makes the bucket `films`.
 
 use std::error::Error;
 use std::sync::Arc;

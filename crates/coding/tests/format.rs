@@ -1,4 +1,4 @@
-//! The format against `docs/vectors/coding.json`, which `scripts/coding-vectors` makes with ISA-L.
+//! The format against `docs/spec/vectors/coding.json`, which `scripts/coding-vectors` makes with ISA-L.
 
 #![allow(clippy::unwrap_used)]
 
@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 #[test]
 fn pieces_and_row_sums_are_those_of_isa_l() {
     let vectors: Value =
-        serde_json::from_str(include_str!("../../../docs/vectors/coding.json")).unwrap();
+        serde_json::from_str(include_str!("../../../docs/spec/vectors/coding.json")).unwrap();
     let salt = u64::from_str_radix(vectors["salt"].as_str().unwrap(), 16).unwrap();
     let origin = vectors["origin"].as_u64().unwrap();
     let chunks = vectors["chunks"].as_array().unwrap();

@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use keelhaul_catalog::{Checkpoint, Error as CatalogError, Write};
+use keelhaul_chunks::Writer;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Extent;
 use keelhaul_model::object::Progress;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
-use keelhaul_replicas::Writer;
 use tokio::time::{Instant, sleep_until};
 
 use crate::service::{Call, encode};

@@ -67,8 +67,8 @@ impl Config {
         }
     }
 
-    pub(crate) fn replicas(&self) -> keelhaul_replicas::Config {
-        keelhaul_replicas::Config {
+    pub(crate) fn replicas(&self) -> keelhaul_chunks::Config {
+        keelhaul_chunks::Config {
             replica_lag: self.replica_lag.0,
             max_chunk_age: self.max_chunk_age.0,
             ..Default::default()
@@ -81,11 +81,11 @@ fn max_streams() -> u32 {
 }
 
 fn replica_lag() -> Time {
-    Time(keelhaul_replicas::Config::default().replica_lag)
+    Time(keelhaul_chunks::Config::default().replica_lag)
 }
 
 fn max_chunk_age() -> Time {
-    Time(keelhaul_replicas::Config::default().max_chunk_age)
+    Time(keelhaul_chunks::Config::default().max_chunk_age)
 }
 
 fn drain_timeout() -> Time {

@@ -2,7 +2,7 @@
 
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::{Priority, time_left};
-use keelhaul_turns::{RequestContext, Tenant};
+use keelhaul_queue::{RequestContext, Tenant};
 use tokio::time::Instant;
 
 /// The context of a request that has just arrived.

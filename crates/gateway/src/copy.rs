@@ -4,14 +4,14 @@
 use std::pin::pin;
 
 use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds};
+use keelhaul_chunks::{Reader, Saved, Upload, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::Copy;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
-use keelhaul_replicas::{Reader, Saved, Upload, Writer};
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 
 use crate::checkpoints::Checkpoints;
 use crate::put::new_upload_id;

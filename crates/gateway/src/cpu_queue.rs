@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use keelhaul_model::{Error, Priority};
-use keelhaul_turns::{FairQueue, Permit, RequestContext, Tenant, overloaded};
+use keelhaul_queue::{FairQueue, Permit, RequestContext, Tenant, overloaded};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;

@@ -5,14 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::FutureExt;
 use keelhaul_catalog::{Object, holds};
+use keelhaul_chunks::Reader;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::{self, Condition, Get, GetStart};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
-use keelhaul_replicas::Reader;
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use prost::Message;
 
 use crate::cpu_queue::Step;

@@ -5,7 +5,7 @@
 //! stream that is waiting for its client holds no pages, and nothing behind the gateway.
 //!
 //! To follow a request, start in `service`, then read `put` or `get`. Marks such as O-12 cite
-//! `docs/operations.md`, and marks such as P2.c cite the promises.
+//! `docs/spec/requests.md`, and marks such as P2.c cite the promises.
 
 mod access;
 mod admin;
@@ -32,10 +32,10 @@ pub mod view;
 use std::sync::Arc;
 
 use keelhaul_catalog::Catalog;
+use keelhaul_chunks::Replicas;
 use keelhaul_mux::Server;
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{Node, Shutdown};
-use keelhaul_replicas::Replicas;
 use tokio::task::JoinSet;
 
 pub use config::Config;

@@ -14,7 +14,7 @@ use std::collections::HashMap;
 
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Charge;
-use keelhaul_turns::{FairQueue, Permit, overloaded};
+use keelhaul_queue::{FairQueue, Permit, overloaded};
 use parking_lot::Mutex;
 
 use crate::service::{Call, gone};

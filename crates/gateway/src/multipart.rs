@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_catalog::{MultipartName, Write, WriteRequest};
+use keelhaul_chunks::{Joiner, Upload};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::UploadId;
 use keelhaul_model::limits::{MAX_LIST_PARTS, MAX_NAME_BYTES, MAX_PARTS, MAX_TAG_BYTES};
@@ -11,7 +12,6 @@ use keelhaul_model::object::{
 };
 use keelhaul_model::{Error, ErrorKind, Outcome, PartSet};
 use keelhaul_node::token::Verb;
-use keelhaul_replicas::{Joiner, Upload};
 use prost::Message;
 
 use crate::put::new_upload_id;

@@ -7,6 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
+use keelhaul_chunks::{Saved, Upload, Writer};
 use keelhaul_model::checksum::{BodySum, Position};
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::SMALL_BYTES;
@@ -14,7 +15,6 @@ use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, 
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, now_ms};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
-use keelhaul_replicas::{Saved, Upload, Writer};
 use prost::Message;
 use tokio::time::timeout;
 

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use keelhaul_catalog::Catalog;
+use keelhaul_chunks::Replicas;
 use keelhaul_mux::Probe;
-use keelhaul_replicas::Replicas;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 

@@ -10,14 +10,14 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
 use keelhaul_catalog::Catalog;
+use keelhaul_chunks::Replicas;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, Service, Stream};
 use keelhaul_node::Node;
-use keelhaul_replicas::Replicas;
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use prost::Message;
 use tokio::sync::watch;
 

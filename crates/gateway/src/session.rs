@@ -7,7 +7,7 @@ use keelhaul_catalog::{BucketName, WriteKey};
 use keelhaul_model::object::{Hello, IdempotencyKey};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::{Rejected, Verb};
-use keelhaul_turns::Tenant;
+use keelhaul_queue::Tenant;
 use prost::Message;
 
 use crate::access::{Access, Pass};

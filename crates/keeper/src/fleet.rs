@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use keelhaul_chunks::Replicas;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, DropGroup, Extent, Fence, Fetch, Fetched, Find, Found, GroupEpoch, Inventory,
@@ -18,7 +19,6 @@ use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
-use keelhaul_replicas::Replicas;
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
@@ -57,7 +57,7 @@ pub(crate) struct Fleet {
 impl Fleet {
     pub(crate) fn new(node: &Node, maps: watch::Receiver<Arc<ClusterMap>>) -> Self {
         let (tls, budget) = (node.client_tls(), node.budget());
-        let config = keelhaul_replicas::Config { link_idle: LINK_IDLE, ..Default::default() };
+        let config = keelhaul_chunks::Config { link_idle: LINK_IDLE, ..Default::default() };
         let replicas = Replicas::new(tls, budget.clone(), maps, config);
         Self { replicas, account: budget.account("keeper"), silent: Mutex::default() }
     }

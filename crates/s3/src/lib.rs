@@ -1,7 +1,7 @@
 //! An S3 front: many HTTP requests in, a few Keelhaul connections out.
 //!
 //! It is an application of the client library, and keeps no state, so any instance can take any
-//! request. Bodies stream through it in both directions. `docs/s3.md` says what it supports.
+//! request. Bodies stream through it in both directions. `docs/guide/s3.md` says what it supports.
 //!
 //! A request passes through `server` (connections), `edge` and `meter` (HTTP and memory), the
 //! `s3s` crate (signatures and parsing), `signed` and `screen` (what is refused outright), and then

@@ -5,7 +5,7 @@
 //! which frame should leave next. It keeps the credit ledger, but it has no policy: how much to
 //! grant, and when to ask for it back, is its caller's choice.
 //!
-//! Numbers such as T-21 are requirements in `docs/protocol.md`.
+//! Numbers such as T-21 are requirements in `docs/spec/protocol.md`.
 
 mod code;
 mod connection;

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 
 use self::collect::Collector;

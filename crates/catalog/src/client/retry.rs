@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_turns::Tenant;
+use keelhaul_queue::Tenant;
 use tokio::time::{Instant, sleep_until};
 
 use crate::engine::Terms;

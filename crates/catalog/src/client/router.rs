@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
-use keelhaul_turns::{RequestContext, Tenant};
+use keelhaul_queue::{RequestContext, Tenant};
 use prometheus_client::registry::Registry;
 pub use remote::Remote;
 pub use remote::protocol::{Query, Span};

@@ -8,7 +8,7 @@
 #![allow(clippy::unwrap_used)]
 
 #[allow(dead_code)]
-#[path = "../../tests/shard/harness.rs"]
+#[path = "../../../../testing/system/shard/harness.rs"]
 mod harness;
 
 mod fill;

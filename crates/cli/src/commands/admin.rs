@@ -9,8 +9,9 @@ use keelhaul_node::config;
 use serde_json::{Map, Value};
 
 use super::policy;
-use crate::deploy::{Node, Topology};
-use crate::remote::{Cluster, change, output};
+use crate::remote::{Cluster, output};
+use keelhaul_admin::change;
+use keelhaul_admin::deploy::{Node, Topology};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
-use keelhaul_bench::{Adjustments, Options, Part, Report, S3Config, Target, Workload};
+use keelhaul_load::{Adjustments, Options, Part, Report, S3Config, Target, Workload};
 use keelhaul_model::units::Time;
 
 use crate::remote::Cluster;
@@ -99,7 +99,7 @@ fn run_workload(file: &Path, args: &Args) -> anyhow::Result<()> {
         history: args.history.clone(),
         progress: |phase| eprintln!("{phase}"),
     };
-    publish(&keelhaul_bench::run(workload, target(args)?, &options)?, args)?;
+    publish(&keelhaul_load::run(workload, target(args)?, &options)?, args)?;
     if args.read_back { read_back(args.history.as_slice(), args) } else { Ok(()) }
 }
 
@@ -113,7 +113,7 @@ fn publish(report: &Report, args: &Args) -> anyhow::Result<()> {
 }
 
 fn read_back(histories: &[PathBuf], args: &Args) -> anyhow::Result<()> {
-    let summary = keelhaul_bench::read_back(histories, &target(args)?, args.history.as_deref())?;
+    let summary = keelhaul_load::read_back(histories, &target(args)?, args.history.as_deref())?;
     println!("{summary}");
     if let Some(problem) = summary.first_problem {
         bail!("not every key reads back: {problem}");

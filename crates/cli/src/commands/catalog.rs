@@ -33,7 +33,7 @@ pub(crate) struct Args {
 enum Command {
     /// Write the catalog to a file, while the cluster serves. It holds no object's bytes
     Backup(BackupArgs),
-    /// Fill new, empty shards from a backup, while no other node runs. See docs/runbooks.md first
+    /// Fill new, empty shards from a backup, while no other node runs. See docs/operate/runbooks.md first
     Restore(BackupArgs),
 }
 

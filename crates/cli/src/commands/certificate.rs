@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use keelhaul_node::Role;
 
-use crate::deploy;
+use keelhaul_admin::deploy;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

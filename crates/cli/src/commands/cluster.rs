@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use keelhaul_model::units::Size;
 use keelhaul_node::process::shutdown_on_signal;
 
-use crate::deploy::Setting;
-use crate::local::{Cluster, Part, Shape, Status, Unit};
 use crate::runtime;
+use keelhaul_admin::deploy::Setting;
+use keelhaul_admin::local::{Cluster, Part, Shape, Status, Unit};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use keelhaul_node::{Role, config};
 
-use crate::deploy::{self, Setting, Topology};
+use keelhaul_admin::deploy::{self, Setting, Topology};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

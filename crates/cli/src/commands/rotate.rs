@@ -11,7 +11,7 @@ use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Pem, files};
 
-use crate::deploy;
+use keelhaul_admin::deploy;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

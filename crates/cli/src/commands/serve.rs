@@ -9,9 +9,9 @@ use keelhaul_node::{Role, Shutdown, config};
 use serde::de::DeserializeOwned;
 
 use super::server;
-use crate::deploy::{self, Setting};
-use crate::local::{Cluster, Shape};
 use crate::runtime;
+use keelhaul_admin::deploy::{self, Setting};
+use keelhaul_admin::local::{Cluster, Shape};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use keelhaul_node::process::shutdown_on_signal;
 
 use crate::remote::{Cluster, output};
-use crate::watch::{Watcher, page};
+use keelhaul_admin::watch::{Watcher, page};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use keelhaul_model::units::Time;
 
 use crate::remote::{Cluster, output};
-use crate::watch::screen::{self, Section};
-use crate::watch::{Watcher, terminal};
+use keelhaul_admin::watch::screen::{self, Section};
+use keelhaul_admin::watch::{Watcher, terminal};
 
 /// How many lines `--once` prints at most.
 const ONCE_LINES: usize = 100;

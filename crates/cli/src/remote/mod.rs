@@ -1,7 +1,6 @@
 //! What the client commands share: finding the cluster, naming things, and reporting.
 
 pub(crate) mod batch;
-pub(crate) mod change;
 mod filter;
 pub(crate) mod output;
 mod url;

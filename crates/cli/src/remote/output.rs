@@ -1,11 +1,11 @@
 //! How objects are shown, to people and to scripts.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
+pub(crate) use keelhaul_admin::printable;
 use keelhaul_client::{ObjectInfo, Written};
 use serde_json::{Value, json};
 
@@ -45,14 +45,4 @@ pub(crate) fn time(unix_ms: u64) -> String {
     const LAST_MS_OF_9999: u64 = 253_402_300_799_999;
     let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(LAST_MS_OF_9999));
     humantime::format_rfc3339_seconds(time).to_string()
-}
-
-/// `name` with its control characters escaped, so that it takes one line and cannot give orders
-/// to a terminal.
-pub(crate) fn printable(name: &str) -> Cow<'_, str> {
-    if !name.contains(char::is_control) {
-        return name.into();
-    }
-    let escape = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
-    name.chars().map(escape).collect::<String>().into()
 }

@@ -5,9 +5,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use keelhaul_chunks::Waits;
 use keelhaul_model::object::request::Operation;
 use keelhaul_mux::{Account, StreamLook};
-use keelhaul_replicas::Waits;
 
 use crate::metrics::Kind;
 use crate::view::Wait;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Catalog};
+use keelhaul_chunks::Replicas;
 use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::object::Hello;
@@ -14,7 +15,6 @@ use keelhaul_mux::Budget;
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Node, Role, Shutdown};
-use keelhaul_replicas::Replicas;
 use keelhaul_storage::Storage;
 use prost::Message;
 use tempfile::TempDir;

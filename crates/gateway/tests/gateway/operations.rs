@@ -1,4 +1,4 @@
-//! Each operation does what `docs/operations.md` says, on a healthy cluster.
+//! Each operation does what `docs/spec/requests.md` says, on a healthy cluster.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! A client written straight from `docs/operations.md`, with no retries to hide anything.
+//! A client written straight from `docs/spec/requests.md`, with no retries to hide anything.
 
 use bytes::Bytes;
 use keelhaul_model::checksum::{BodySum, Position};

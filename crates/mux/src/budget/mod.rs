@@ -26,7 +26,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::{fmt, mem};
 
-use keelhaul_turns::Backlog;
+use keelhaul_queue::Backlog;
 use keelhaul_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -142,7 +142,7 @@ struct Waiter {
     reply: oneshot::Sender<Charge>,
 }
 
-impl keelhaul_turns::Waiter for Waiter {
+impl keelhaul_queue::Waiter for Waiter {
     fn has_left(&self) -> bool {
         self.reply.is_closed()
     }

@@ -44,7 +44,7 @@ struct Known {
 
 #[derive(Debug, Default)]
 pub(crate) struct Tenant {
-    pub(super) id: keelhaul_turns::Tenant,
+    pub(super) id: keelhaul_queue::Tenant,
     /// How many of the budget's tenants have a connection.
     connected: Arc<AtomicU64>,
     connections: Limited,
@@ -122,7 +122,7 @@ impl Budget {
         }
         known.live.retain(|_, tenant| tenant.strong_count() > 0);
         let (id, connected) =
-            (keelhaul_turns::Tenant::named(name), self.0.shares.connected.clone());
+            (keelhaul_queue::Tenant::named(name), self.0.shares.connected.clone());
         let tenant = Arc::new(Tenant { id, connected, ..Tenant::default() });
         tenant.set_quota(known.quotas.get(name).copied().unwrap_or_default());
         known.live.insert(name.to_owned(), Arc::downgrade(&tenant));

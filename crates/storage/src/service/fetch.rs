@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use keelhaul_chunks::Rows;
 use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
@@ -16,8 +17,7 @@ use keelhaul_model::chunk::{
 };
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
-use keelhaul_replicas::Rows;
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use prost::Message;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;

@@ -20,7 +20,7 @@ use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, Service, Stream};
 use keelhaul_node::{Node, Peer, Role, Shutdown};
-use keelhaul_turns::{FairQueue, RequestContext, Tenant};
+use keelhaul_queue::{FairQueue, RequestContext, Tenant};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::runtime::Handle;

@@ -4,13 +4,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use keelhaul_chunks::{Recovery, Rows};
 use keelhaul_coding::{CELL_BLOCKS, CodedChunk};
 use keelhaul_model::checksum::ChunkSum;
 use keelhaul_model::chunk::{Chunk, Fetch, Holding, Piece};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
-use keelhaul_replicas::{Recovery, Rows};
 
 use super::StorageService;
 use super::fetch::{CONTEXT, STEP_OVERHEAD_BYTES, Source, Unfinished};

@@ -5,7 +5,7 @@ use keelhaul_model::chunk::{Append, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block, Page, Stream};
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use prost::Message;
 
 use super::{StorageService, cancelled};

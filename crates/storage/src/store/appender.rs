@@ -17,7 +17,7 @@ use std::time::Instant;
 
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::Position;
-use keelhaul_turns::{FairQueue, Permit, RequestContext};
+use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 

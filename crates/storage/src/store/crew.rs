@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_turns::{FairQueue, RequestContext};
+use keelhaul_queue::{FairQueue, RequestContext};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use keelhaul_mux::task;
-use keelhaul_turns::Permit;
+use keelhaul_queue::Permit;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 

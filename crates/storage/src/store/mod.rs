@@ -57,7 +57,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_turns::FairQueue;
+use keelhaul_queue::FairQueue;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use self::appender::Appender;

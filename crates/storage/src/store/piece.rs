@@ -11,7 +11,7 @@ use keelhaul_coding::{CodedChunk, Geometry};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::{Chunk, Scheme};
 use keelhaul_model::column::Column;
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use rand::seq::IteratorRandom;
 
 use super::chunk::Key;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use keelhaul_model::defect::Defect;
 use keelhaul_model::{BLOCK_SIZE, Priority};
-use keelhaul_turns::{FairQueue, RequestContext};
+use keelhaul_queue::{FairQueue, RequestContext};
 use prometheus_client::metrics::counter::Counter;
 use rustix::io::Errno;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Priority};
-use keelhaul_turns::{Permit, RequestContext};
+use keelhaul_queue::{Permit, RequestContext};
 
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
 use super::epochs::Claim;

@@ -10,7 +10,7 @@ use crate::pair::{ONE, Wire, drain, name};
 
 fn vectors(section: &str) -> Vec<Value> {
     let all: Value =
-        serde_json::from_str(include_str!("../../../../docs/vectors/frames.json")).unwrap();
+        serde_json::from_str(include_str!("../../../../docs/spec/vectors/frames.json")).unwrap();
     all[section].as_array().unwrap().clone()
 }
 

@@ -1,4 +1,4 @@
-// Package frame encodes and decodes the frames of docs/protocol.md.
+// Package frame encodes and decodes the frames of docs/spec/protocol.md.
 package frame
 
 import (

@@ -40,7 +40,7 @@ func parse(raw []byte) (Frame, error) {
 
 func TestTheSharedVectors(t *testing.T) {
 	var vectors struct{ Valid, Longest, Invalid []vector }
-	text, err := os.ReadFile("../../../../docs/vectors/frames.json")
+	text, err := os.ReadFile("../../../../docs/spec/vectors/frames.json")
 	if err := cmp.Or(err, json.Unmarshal(text, &vectors)); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-// Package mux is the client's side of the transport in docs/protocol.md.
+// Package mux is the client's side of the transport in docs/spec/protocol.md.
 //
 // One goroutine reads the socket and one writes it. Neither ever waits for a stream. Frames are
 // not queued: callers and the reader change state under the connection's lock, and the writer

@@ -93,7 +93,7 @@ func TestTheSharedConversations(t *testing.T) {
 			Frames []struct{ From, Hex, Says string }
 		}
 	}
-	text, err := os.ReadFile("../../../../docs/vectors/frames.json")
+	text, err := os.ReadFile("../../../../docs/spec/vectors/frames.json")
 	if err := cmp.Or(err, json.Unmarshal(text, &vectors)); err != nil || len(vectors.Conversations) == 0 {
 		t.Fatal("no conversations: ", err)
 	}

@@ -1,4 +1,4 @@
-// Puppet lends the Go client to audit/record. It reads one request from each
+// Puppet lends the Go client to testing/audit/record. It reads one request from each
 // line of its input, and writes the reply as a line of its output.
 package main
 

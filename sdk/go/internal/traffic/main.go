@@ -1,4 +1,4 @@
-// Traffic puts the Go client under the load of workloads/slow-link.toml, for `python3 -m bench drill
+// Traffic puts the Go client under the load of bench/workloads/slow-link.toml, for `python3 -m bench.compare drill
 // slow-link`. It prints a line when the load starts, and at the end how long small operations waited
 // from their intended starts.
 package main

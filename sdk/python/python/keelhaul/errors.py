@@ -10,7 +10,7 @@ class Error(OSError):
     """
 
     kind: str = ""
-    """The exact cause, as docs/operations.md names it: "BucketNotEmpty", say."""
+    """The exact cause, as docs/spec/requests.md names it: "BucketNotEmpty", say."""
 
 
 class NotFound(Error, FileNotFoundError):

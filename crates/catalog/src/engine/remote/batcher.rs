@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use keelhaul_mux::task;
-use keelhaul_turns::{FairQueue, Permit, RequestContext};
+use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};

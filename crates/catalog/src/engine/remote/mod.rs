@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use keelhaul_model::cluster;
 use keelhaul_mux::{Budget, Dialer};
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout_at};

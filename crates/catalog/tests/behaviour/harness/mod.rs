@@ -22,7 +22,7 @@ use keelhaul_model::cluster::ClusterMap;
 pub(crate) use keelhaul_model::now_ms;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, Deleted, IdempotencyKey, Written};
-use keelhaul_turns::{RequestContext, Tenant};
+use keelhaul_queue::{RequestContext, Tenant};
 pub(crate) use shards::Shards;
 pub(crate) use tap::{Counts, Tap};
 use tokio::time::Instant;

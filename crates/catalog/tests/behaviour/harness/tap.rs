@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
 use keelhaul_catalog::engine::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Terms, Work};
 use keelhaul_model::cluster::Shard;
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;

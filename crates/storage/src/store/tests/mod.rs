@@ -12,7 +12,7 @@ use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{BLOCK_SIZE, Priority};
-use keelhaul_turns::RequestContext;
+use keelhaul_queue::RequestContext;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 

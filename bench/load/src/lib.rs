@@ -1,0 +1,38 @@
+//! Runs a workload against Keelhaul or S3, checks every byte, and reports what it saw.
+//!
+//! `docs/guide/bench.md` describes workloads, reports and histories. The code reads from the top down:
+//!
+//! - `run` takes a `session` (clients, `keys`, `history`) through the `prefill`, the `rendezvous`
+//!   with other parts, and the load itself.
+//! - A `lane` is one class on one connection. It plans operations, in a closed loop or when the
+//!   `metronome` says that one has arrived.
+//! - An `operation` asks the `store`, judges its answer, and tells the class's `meter`.
+//! - A `body` makes or checks the `content`, as fast as its `flow` allows.
+
+mod body;
+mod content;
+mod dice;
+mod error;
+mod flow;
+mod history;
+mod keys;
+mod lane;
+mod meter;
+mod metronome;
+mod operation;
+mod prefill;
+mod read_back;
+mod rendezvous;
+mod report;
+mod run;
+mod session;
+mod store;
+mod timeline;
+mod workload;
+
+pub use error::Error;
+pub use read_back::{ReadBack, read_back};
+pub use report::Report;
+pub use run::{Options, run};
+pub use store::{S3Config, Target};
+pub use workload::{Adjustments, Part, Workload, WorkloadError};

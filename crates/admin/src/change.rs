@@ -1,0 +1,120 @@
+//! Changing a running cluster, through a gateway: what `admin` and `cluster` commands share.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use keelhaul_client::Client;
+use keelhaul_node::{Role, files};
+use serde::Deserialize;
+
+use crate::deploy::{self, Node, Topology};
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// The part of a keeper's report that says whether it is safe to go on.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Report {
+    problems: Vec<String>,
+    roster_revision: u64,
+    changes: Vec<String>,
+    nodes: Vec<NodeReport>,
+}
+
+#[derive(Deserialize)]
+struct NodeReport {
+    name: String,
+    domain: Option<String>,
+}
+
+/// Gives the cluster the roster that was generated into `dir`. Returns its revision.
+pub async fn apply(client: &Client, dir: &Path) -> anyhow::Result<u64> {
+    let roster = deploy::roster(dir)?.context("there is no roster: run `keelhaul generate`")?;
+    let cluster_id = files::read(&dir.join("cluster-id"))?;
+    client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&roster)?).await?;
+    Ok(roster.revision)
+}
+
+/// Waits until all the moves that a roster calls for have ended.
+pub async fn await_settled(client: &Client, revision: u64) -> anyhow::Result<()> {
+    await_nothing(client, |report| match report.roster_revision >= revision {
+        true => report.changes.clone(),
+        false => vec!["no keeper that answers has the roster".to_owned()],
+    })
+    .await
+    .map(drop)
+}
+
+/// Waits until any one of the topology's failure domains may be stopped. The cluster keeps copies
+/// apart only by the domains that it has been told of, so those must be the same.
+async fn await_healthy(client: &Client, topology: &Topology) -> anyhow::Result<()> {
+    let report = await_nothing(client, |report| report.problems.clone()).await?;
+    let known: HashMap<_, _> =
+        report.nodes.iter().filter_map(|it| Some((&it.name, it.domain.as_deref()?))).collect();
+    for node in topology.of(Role::Storage) {
+        let (name, domain) = (&node.name, topology.domain(node));
+        ensure!(
+            known.get(name).is_none_or(|known| *known == domain),
+            "the cluster does not know that {name} is in failure domain {domain:?}; \
+             apply the topology first"
+        );
+    }
+    Ok(())
+}
+
+/// Waits until `obstacles` finds none in a report, and meanwhile shows them. Gives that report.
+async fn await_nothing(
+    client: &Client,
+    obstacles: impl Fn(&Report) -> Vec<String>,
+) -> anyhow::Result<Report> {
+    let mut shown = Vec::new();
+    loop {
+        let report = serde_json::from_str(&client.admin_status().await?).context("a bad report")?;
+        let obstacles = obstacles(&report);
+        if obstacles.is_empty() {
+            return Ok(report);
+        }
+        if obstacles != shown {
+            eprintln!("waiting: {}", obstacles.join("; "));
+            shown = obstacles;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// Calls `restart` on all nodes from the one called `from`, some at a time, and waits for health
+/// before each batch and after the last.
+pub async fn restart_in_turn(
+    client: &Client,
+    topology: &Topology,
+    from: Option<&str>,
+    restart: impl Fn(&[&Node]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let batches = batches(topology);
+    let is_first = |batch: &Vec<&Node>| from.is_none_or(|it| batch.iter().any(|n| n.name == it));
+    let first = batches.iter().position(is_first).context("there is no such node")?;
+    for batch in &batches[first..] {
+        await_healthy(client, topology).await?;
+        let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();
+        eprintln!("restarting {}", names.join(" "));
+        restart(batch)?;
+    }
+    await_healthy(client, topology).await
+}
+
+/// A domain has at most one copy of a chunk and a minority of a shard, so its nodes of those
+/// roles go together. Nothing keeps gateways or keepers apart, so they go one by one. Keepers are
+/// last, as they are the ones that begin to use a new format.
+fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
+    let mut batches = Vec::new();
+    for role in [Role::Catalog, Role::Storage] {
+        let mut nodes: Vec<_> = topology.of(role).collect();
+        nodes.sort_by_key(|node| topology.domain(node));
+        let domains = nodes.chunk_by(|a, b| topology.domain(a) == topology.domain(b));
+        batches.extend(domains.map(<[_]>::to_vec));
+    }
+    batches.extend(topology.of(Role::Gateway).chain(topology.of(Role::Keeper)).map(|it| vec![it]));
+    batches
+}

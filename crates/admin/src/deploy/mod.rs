@@ -1,0 +1,119 @@
+//! From one topology file to every node's config and certificates.
+//!
+//! ```text
+//! DIR/cluster-id
+//! DIR/ca.pem  ca.key          the authority for nodes' certificates
+//! DIR/token.pub  token.key    the authority for clients' tokens
+//! DIR/client.toml
+//! DIR/roster.json             which nodes there are, for `keelhaul admin apply`
+//! DIR/targets.json            where their metrics are, for Prometheus
+//! DIR/nodes/NAME/             all that one node needs; copy it to that node's machine
+//! ```
+
+mod render;
+mod topology;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use keelhaul_keeper::Roster;
+use keelhaul_node::pki::Authority;
+use keelhaul_node::token::{Claims, Signer};
+use keelhaul_node::{Role, files};
+
+pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
+
+/// The token in `client.toml` is for whoever holds the folder, and so its signing key as well.
+const OWNER_TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+const ROSTER: &str = "roster.json";
+
+/// The folder of the node called `name`.
+pub fn node_dir(dir: &Path, name: &str) -> PathBuf {
+    dir.join("nodes").join(name)
+}
+
+/// The config file of the node called `name`.
+pub fn config_path(dir: &Path, name: &str) -> PathBuf {
+    node_dir(dir, name).join("config.toml")
+}
+
+/// The authority that [`generate`] made in `dir`.
+pub fn authority(dir: &Path) -> anyhow::Result<Authority> {
+    Ok(Authority::load(files::read(&dir.join("cluster-id"))?.trim(), dir)?)
+}
+
+/// The roster that [`generate`] last wrote in `dir`.
+pub fn roster(dir: &Path) -> anyhow::Result<Option<Roster>> {
+    let path = dir.join(ROSTER);
+    let parse = || serde_json::from_str(&files::read(&path)?).context(ROSTER);
+    path.exists().then(parse).transpose()
+}
+
+/// Writes every config into `dir`, with whatever keys and certificates it still lacks. It writes
+/// nothing if the topology, or any config that follows from it, is wrong.
+pub fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
+    topology.check()?;
+    let id_path = dir.join("cluster-id");
+    let is_new = !id_path.exists();
+    let cluster_id = match is_new {
+        true => format!("{:016x}", rand::random::<u64>()),
+        false => files::read(&id_path)?.trim().to_owned(),
+    };
+    let roster = render::roster(topology, roster(dir)?.as_ref());
+    let configs =
+        topology.nodes.iter().map(|node| render::config(topology, &cluster_id, &roster, node));
+    let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;
+
+    if is_new {
+        ensure!(!dir.join("nodes").exists(), "{} is missing", id_path.display());
+        let signer = Signer::generate()?;
+        signer.save(&dir.join("token.key"))?;
+        files::write(&dir.join("token.pub"), &signer.public_pem())?;
+        Authority::generate(&cluster_id)?.save(dir)?;
+        // Last, so that a folder with an id has its keys too.
+        files::write(&id_path, &format!("{cluster_id}\n"))?;
+    }
+    // Before any config has its revision, so that no two rosters share one.
+    update(&dir.join(ROSTER), &(serde_json::to_string_pretty(&roster)? + "\n"))?;
+    for (node, config) in topology.nodes.iter().zip(configs) {
+        let home = node_dir(dir, &node.name);
+        if !home.join("node.pem").exists() {
+            authority(dir)?.issue(node.role, &node.name, &[])?.save(&home, "node")?;
+        }
+        if node.role == Role::Gateway {
+            update(&home.join("token.pub"), &files::read(&dir.join("token.pub"))?)?;
+        }
+        update(&config_path(dir, &node.name), &config)?;
+    }
+    update(&dir.join("targets.json"), &format!("{:#}\n", render::scrape_targets(topology)))?;
+    write_client_config(topology, dir)
+}
+
+/// Brings the list of gateways up to date, and keeps whatever else the file says.
+fn write_client_config(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
+    let path = dir.join("client.toml");
+    let mut config = toml::Table::new();
+    if path.exists() {
+        config = keelhaul_node::config::load(&path, &[])?;
+    } else {
+        let claims = Claims::unrestricted("default", "owner", OWNER_TOKEN_LIFETIME);
+        config.insert("ca".into(), "ca.pem".into());
+        config.insert("token".into(), Signer::load(&dir.join("token.key"))?.sign(&claims)?.into());
+    }
+    let gateways: Vec<_> =
+        topology.staying(Role::Gateway).map(|node| topology.address(node)).collect();
+    let gateways = toml::Value::from(gateways);
+    if config.insert("gateways".into(), gateways.clone()) != Some(gateways) {
+        files::write_private(&path, &toml::to_string(&config).context("client.toml")?)?;
+    }
+    Ok(())
+}
+
+fn update(path: &Path, text: &str) -> anyhow::Result<()> {
+    if !files::read(path).is_ok_and(|old| old == text) {
+        files::write(path, text)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,272 @@
+//! The topology file: which machines there are, and which nodes run on each.
+
+use std::collections::{BTreeMap, HashSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{anyhow, bail, ensure};
+use keelhaul_keeper::check_shard_domains;
+use keelhaul_model::units::Size;
+use keelhaul_node::Role;
+use keelhaul_node::config::Override;
+use serde::{Deserialize, Serialize};
+
+/// A node serves on its port, and shows its metrics on the next.
+pub const PORTS_PER_NODE: u16 = 2;
+
+/// The copies of a chunk, in a cluster.
+const COPIES: usize = 3;
+
+/// The machines of a cluster, and the nodes that run on each.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    /// For `keelhaul serve`: one process, one catalog member and one copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub single_process: bool,
+    /// Fields for the config of every node of a role.
+    #[serde(default)]
+    pub settings: BTreeMap<Role, toml::Table>,
+    /// By name.
+    pub machines: BTreeMap<String, Machine>,
+    /// Every node, of every role.
+    pub nodes: Vec<Node>,
+}
+
+/// One host.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    /// The address or DNS name by which the others reach it.
+    pub host: String,
+    /// What it can fail together with, such as its rack. By default, nothing but itself.
+    pub domain: Option<String>,
+    /// If given, its nodes' threads and budgets are shares of these. If not, each node sizes
+    /// itself as though it were alone.
+    pub cores: Option<usize>,
+    /// What its nodes may use between them.
+    pub memory: Option<Size>,
+}
+
+/// One server process.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    /// Unique in the cluster.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// The name of the machine that it runs on.
+    pub machine: String,
+    /// The first of [`PORTS_PER_NODE`].
+    pub port: u16,
+    /// In place of its machine's.
+    pub domain: Option<String>,
+    /// Which shard a catalog member belongs to. Shard 0 is the root.
+    pub shard: Option<u32>,
+    /// It is to be left with no work and no data, so that it can be removed. Of catalog members,
+    /// only all those of the last shards can be.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drain: bool,
+    /// By default, `data` in the node's folder.
+    pub data_dir: Option<PathBuf>,
+    /// Fields for this node's config, over those of its role.
+    pub settings: Option<toml::Table>,
+}
+
+/// A field for every node of a role, written `ROLE.FIELD=VALUE`.
+#[derive(Clone, Debug)]
+pub struct Setting(Role, Override);
+
+impl FromStr for Setting {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (role, field) = text.split_once('.').ok_or("expected ROLE.FIELD=VALUE")?;
+        Ok(Self(role.parse()?, field.parse()?))
+    }
+}
+
+impl Machine {
+    /// Where its nodes listen: on loopback if that is the host, and otherwise everywhere, since
+    /// the host may be an address that is translated on the way.
+    pub fn bind(&self, port: u16) -> SocketAddr {
+        let address = match self.host.parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(address, port)
+    }
+
+    /// Where others dial.
+    pub fn address(&self, port: u16) -> String {
+        match self.host.parse() {
+            Ok(address) => SocketAddr::new(address, port).to_string(),
+            Err(_) => format!("{}:{port}", self.host),
+        }
+    }
+}
+
+impl Node {
+    /// Where it answers HTTP requests for its metrics and health.
+    pub fn metrics_port(&self) -> u16 {
+        self.port + 1
+    }
+
+    /// Relative to the node's folder.
+    pub fn data_dir(&self) -> PathBuf {
+        self.data_dir.clone().unwrap_or_else(|| "data".into())
+    }
+}
+
+impl Topology {
+    /// Overrides one field of the config of every node that has the setting's role.
+    pub fn set(&mut self, Setting(role, field): &Setting) -> anyhow::Result<()> {
+        field.apply(self.settings.entry(*role).or_default()).map_err(|reason| anyhow!(reason))
+    }
+
+    /// The nodes that have `role`.
+    pub fn of(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// The nodes of `role` that are not being drained.
+    pub fn staying(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.of(role).filter(|node| !node.drain)
+    }
+
+    /// The members of each shard, the root first.
+    pub fn shards(&self) -> BTreeMap<u32, Vec<&Node>> {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for member in self.of(Role::Catalog) {
+            shards.entry(member.shard.unwrap_or(0)).or_default().push(member);
+        }
+        shards
+    }
+
+    /// How many copies are kept of a chunk that is not coded.
+    pub fn copies(&self) -> usize {
+        if self.single_process { 1 } else { COPIES }
+    }
+
+    /// Panics unless the topology has passed its [`check`](Self::check).
+    pub fn machine(&self, node: &Node) -> &Machine {
+        &self.machines[&node.machine]
+    }
+
+    /// Where other nodes reach `node`.
+    pub fn address(&self, node: &Node) -> String {
+        self.machine(node).address(node.port)
+    }
+
+    /// The failure domain that `node` is in.
+    pub fn domain<'a>(&'a self, node: &'a Node) -> &'a str {
+        node.domain.as_ref().or(self.machine(node).domain.as_ref()).unwrap_or(&node.machine)
+    }
+
+    /// Checks that this is a cluster which can keep its promises.
+    pub fn check(&self) -> anyhow::Result<()> {
+        self.check_nodes()?;
+        for role in [Role::Gateway, Role::Keeper] {
+            ensure!(self.staying(role).next().is_some(), "a cluster needs a {role}");
+        }
+        let (domains, copies) = (self.count_domains(self.staying(Role::Storage)), self.copies());
+        ensure!(
+            domains >= copies,
+            "{copies} copies need storage nodes in {copies} failure domains, not {domains}; \
+             for one copy, use `keelhaul serve`"
+        );
+        let shards = self.shards();
+        ensure!(!shards.is_empty(), "a cluster needs a catalog shard");
+        let last_staying = self.staying(Role::Catalog).filter_map(|member| member.shard).max();
+        for (expected, (shard, members)) in (0..).zip(shards) {
+            ensure!(
+                shard > last_staying.unwrap_or(0) || members.iter().all(|member| !member.drain),
+                "shard {shard} cannot be drained: only the last ones can, whole, and not the root"
+            );
+            ensure!(shard == expected, "there is a shard {shard}, but no shard {expected}");
+            let size = members.len();
+            let is_allowed = if self.single_process { size == 1 } else { matches!(size, 3 | 5) };
+            ensure!(is_allowed, "shard {shard} needs 3 or 5 members");
+            let of_members = members.iter().map(|member| self.domain(member));
+            check_shard_domains(shard, of_members, domains).map_err(anyhow::Error::msg)?;
+        }
+        Ok(())
+    }
+
+    fn check_nodes(&self) -> anyhow::Result<()> {
+        let mut names = HashSet::new();
+        let mut ports = BTreeMap::new();
+        for Node { name, role, machine, port, shard, .. } in &self.nodes {
+            keelhaul_node::pki::check_name(name)?;
+            ensure!(names.insert(name), "two nodes are called {name}");
+            ensure!(self.machines.contains_key(machine), "{name}: there is no machine {machine:?}");
+            ensure!(shard.is_none() || *role == Role::Catalog, "{name}: a {role} has no shard");
+            ensure!((1..=u16::MAX - PORTS_PER_NODE).contains(port), "{name}: bad port {port}");
+            for port in *port..port + PORTS_PER_NODE {
+                if let Some(other) = ports.insert((machine, port), name) {
+                    bail!("{other} and {name} both use port {port}; each takes {PORTS_PER_NODE}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn count_domains<'a>(&'a self, nodes: impl Iterator<Item = &'a Node>) -> usize {
+        nodes.map(|node| self.domain(node)).collect::<HashSet<_>>().len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../../deploy/topology.toml");
+
+    fn problem(edit: impl FnOnce(&mut Topology)) -> String {
+        let mut topology: Topology = toml::from_str(EXAMPLE).unwrap();
+        topology.check().unwrap();
+        edit(&mut topology);
+        topology.check().unwrap_err().to_string()
+    }
+
+    fn node<'a>(topology: &'a mut Topology, name: &str) -> &'a mut Node {
+        topology.nodes.iter_mut().find(|node| node.name == name).unwrap()
+    }
+
+    #[test]
+    fn no_domain_has_two_copies_or_a_majority_of_a_shard() {
+        let one_rack =
+            problem(|t| t.machines.values_mut().for_each(|m| m.domain = Some("r".into())));
+        assert!(one_rack.contains("3 failure domains, not 1"), "{one_rack}");
+        let shared = problem(|t| {
+            for member in ["catalog-0-1", "catalog-0-2"] {
+                node(t, member).domain = Some("one".into());
+            }
+        });
+        assert!(shared.contains("shard 0 would lose its majority"), "{shared}");
+    }
+
+    #[test]
+    fn a_shard_of_four_is_refused() {
+        let four = problem(|t| t.nodes.retain(|node| node.name != "catalog-0-4"));
+        assert!(four.contains("shard 0 needs 3 or 5 members"), "{four}");
+    }
+
+    #[test]
+    fn what_the_cluster_cannot_do_without_is_not_drained() {
+        let storage = problem(|t| node(t, "storage-1").drain = true);
+        assert!(storage.contains("3 failure domains, not 2"), "{storage}");
+        let root = problem(|t| t.nodes.iter_mut().for_each(|n| n.drain = n.role == Role::Catalog));
+        assert!(root.contains("shard 0 cannot be drained"), "{root}");
+    }
+
+    #[test]
+    fn overlapping_ports_are_refused() {
+        let overlap = problem(|t| node(t, "storage-0").port = 7401);
+        assert!(overlap.contains("gateway-0 and storage-0"), "{overlap}");
+    }
+}

@@ -1,0 +1,168 @@
+//! Growing and shrinking a local cluster.
+//!
+//! Each change is an edit of the topology file, and then [`Cluster::apply`], which makes the
+//! cluster match that file from any state. So a command that was cut short can be run again.
+
+use std::fs;
+
+use anyhow::{Context, ensure};
+use keelhaul_client::{Client, Config};
+use keelhaul_node::{Role, Shutdown, files};
+use rustix::process::Signal;
+
+use super::{Cluster, TOPOLOGY, Unit, lock, plan, ports, stop};
+use crate::change;
+use crate::deploy::{self, Node, Topology};
+
+/// What can be added.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Part {
+    /// One more gateway.
+    Gateway,
+    /// One more storage node.
+    Storage,
+    /// One more keeper.
+    Keeper,
+    /// A catalog shard, with as many members as the root shard has
+    Shard,
+}
+
+impl Cluster {
+    /// Adds `count` new parts to the topology, and gives their nodes' names.
+    pub fn add(&mut self, part: Part, count: usize) -> anyhow::Result<Vec<String>> {
+        self.edit(|dir, topology| {
+            let known = topology.nodes.len();
+            for _ in 0..count {
+                topology.nodes.extend(match part {
+                    Part::Gateway => vec![next_node(topology, Role::Gateway)],
+                    Part::Storage => vec![next_node(topology, Role::Storage)],
+                    Part::Keeper => vec![next_node(topology, Role::Keeper)],
+                    Part::Shard => {
+                        let shards = topology.shards();
+                        plan::members(shards.len() as u32, shards[&0].len()).collect()
+                    }
+                });
+            }
+            let added = &mut topology.nodes[known..];
+            let ports = ports::claim_more(dir, added.len())?;
+            for (node, port) in added.iter_mut().zip(ports) {
+                node.port = port;
+                Unit::prepare_home(dir, node)?;
+            }
+            Ok(added.iter().map(|node| node.name.clone()).collect())
+        })
+    }
+
+    /// Marks a node, or `shard-N`, as one that is to be left with no work and no data.
+    pub fn drain(&mut self, name: &str) -> anyhow::Result<()> {
+        self.edit(|_, topology| {
+            let mut nodes =
+                topology.nodes.iter_mut().filter(|node| is_part_of(node, name)).peekable();
+            ensure!(nodes.peek().is_some(), "there is no node or shard {name:?}");
+            nodes.for_each(|node| node.drain = true);
+            Ok(())
+        })
+    }
+
+    /// Drains a node or a shard, stops it, and deletes its folder.
+    pub async fn remove(&mut self, name: &str) -> anyhow::Result<()> {
+        self.drain(name)?;
+        self.apply(true).await?;
+        let leaving =
+            || self.topology.nodes.iter().zip(&self.units).filter(|(n, _)| is_part_of(n, name));
+        let homes: Vec<_> =
+            leaving().map(|(node, _)| deploy::node_dir(&self.dir, &node.name)).collect();
+        // Locked, so that a supervisor cannot start them again before the topology has lost them.
+        self.edit(|dir, topology| {
+            let units = Unit::all(dir, topology);
+            let leaving = topology.nodes.iter().zip(&units).filter(|(n, _)| is_part_of(n, name));
+            stop(&leaving.map(|(_, unit)| &unit.pid).collect::<Vec<_>>(), Signal::TERM)?;
+            topology.nodes.retain(|node| !is_part_of(node, name));
+            Ok(())
+        })?;
+        homes.iter().try_for_each(fs::remove_dir_all)?;
+        self.apply(true).await
+    }
+
+    /// Gives a catalog member a new address and an empty disk, as a new machine would have.
+    pub fn replace(&mut self, name: &str) -> anyhow::Result<()> {
+        self.edit(|dir, topology| {
+            let units = Unit::all(dir, topology);
+            let at = units.iter().position(|unit| unit.name == name && unit.role == Role::Catalog);
+            let at = at.with_context(|| format!("there is no catalog member {name:?}"))?;
+            let old = &units[at];
+            let others = units.iter().filter(|it| it.shard == old.shard && it.name != name);
+            let majority = others.clone().count() / 2 + 1;
+            // If the old member led, they are electing another just now.
+            let is_served = || others.clone().filter(|it| it.is_ready()).count() >= majority;
+            ensure!(
+                super::wait(super::START_TIMEOUT, is_served),
+                "{majority} other members of its shard must serve, to fill the new member"
+            );
+            stop(&[&old.pid], Signal::TERM)?;
+            old.make_new()?;
+            topology.nodes[at].port = ports::claim_more(dir, 1)?[0];
+            Ok(())
+        })
+    }
+
+    /// Starts the nodes that have never run, and has the cluster take up the topology's roster.
+    pub async fn apply(&mut self, wait: bool) -> anyhow::Result<()> {
+        self.edit(|_, _| Ok(()))?;
+        let new: Vec<_> = self.units.iter().filter(|unit| !unit.has_run()).collect();
+        new.iter().try_for_each(|unit| self.spawn(unit).map(drop))?;
+        self.await_ready(new, &Shutdown::new())?;
+        let client = self.client()?;
+        let revision = change::apply(&client, &self.dir).await?;
+        if wait { change::await_settled(&client, revision).await } else { Ok(()) }
+    }
+
+    /// Stops and starts every node in turn.
+    pub async fn restart(&self, from: Option<&str>) -> anyhow::Result<()> {
+        let restart = |nodes: &[&Node]| {
+            let units =
+                self.units.iter().filter(|it| nodes.iter().any(|node| node.name == it.name));
+            {
+                let _lock = lock(&self.dir)?;
+                stop(&units.clone().map(|unit| &unit.pid).collect::<Vec<_>>(), Signal::TERM)?;
+            }
+            units.into_iter().try_for_each(|unit| self.start(&unit.name))
+        };
+        // An earlier run may have been cut short between a stop and a start.
+        from.map(|name| self.start(name)).transpose()?;
+        change::restart_in_turn(&self.client()?, &self.topology, from, restart).await
+    }
+
+    fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(Config::load(self.dir.join("client.toml"))?)?)
+    }
+
+    /// Changes the topology file, and then all that is generated from it.
+    fn edit<T>(
+        &mut self,
+        edit: impl FnOnce(&std::path::Path, &mut Topology) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let _lock = lock(&self.dir)?;
+        let mut topology = Self::open(&self.dir)?.topology;
+        ensure!(!topology.single_process, "that folder is for `keelhaul serve`");
+        let result = edit(&self.dir, &mut topology)?;
+        topology.check()?;
+        files::write(&self.dir.join(TOPOLOGY), &toml::to_string(&topology)?)?;
+        deploy::generate(&topology, &self.dir)?;
+        *self = Self::open(&self.dir)?;
+        Ok(result)
+    }
+}
+
+fn next_node(topology: &Topology, role: Role) -> Node {
+    let number = |node: &Node| node.name.strip_prefix(&format!("{role}-"))?.parse::<u32>().ok();
+    let next = topology.nodes.iter().filter_map(number).max().map_or(0, |last| last + 1);
+    plan::node(format!("{role}-{next}"), role, None)
+}
+
+fn is_part_of(node: &Node, name: &str) -> bool {
+    match node.role {
+        Role::Catalog => name == format!("shard-{}", node.shard.unwrap_or(0)),
+        _ => name == node.name,
+    }
+}

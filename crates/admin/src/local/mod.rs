@@ -1,0 +1,268 @@
+//! A cluster on this machine, one process a node.
+//!
+//! Its folder is one that [`deploy::generate`] fills, with `topology.toml` beside the keys, and
+//! with `log`, `pid` and `data` in each node's folder.
+
+mod change;
+mod plan;
+mod ports;
+mod process;
+mod unit;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use keelhaul_node::{Role, Shutdown, config, files};
+use rustix::process::Signal;
+
+pub use change::Part;
+pub use plan::Shape;
+use process::{PidFile, State};
+pub use unit::{Status, Unit};
+
+use crate::deploy::{self, Setting, Topology};
+
+const POLL: Duration = Duration::from_millis(25);
+/// Hundreds of nodes may be starting on a few cores.
+const UP_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long `start` hopes for a node to serve, before it settles for its being alive.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long nodes may drain, before they are killed.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+
+const TOPOLOGY: &str = "topology.toml";
+/// Exists from before a cluster's first file until its catalog is formatted. No node starts
+/// meanwhile, so a creation that was cut short can safely be done again.
+const CREATING: &str = "creating";
+
+/// A cluster's folder, and the processes that run from it.
+pub struct Cluster {
+    dir: PathBuf,
+    topology: Topology,
+    topology_text: String,
+    units: Vec<Unit>,
+}
+
+impl Cluster {
+    /// The cluster in `dir`.
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        ensure!(dir.join(TOPOLOGY).exists(), "there is no cluster in {}", dir.display());
+        let dir = dir.canonicalize()?;
+        let topology_text = files::read(&dir.join(TOPOLOGY))?;
+        let topology: Topology = config::parse(&topology_text, &dir.join(TOPOLOGY), &[])?;
+        topology.check()?;
+        Ok(Self { units: Unit::all(&dir, &topology), dir, topology, topology_text })
+    }
+
+    /// The cluster in `dir`, made in this `shape` if there is none, with `settings` added to its
+    /// configs for good.
+    pub fn prepare(dir: &Path, shape: &Shape, settings: &[Setting]) -> anyhow::Result<Self> {
+        files::create_folder(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        let dir = &dir.canonicalize()?;
+        let _lock = lock(dir)?;
+        let is_new = !dir.join(TOPOLOGY).exists();
+        let mut topology = if is_new { shape.plan(dir)? } else { Self::open(dir)?.topology };
+        shape.check_existing(&topology)?;
+        settings.iter().try_for_each(|setting| topology.set(setting))?;
+        if is_new && !dir.join(CREATING).exists() {
+            ensure!(!dir.join("nodes").exists(), "{} has nodes but no {TOPOLOGY}", dir.display());
+            files::write(&dir.join(CREATING), "")?;
+        }
+        deploy::generate(&topology, dir)?;
+        files::write(&dir.join(TOPOLOGY), &toml::to_string(&topology)?)?;
+        let cluster = Self::open(dir)?;
+        if dir.join(CREATING).exists() {
+            cluster.units.iter().try_for_each(Unit::format)?;
+            fs::remove_file(dir.join(CREATING))?;
+            File::open(dir)?.sync_all()?;
+        }
+        Ok(cluster)
+    }
+
+    /// Its folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Its nodes, and their ports.
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// One for each node.
+    pub fn units(&self) -> &[Unit] {
+        &self.units
+    }
+
+    /// Records that this process is the single-process server, and gives its data folder.
+    pub fn claim(&self) -> anyhow::Result<PathBuf> {
+        let [unit] = &self.units[..] else { bail!("this cluster has several processes") };
+        let _lock = lock(&self.dir)?;
+        wait(KILL_TIMEOUT, || unit.pid.state() != State::Dying);
+        unit.pid.claim().with_context(|| format!("{} is in use", self.dir.display()))?;
+        Ok(unit.data_dir.clone())
+    }
+
+    /// Starts whichever nodes are down, and waits until all serve. If they do not, it stops the
+    /// ones that it started.
+    pub fn up(&self, shutdown: &Shutdown) -> anyhow::Result<()> {
+        let mut started = Vec::new();
+        let spawned = self.units.iter().try_for_each(|unit| {
+            started.extend(self.spawn(unit)?.then_some(&unit.pid));
+            Ok(())
+        });
+        let result = spawned.and_then(|()| self.await_ready(self.units.iter().collect(), shutdown));
+        if result.is_err() {
+            stop(&started, Signal::KILL)?;
+        }
+        result
+    }
+
+    fn await_ready(&self, mut waiting: Vec<&Unit>, shutdown: &Shutdown) -> anyhow::Result<()> {
+        let deadline = Instant::now() + UP_TIMEOUT;
+        let watched = waiting.clone();
+        while let Some(last) = waiting.last() {
+            if last.is_ready() {
+                waiting.pop();
+                continue;
+            }
+            if let Some(dead) = watched.iter().find(|unit| unit.pid.state() == State::Gone) {
+                return Err(dead.failure("stopped"));
+            }
+            if Instant::now() > deadline {
+                return Err(last.failure("does not serve"));
+            }
+            ensure!(!shutdown.is_cancelled(), "interrupted");
+            sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// Starts one node, and waits a little for it to serve if the rest of the cluster allows that.
+    pub fn start(&self, name: &str) -> anyhow::Result<()> {
+        let Some(unit) = self.units.iter().find(|unit| unit.name == name) else {
+            bail!("the cluster in {} has no node {name:?}", self.dir.display());
+        };
+        if !self.spawn(unit)? {
+            // It may have been told to stop a moment ago. Then it is draining, or about to.
+            sleep(Duration::from_millis(200));
+            wait(KILL_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
+            self.spawn(unit)?;
+        }
+        wait(START_TIMEOUT, || unit.is_alive() || unit.pid.state() == State::Gone);
+        wait(START_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
+        match unit.pid.state() {
+            State::Dying | State::Gone => Err(unit.failure("stopped")),
+            State::Running(_) | State::Paused(_) => Ok(()),
+        }
+    }
+
+    /// A starting member waits for a majority of its shard that does not count itself, and every
+    /// other node for a majority of the root shard.
+    fn could_serve(&self, unit: &Unit) -> bool {
+        let runs = |unit: &Unit| matches!(unit.pid.state(), State::Running(_));
+        let members = self.units.iter().filter(|it| it.shard == Some(unit.shard.unwrap_or(0)));
+        let size = members.clone().count();
+        let others = members.filter(|it| it.name != unit.name && runs(it)).count();
+        runs(unit) && (self.topology.single_process || others > size / 2)
+    }
+
+    /// Starts a node unless it runs. Says whether it did.
+    fn spawn(&self, unit: &Unit) -> anyhow::Result<bool> {
+        let _lock = lock(&self.dir)?;
+        ensure!(!self.dir.join(CREATING).exists(), "the cluster is half made: run `cluster up`");
+        // Until its last thread has ended, a killed process keeps its ports and its locks.
+        wait(KILL_TIMEOUT, || unit.pid.state() != State::Dying);
+        if unit.pid.state() != State::Gone {
+            return Ok(false);
+        }
+        ensure!(!self.is_outdated(), "the topology has just changed");
+        unit.spawn()?;
+        Ok(true)
+    }
+
+    /// Whether another command has changed the topology since this one read it.
+    fn is_outdated(&self) -> bool {
+        files::read(&self.dir.join(TOPOLOGY)).is_ok_and(|text| text != self.topology_text)
+    }
+
+    /// Restarts the nodes that die, until `shutdown`. Then stops them all.
+    pub fn supervise(mut self, shutdown: &Shutdown) -> anyhow::Result<()> {
+        self.supervisor().claim()?;
+        while !shutdown.is_cancelled() {
+            process::reap_children();
+            if self.is_outdated() {
+                self = Self::open(&self.dir).unwrap_or(self);
+            }
+            for unit in self.units.iter().filter(|unit| unit.pid.state() == State::Gone) {
+                match self.spawn(unit) {
+                    Ok(false) => {}
+                    Ok(true) => eprintln!("{} had stopped, and is restarted", unit.name),
+                    Err(error) => eprintln!("cannot restart {}: {error:#}", unit.name),
+                }
+            }
+            wait(RESTART_PAUSE, || shutdown.is_cancelled());
+        }
+        self.stop_nodes(Signal::TERM)
+    }
+
+    /// Stops every node: with SIGKILL if `force`, and otherwise after a short drain.
+    pub fn down(&self, force: bool) -> anyhow::Result<()> {
+        let signal = if force { Signal::KILL } else { Signal::TERM };
+        // First, or it would restart them.
+        stop(&[&self.supervisor()], signal)?;
+        self.stop_nodes(signal)
+    }
+
+    fn stop_nodes(&self, signal: Signal) -> anyhow::Result<()> {
+        let _lock = lock(&self.dir)?;
+        // Gateways need the others in order to drain, and keepers would set about repairs.
+        for roles in [[Role::Gateway, Role::Keeper], [Role::Storage, Role::Catalog]] {
+            let units = self.units.iter().filter(|unit| roles.contains(&unit.role));
+            stop(&units.map(|unit| &unit.pid).collect::<Vec<_>>(), signal)?;
+        }
+        Ok(())
+    }
+
+    fn supervisor(&self) -> PidFile {
+        PidFile::new(self.dir.join("pid"))
+    }
+}
+
+/// Returns once the processes are gone, killing those that `signal` does not end.
+fn stop(processes: &[&PidFile], signal: Signal) -> anyhow::Result<()> {
+    let all_gone = || processes.iter().all(|process| process.state() == State::Gone);
+    for (signal, patience) in [(signal, DRAIN_TIMEOUT), (Signal::KILL, KILL_TIMEOUT)] {
+        for process in processes {
+            process.signal(signal);
+            process.signal(Signal::CONT);
+        }
+        if wait(patience, all_gone) {
+            return Ok(());
+        }
+    }
+    bail!("some nodes outlive SIGKILL; is a disk stuck?")
+}
+
+/// Says whether `condition` came true in time.
+fn wait(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + patience;
+    while !condition() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(POLL);
+    }
+    true
+}
+
+/// Keeps other `keelhaul` commands from changing what is in `dir`, until the file is dropped.
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    let locked = File::open(dir).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("cannot lock {}", dir.display()))
+}

@@ -1,0 +1,190 @@
+//! One process of a local cluster.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use keelhaul_node::Role;
+use serde::Serialize;
+
+use super::process::PidFile;
+use crate::deploy::{self, Node, Topology};
+
+/// In the folder of a node that was added, until it has been formatted. It has never run.
+const UNFORMATTED: &str = "unformatted";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const LOG_TAIL_BYTES: u64 = 2000;
+
+/// One node of a local cluster, whether or not it is running.
+pub struct Unit {
+    pub(super) name: String,
+    pub(super) role: Role,
+    pub(super) shard: Option<u32>,
+    pub(super) pid: PidFile,
+    arguments: Vec<PathBuf>,
+    address: String,
+    metrics: String,
+    home: PathBuf,
+    pub(super) data_dir: PathBuf,
+}
+
+/// An entry of `cluster status`.
+#[derive(Serialize)]
+pub struct Status {
+    /// The node's name.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// `None` when it is down.
+    pub pid: Option<i32>,
+    /// Where it listens.
+    pub address: String,
+    /// The URL of its metrics.
+    pub metrics: String,
+    /// What stands for its disk.
+    pub data_dir: PathBuf,
+    /// The file that it logs to.
+    pub log: PathBuf,
+}
+
+impl Unit {
+    pub(super) fn all(dir: &Path, topology: &Topology) -> Vec<Self> {
+        if !topology.single_process {
+            return topology.nodes.iter().map(|node| Self::new(dir, topology, node)).collect();
+        }
+        // The one process goes by its gateway's addresses, and keeps all its data in one folder.
+        let serve = |gateway| Self {
+            name: "serve".into(),
+            pid: PidFile::new(dir.join("serve.pid")),
+            arguments: vec!["serve".into(), dir.to_owned()],
+            home: dir.to_owned(),
+            data_dir: dir.join("data"),
+            ..Self::new(dir, topology, gateway)
+        };
+        topology.of(Role::Gateway).take(1).map(serve).collect()
+    }
+
+    fn new(dir: &Path, topology: &Topology, node: &Node) -> Self {
+        let home = deploy::node_dir(dir, &node.name);
+        let is_member = node.role == Role::Catalog;
+        let config = deploy::config_path(dir, &node.name);
+        Self {
+            name: node.name.clone(),
+            role: node.role,
+            shard: is_member.then(|| node.shard.unwrap_or(0)),
+            pid: PidFile::new(home.join("pid")),
+            arguments: vec![node.role.as_str().into(), "--config".into(), config],
+            address: topology.address(node),
+            metrics: topology.machine(node).address(node.metrics_port()),
+            data_dir: home.join(node.data_dir()),
+            home,
+        }
+    }
+
+    /// How it stands at this moment.
+    pub fn status(&self) -> Status {
+        Status {
+            name: self.name.clone(),
+            role: self.role,
+            pid: self.pid.pid(),
+            address: self.address.clone(),
+            metrics: format!("http://{}/metrics", self.metrics),
+            data_dir: self.data_dir.clone(),
+            log: self.log(),
+        }
+    }
+
+    /// Makes a clean folder for a node that is about to join the topology.
+    pub(super) fn prepare_home(dir: &Path, node: &Node) -> anyhow::Result<()> {
+        let home = deploy::node_dir(dir, &node.name);
+        if home.exists() {
+            fs::remove_dir_all(&home)?;
+        }
+        Ok(keelhaul_node::files::write(&home.join(UNFORMATTED), "")?)
+    }
+
+    /// Empties the data folder of a stopped node, which may be a mount point, and forgets its runs.
+    pub(super) fn make_new(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.data_dir).into_iter().flatten() {
+            let path = entry?.path();
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        }
+        if self.has_run() { fs::remove_file(self.home.join("pid")) } else { Ok(()) }
+    }
+
+    pub(super) fn has_run(&self) -> bool {
+        self.home.join("pid").exists()
+    }
+
+    /// Makes the data folder of a node in a shard or a cluster that has never run.
+    pub(super) fn format(&self) -> anyhow::Result<()> {
+        if self.role != Role::Catalog {
+            return Ok(keelhaul_node::files::create_folder(&self.data_dir)?);
+        }
+        if self.data_dir.exists() {
+            fs::remove_dir_all(&self.data_dir)?;
+        }
+        let status = self.command()?.arg("--create").status()?;
+        if status.success() { Ok(()) } else { Err(self.failure("could not be formatted")) }
+    }
+
+    /// Starts the process in a group of its own, so that it outlives this one and hears no Ctrl-C.
+    pub(super) fn spawn(&self) -> anyhow::Result<()> {
+        if self.home.join(UNFORMATTED).exists() {
+            self.format()?;
+            fs::remove_file(self.home.join(UNFORMATTED))?;
+            File::open(&self.home)?.sync_all()?;
+        }
+        let child = self.command()?.process_group(0).spawn();
+        let mut child = child.with_context(|| format!("cannot start {}", self.name))?;
+        // A process that no file names could never be stopped.
+        self.pid.record(child.id()).inspect_err(|_| drop(child.kill()))
+    }
+
+    fn command(&self) -> anyhow::Result<Command> {
+        let log = File::options().create(true).append(true).open(self.log())?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    pub(super) fn is_alive(&self) -> bool {
+        self.probe("/healthz").unwrap_or(false)
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.probe("/readyz").unwrap_or(false)
+    }
+
+    fn probe(&self, path: &str) -> io::Result<bool> {
+        let address = self.metrics.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+        let mut socket = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
+        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+        let mut start = [0; "HTTP/1.0 200".len()];
+        socket.read_exact(&mut start)?;
+        Ok(start.ends_with(b" 200"))
+    }
+
+    /// An error that shows the end of the node's log, where the reason is.
+    pub(super) fn failure(&self, what: &str) -> anyhow::Error {
+        let read_tail = || -> io::Result<String> {
+            let mut log = File::open(self.log())?;
+            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+            let mut tail = Vec::new();
+            log.read_to_end(&mut tail)?;
+            Ok(String::from_utf8_lossy(tail.trim_ascii_end()).into_owned())
+        };
+        let tail = read_tail().unwrap_or_default();
+        anyhow!("{} {what}. The end of {}:\n{tail}", self.name, self.log().display())
+    }
+
+    fn log(&self) -> PathBuf {
+        self.home.join("log")
+    }
+}

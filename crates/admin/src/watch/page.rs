@@ -1,0 +1,123 @@
+//! The status page's web server. It can only show: the admin token never leaves this process.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt};
+use http_body_util::Full;
+use hyper::header::{self, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use keelhaul_mux::{Incoming, Permit, accept};
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::Watcher;
+
+const MAX_CONNECTIONS: u32 = 64;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(45);
+
+/// However many browsers there are, the cluster is asked no more often than this.
+const PICTURE_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The page shows names that clients chose. Even if one got through as markup, it could not run.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
+                      frame-ancestors 'none'";
+
+struct Site {
+    authorization: String,
+    latest: Mutex<Latest>,
+}
+
+struct Latest {
+    watcher: Watcher,
+    picture: Option<(Instant, Bytes)>,
+}
+
+/// Serves until it is dropped. Only requests that show `key` are told anything of the cluster.
+pub async fn serve(listener: TcpListener, watcher: Watcher, key: &str) {
+    let latest = Mutex::new(Latest { watcher, picture: None });
+    let site = Arc::new(Site { authorization: format!("Bearer {key}"), latest });
+    let mut incoming = pin!(accept(listener, MAX_CONNECTIONS, CONNECTION_LIFETIME));
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(_) = connections.join_next() => {}
+            Some(incoming) = incoming.next() => drop(connections.spawn(site.clone().converse(incoming))),
+        }
+    }
+}
+
+impl Site {
+    async fn converse(self: Arc<Self>, Incoming { socket, permit, .. }: Incoming) {
+        let service = service_fn(|request| self.answer(request, &permit).map(Ok::<_, Infallible>));
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(socket), service);
+        tokio::select! {
+            biased;
+            _ = timeout(CONNECTION_LIFETIME, connection) => {}
+            () = permit.evicted() => {}
+        }
+    }
+
+    async fn answer(
+        &self,
+        request: Request<hyper::body::Incoming>,
+        permit: &Permit,
+    ) -> Response<Full<Bytes>> {
+        let shown = request.headers().get(header::AUTHORIZATION).map_or(&[][..], |it| it.as_ref());
+        let has_key = verify_slices_are_equal(shown, self.authorization.as_bytes()).is_ok();
+        if has_key {
+            permit.confirm();
+        }
+        let file = |kind, text: &'static str| (StatusCode::OK, kind, Bytes::from(text));
+        let refusal = |status, why: String| (status, "text/plain; charset=utf-8", Bytes::from(why));
+        let (status, kind, body) = match request.uri().path() {
+            "/" => file("text/html; charset=utf-8", include_str!("page/index.html")),
+            "/page.css" => file("text/css", include_str!("page/page.css")),
+            "/page.js" => file("text/javascript; charset=utf-8", include_str!("page/page.js")),
+            "/picture.json" if has_key => match self.picture().await {
+                Ok(json) => (StatusCode::OK, "application/json", json),
+                Err(error) => refusal(StatusCode::BAD_GATEWAY, format!("{error:#}")),
+            },
+            "/picture.json" => {
+                let why = "open the whole link that `keelhaul status-page` printed";
+                refusal(StatusCode::UNAUTHORIZED, why.into())
+            }
+            _ => refusal(StatusCode::NOT_FOUND, "there is no such page".into()),
+        };
+        let mut response = Response::new(Full::new(body));
+        *response.status_mut() = status;
+        let headers = [
+            (header::CONTENT_TYPE, kind),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::CACHE_CONTROL, "no-store"),
+        ];
+        let headers = headers.map(|(name, value)| (name, HeaderValue::from_static(value)));
+        response.headers_mut().extend(headers);
+        response
+    }
+
+    async fn picture(&self) -> anyhow::Result<Bytes> {
+        let mut latest = self.latest.lock().await;
+        if let Some((taken, json)) = &latest.picture
+            && taken.elapsed() < PICTURE_LIFETIME
+        {
+            return Ok(json.clone());
+        }
+        let json = Bytes::from(serde_json::to_vec(&latest.watcher.look("").await?)?);
+        latest.picture = Some((Instant::now(), json.clone()));
+        Ok(json)
+    }
+}

@@ -1,0 +1,388 @@
+//! Writing one chunk: whole, if all its blocks are at hand, or else as they come.
+
+use std::mem;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Context;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelhaul_coding::{CodedChunk, stripe_blocks};
+use keelhaul_model::checksum::{ChunkSum, Position};
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Piece, Scheme, Seal};
+use keelhaul_model::cluster::Group;
+use keelhaul_model::defect::Defect;
+use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_mux::{Block, Lease};
+use keelhaul_queue::overloaded;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::coded::Pieces;
+use crate::copies::{CaughtUp, Copies};
+use crate::node::Node;
+use crate::quorum::Terms;
+use crate::{Caller, Replicas, Upload};
+
+const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
+
+/// Enough appends in flight to keep a link busy. Beyond that, blocks wait and make larger ones.
+const MAX_APPENDS: usize = 4;
+
+/// While an append is in flight, fewer blocks than this wait for company. So the further behind
+/// storage is, the larger its requests are, and an idle stream's blocks still leave at once.
+const WORTH_AN_APPEND: usize = 32;
+
+/// How many groups a whole chunk is offered to, and how often a seal is tried.
+const MAX_TRIES: usize = 3;
+
+/// How often, and for how long, a node that is sealing the chunk already is asked again. That seal
+/// waits for the node's disk, and giving up would only have the client send the chunk again.
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
+const BUSY_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a request that nobody waits for is kept up.
+const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Where an upload's chunks go, and what names them.
+pub(crate) struct Destination {
+    pub(crate) replicas: Replicas,
+    pub(crate) upload: Upload,
+    next_sequence: AtomicU32,
+}
+
+impl Destination {
+    pub(crate) fn new(replicas: Replicas, upload: Upload) -> Self {
+        Self { replicas, upload, next_sequence: AtomicU32::new(0) }
+    }
+
+    /// Writes and seals a chunk in one request to each replica. The blocks are kept until that
+    /// has worked, so if it fails they are simply written somewhere else.
+    ///
+    /// If the chunk `is_new_work`, no other work is lost with it, and an overloaded group refuses it.
+    pub(crate) async fn write_whole(
+        &self,
+        origin: Position,
+        blocks: Vec<Block>,
+        priority: Priority,
+        is_new_work: bool,
+    ) -> Result<Chunk, Error> {
+        let (mut tries, Replicas { shared, caller }) = (0, &self.replicas);
+        loop {
+            let topology = self.replicas.topology();
+            let mut chunk = self.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
+            grow(&mut chunk, &blocks);
+            let group = topology.group(chunk.group)?;
+            let nodes = topology.writers(group);
+            let step = caller.for_step().with_priority(priority);
+            if is_new_work && is_overloaded(&nodes, topology.quorum(), &step) {
+                return Err(overloaded("storage"));
+            }
+            let append =
+                append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
+            let seals = nodes.into_iter().map(|node| {
+                let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
+                (node.clone(), async move { node.write(&step, append, blocks).await })
+            });
+            let terms = Terms { group, quorum: topology.quorum(), late_patience: ERRAND_PATIENCE };
+            let Err(error) = self.replicas.seal(terms, seals).await else {
+                shared.rewrites.earn();
+                return Ok(chunk);
+            };
+            tries += 1;
+            // A new map makes many writes fail at once, and is no sign of overload.
+            let is_stale = error.kind == ErrorKind::StaleEpoch;
+            let is_allowed = || is_stale || shared.rewrites.try_spend();
+            if tries == MAX_TRIES || caller.context.is_expired() || !is_allowed() {
+                return Err(topology.explain(chunk.group, error));
+            }
+            if is_stale {
+                Box::pin(self.replicas.await_map_after(topology.map.epoch)).await;
+            }
+            shared.metrics.rewrites.inc();
+        }
+    }
+
+    fn new_chunk(&self, group: u32, scheme: Scheme, origin: Position) -> Chunk {
+        let sequence = self.next_sequence.fetch_add(1, Relaxed);
+        let id = Some(ChunkId { upload: Some(self.upload.id), sequence });
+        Chunk {
+            id,
+            group,
+            size: 0,
+            checksum: 0,
+            salt: origin.salt,
+            origin: origin.offset,
+            scheme: scheme.into(),
+        }
+    }
+
+    fn seal_request(&self, chunk: &Chunk, epoch: u64, piece: Option<Piece>) -> Seal {
+        Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch, piece }
+    }
+}
+
+/// Whether a small write would have to wait in a standing queue to reach its quorum. One slow node
+/// does not make it so, since the others are enough (P5.e).
+fn is_overloaded(nodes: &[Arc<Node>], quorum: usize, caller: &Caller) -> bool {
+    let overloaded = nodes.iter().filter(|node| node.write_queue.is_overloaded(&caller.context));
+    overloaded.count() > nodes.len().saturating_sub(quorum)
+}
+
+/// A chunk that is being written as its blocks arrive. Between appends it holds no blocks, and
+/// nothing on any link. Dropping it unsealed abandons it.
+pub(crate) struct OpenChunk {
+    destination: Arc<Destination>,
+    /// Every node that has been sent any of it.
+    nodes: Box<[Arc<Node>]>,
+    copies: Copies,
+    /// Of a coded chunk, whose `nodes` are in order of position.
+    pieces: Option<Box<Pieces>>,
+    /// Describes what has been appended so far.
+    chunk: Chunk,
+    /// The last blocks of that, which have not been sent. There are none unless an append is in
+    /// flight, so they never wait for the client (P5.g).
+    held: Vec<Block>,
+    /// Set once, so that a slow upload does not pay for a timer with every block.
+    too_old: Pin<Box<Sleep>>,
+    cut_short: bool,
+    sealed: bool,
+}
+
+impl OpenChunk {
+    pub(crate) fn new(destination: Arc<Destination>, origin: Position) -> Result<Self, Error> {
+        let topology = destination.replicas.topology();
+        let chunk = destination.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
+        let nodes = topology.writers(topology.group(chunk.group)?);
+        Ok(Self::on(destination, chunk, nodes, topology.quorum()))
+    }
+
+    /// A chunk that takes stripes. `None` if no coded group can take it.
+    pub(crate) fn coded(
+        destination: Arc<Destination>,
+        scheme: Scheme,
+        origin: Position,
+    ) -> Option<Self> {
+        let topology = destination.replicas.topology();
+        let chunk = destination.new_chunk(topology.choose_coded_group(scheme)?, scheme, origin);
+        let members = topology.group(chunk.group).ok()?.members.iter();
+        let nodes = members.map(|&id| topology.node(id).ok()).collect::<Option<_>>()?;
+        Some(Self::on(destination, chunk, nodes, coded_quorum(scheme)))
+    }
+
+    fn on(
+        destination: Arc<Destination>,
+        chunk: Chunk,
+        nodes: Vec<Arc<Node>>,
+        quorum: usize,
+    ) -> Self {
+        Self {
+            copies: Copies::new(&nodes, quorum),
+            pieces: chunk.scheme().is_coded().then(|| Box::new(Pieces::new(chunk.scheme()))),
+            nodes: nodes.into(),
+            chunk,
+            held: Vec::new(),
+            too_old: Box::pin(sleep(destination.replicas.shared.config.max_chunk_age)),
+            cut_short: false,
+            sealed: false,
+            destination,
+        }
+    }
+
+    pub(crate) fn scheme(&self) -> Scheme {
+        self.chunk.scheme()
+    }
+
+    /// The offset in the body at which the chunk starts.
+    pub(crate) fn origin(&self) -> u64 {
+        self.chunk.origin
+    }
+
+    /// How many blocks the next append may have.
+    pub(crate) fn room(&self) -> u32 {
+        if self.is_due() || self.copies.in_flight() >= MAX_APPENDS {
+            return 0;
+        }
+        let in_request = MAX_TRANSFER_BLOCKS - self.held.len() as u32;
+        ((MAX_CHUNK_BYTES - self.chunk.size) / BLOCK_BYTES).min(in_request)
+    }
+
+    /// Whether it is time to seal. A chunk that has lost a replica is sealed at once: its blocks
+    /// are gone from memory, so losing another would fail the upload (P5.e).
+    pub(crate) fn is_due(&self) -> bool {
+        // What it grows by. Nothing can follow less than that.
+        let step =
+            BLOCK_BYTES * if self.pieces.is_some() { stripe_blocks(self.scheme()) } else { 1 };
+        self.cut_short
+            || self.chunk.size + step > MAX_CHUNK_BYTES
+            || !self.chunk.size.is_multiple_of(step)
+            || self.copies.is_degraded()
+    }
+
+    pub(crate) fn cut_short(&mut self) {
+        self.cut_short = true;
+    }
+
+    /// Adds a stripe to a coded chunk, and sends each node its cell. `lease` is for the parity, and
+    /// `guard` is kept until the nodes have answered.
+    pub(crate) fn append_stripe(
+        &mut self,
+        blocks: Vec<Block>,
+        lease: Lease,
+        guard: impl Clone + Send + 'static,
+    ) {
+        let before = self.chunk.size;
+        grow(&mut self.chunk, &blocks);
+        let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
+        let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
+        let mut cells = pieces.add(&coded, blocks, lease);
+        let Replicas { shared, caller } = &self.destination.replicas;
+        shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
+        self.copies.append(caller, guard, |node| {
+            let index = coded.index_at(position_of(&self.nodes, node));
+            let append = append_request(&coded.piece(index), cells.first_row, None);
+            (append, mem::take(&mut cells.blocks[index]))
+        });
+    }
+
+    /// Adds blocks to a chunk of copies.
+    pub(crate) fn append(&mut self, blocks: Vec<Block>) {
+        assert!(self.pieces.is_none() || blocks.is_empty());
+        grow(&mut self.chunk, &blocks);
+        self.held.extend(blocks);
+        if self.held.len() >= WORTH_AN_APPEND || self.copies.in_flight() == 0 {
+            self.send_held();
+        }
+    }
+
+    fn send_held(&mut self) {
+        let blocks = mem::take(&mut self.held);
+        if blocks.is_empty() {
+            return;
+        }
+        let first_block = self.chunk.size.div_ceil(BLOCK_BYTES) - blocks.len() as u32;
+        let append = |_| (append_request(&self.chunk, first_block, None), blocks.clone());
+        self.copies.append(&self.destination.replicas.caller, (), append);
+    }
+
+    /// Drives the appends. Returns whether that has made room for another.
+    pub(crate) fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
+        self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
+        let replicas = &self.destination.replicas;
+        let explain = |error| replicas.topology().explain(self.chunk.group, error);
+        let progressed = self.copies.drive(replicas, context).map_err(explain)?;
+        if progressed && self.copies.in_flight() == 0 {
+            self.send_held();
+        }
+        Ok(progressed)
+    }
+
+    /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
+    pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
+        self.send_held();
+        let replicas = &self.destination.replicas;
+        // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
+        let lag = self.copies.lag(replicas.shared.config.replica_lag);
+        let members = self.copies.close();
+        let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
+        let (mut tries, began) = (0, Instant::now());
+        loop {
+            // The group may have changed since the chunk was opened.
+            let topology = replicas.topology();
+            let group = topology.group(self.chunk.group)?;
+            let seals = members.iter().cloned().filter_map(|(node, caught_up)| {
+                let (request, caller) =
+                    (self.seal_for(node.id, group)?, replicas.caller.for_step());
+                Some((node.clone(), seal_after(caught_up, node, caller, request)))
+            });
+            let quorum =
+                if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
+            let terms = Terms { group, quorum, late_patience };
+            match replicas.seal(terms, Vec::from_iter(seals).into_iter()).await {
+                Ok(()) => break,
+                Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {
+                    tries += 1;
+                    replicas.await_map_after(topology.map.epoch).await;
+                }
+                // Repair may be copying this very chunk from a replica that sealed it first.
+                Err(error) if error.kind == ErrorKind::Busy && began.elapsed() < BUSY_PATIENCE => {
+                    sleep(BUSY_PAUSE).await;
+                }
+                Err(error) => return Err(topology.explain(self.chunk.group, error)),
+            }
+        }
+        self.sealed = true;
+        Ok(self.chunk)
+    }
+
+    /// The request that seals a node's copy or piece. There is none for a node that has lost the
+    /// position whose piece it was sent, even if it now has another.
+    fn seal_for(&self, node: u32, group: &Group) -> Option<Operation> {
+        let (kept, piece) = match CodedChunk::new(self.chunk).zip(self.pieces.as_ref()) {
+            None => (self.chunk, None),
+            Some((coded, pieces)) => {
+                let position = position_of(&self.nodes, node);
+                group.members.get(usize::from(position)).filter(|member| **member == node)?;
+                let index = coded.index_at(position);
+                (coded.piece(index), Some(pieces.describe(&coded, index)))
+            }
+        };
+        let seal = self.destination.seal_request(&self.chunk, group.epoch, piece);
+        Some(append_request(&kept, kept.size.div_ceil(BLOCK_BYTES), Some(seal)))
+    }
+}
+
+/// How many of a coded chunk's pieces must be synced: all but one, which leaves one to spare at
+/// least (P1.c).
+fn coded_quorum(scheme: Scheme) -> usize {
+    if Defect::NoSparePiece.is_planted() { scheme.data() } else { scheme.pieces() - 1 }
+}
+
+fn position_of(nodes: &[Arc<Node>], id: u32) -> u8 {
+    nodes.iter().position(|node| node.id == id).expect("a replica is one of the chunk's nodes")
+        as u8
+}
+
+/// An append to a copy or a piece, at `first_block`.
+fn append_request(kept: &Chunk, first_block: u32, seal: Option<Seal>) -> Operation {
+    let Chunk { id, salt, origin, .. } = *kept;
+    Operation::Append(Append { id, first_block, salt, origin, seal })
+}
+
+impl Drop for OpenChunk {
+    /// Frees the copies that will never be sealed. An Abandon leaves the others alone.
+    fn drop(&mut self) {
+        if self.sealed && !self.copies.is_degraded() {
+            return;
+        }
+        let request = Operation::Abandon(Abandon { id: self.chunk.id });
+        let caller = self.destination.replicas.caller.clone().with_priority(Priority::Background);
+        let nodes = mem::take(&mut self.nodes);
+        self.destination.replicas.run_errand(ERRAND_PATIENCE, async move {
+            let abandon = |node| Node::call(node, &caller, request.clone(), Vec::new());
+            join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
+        });
+    }
+}
+
+async fn seal_after(
+    caught_up: CaughtUp,
+    node: Arc<Node>,
+    caller: Caller,
+    request: Operation,
+) -> Result<(), Error> {
+    caught_up.await?;
+    node.write(&caller, request, Vec::new()).await
+}
+
+fn grow(chunk: &mut Chunk, blocks: &[Block]) {
+    let mut sum = ChunkSum(chunk.checksum);
+    for block in blocks {
+        sum.update(block.checksum());
+        chunk.size += block.len() as u32;
+    }
+    chunk.checksum = sum.0;
+}

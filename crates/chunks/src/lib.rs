@@ -1,0 +1,267 @@
+//! The client side of the storage nodes.
+//!
+//! A [`Writer`] turns a stream of blocks into chunks, copied or coded, as they arrive, and a
+//! [`Reader`] turns a layout back into verified blocks. Both ride through a dead, slow or damaged
+//! replica. Neither keeps anything open on a storage link while it waits for its own caller:
+//! every request is a bounded append or read that runs to its end by itself.
+
+mod chunk;
+mod coded;
+mod copies;
+mod hedge;
+mod joiner;
+mod layout;
+mod link;
+mod metrics;
+mod node;
+mod quorum;
+mod read;
+mod reader;
+mod room;
+mod topology;
+mod waits;
+mod writer;
+
+#[cfg(fuzzing)]
+pub use layout::fuzzing::layout as fuzz_layout;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_coding::stripe_blocks;
+use keelhaul_model::chunk::Request;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, RetryBudget};
+use keelhaul_mux::{Budget, Dialer, Open, Stream};
+use keelhaul_queue::RequestContext;
+use parking_lot::RwLock;
+use prometheus_client::registry::Registry;
+use prost::Message;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::timeout;
+
+pub use coded::{Recovery, Rows};
+pub use joiner::Joiner;
+pub use reader::Reader;
+pub use waits::Waits;
+pub use writer::{Saved, Upload, Writer};
+
+use coded::StripePool;
+use hedge::Hedging;
+use link::Linker;
+use metrics::Metrics;
+use room::Room;
+use topology::Topology;
+
+/// How long a storage node that still answers pings may take over one request. It is generous,
+/// because it only applies when no other replica can take that node's place.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The most requests that may outlive their callers. Their streams and blocks stay charged to the
+/// budget meanwhile (P5.f).
+const MAX_ERRANDS: usize = 4096;
+
+/// How long to wait for a newer map, when a storage node has said that there is one.
+const MAP_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The least time that a replica gets before another is asked too.
+const MIN_SMALL_HEDGE_DELAY: Duration = Duration::from_millis(5);
+const MIN_BULK_HEDGE_DELAY: Duration = Duration::from_millis(30);
+
+/// When every write fails, rewrites add a tenth to the load at most. The burst is enough for the
+/// writes that are in flight to a group when it fails.
+const WRITES_PER_REWRITE: u32 = 10;
+const REWRITE_BURST: u32 = 256;
+
+/// When to give up on a replica, a chunk or a link.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How far a replica may fall behind the write quorum before an upload goes on without it.
+    /// The upload stands still for this long when a node is paused.
+    pub replica_lag: Duration,
+    /// A chunk is sealed when it has been open for this long, however little it holds. This must
+    /// be well below the time for which storage nodes keep open chunks.
+    pub max_chunk_age: Duration,
+    /// A link that has not been used for this long is closed.
+    pub link_idle: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            replica_lag: Duration::from_millis(500),
+            max_chunk_age: Duration::from_secs(60),
+            link_idle: Duration::from_secs(60),
+        }
+    }
+}
+
+/// One process's view of the storage nodes, and its links to them. Cheap to clone.
+#[derive(Clone)]
+pub struct Replicas {
+    shared: Arc<Shared>,
+    caller: Caller,
+}
+
+/// The request that a [`Replicas`] works for.
+#[derive(Clone, Default)]
+struct Caller {
+    context: RequestContext,
+    waits: Waits,
+}
+
+impl Caller {
+    /// The caller of one read or seal, which has a deadline even if its request has none.
+    fn for_step(&self) -> Self {
+        let deadline = Some(self.context.step_deadline(REQUEST_TIMEOUT));
+        Self { context: RequestContext { deadline, ..self.context }, waits: self.waits.clone() }
+    }
+
+    fn with_priority(mut self, priority: Priority) -> Self {
+        self.context.priority = priority;
+        self
+    }
+
+    /// What a node is sent. It says how much time is left now, so it is made after any queue.
+    fn request(&self, operation: Operation) -> Bytes {
+        let (id, time_left_ms) = (self.context.id, self.context.time_left_ms());
+        let tenant = self.context.tenant.0;
+        Request { id, tenant, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
+    }
+}
+
+struct Shared {
+    config: Config,
+    linker: Arc<Linker>,
+    maps: watch::Receiver<Arc<ClusterMap>>,
+    topology: RwLock<Arc<Topology>>,
+    map_doubted: Notify,
+    small_hedging: Hedging,
+    bulk_hedging: Hedging,
+    /// For writing a chunk again, to another group.
+    rewrites: RetryBudget,
+    errands: Arc<Semaphore>,
+    stripes: Arc<StripePool>,
+    metrics: Metrics,
+}
+
+impl Replicas {
+    /// Follows `maps`, and dials storage nodes when they are first needed. `tls` must show this
+    /// node's certificate.
+    pub fn new(
+        tls: Arc<rustls::ClientConfig>,
+        budget: Budget,
+        maps: watch::Receiver<Arc<ClusterMap>>,
+        config: Config,
+    ) -> Self {
+        let (room, stripes) = (Room::new(&budget), StripePool::new(&budget));
+        let dialer = Dialer { tls, budget, config: link::mux_config() };
+        let linker = Arc::new(Linker { dialer, room, close_after: config.link_idle });
+        let topology = Topology::new(maps.borrow().clone(), None, &linker);
+        let shared = Arc::new(Shared {
+            config,
+            linker,
+            maps,
+            topology: RwLock::new(Arc::new(topology)),
+            map_doubted: Notify::new(),
+            small_hedging: Hedging::new(MIN_SMALL_HEDGE_DELAY),
+            bulk_hedging: Hedging::new(MIN_BULK_HEDGE_DELAY),
+            rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
+            errands: Arc::new(Semaphore::new(MAX_ERRANDS)),
+            stripes,
+            metrics: Metrics::default(),
+        });
+        Self { shared, caller: Caller::default() }
+    }
+
+    /// A handle whose reads and writes belong to one request. It notes in `waits` which nodes that
+    /// request is waiting for.
+    #[must_use]
+    pub fn for_request(&self, context: RequestContext, waits: Waits) -> Self {
+        Self { shared: self.shared.clone(), caller: Caller { context, waits } }
+    }
+
+    /// Opens a stream to the storage node with this id.
+    pub async fn open(&self, node: u32, priority: Priority, open: Open) -> Result<Stream, Error> {
+        let node = self.topology().node(node)?;
+        timeout(REQUEST_TIMEOUT, node.open(priority, open)).await.map_err(|_| node.timed_out())?
+    }
+
+    /// How long the node with this id has lately taken over a read, and over a seal. Appends
+    /// do not wait for the disk, so they would only hide a slow one.
+    pub fn latencies(&self, node: u32) -> [Option<Duration>; 2] {
+        let Ok(node) = self.topology().node(node) else { return [None; 2] };
+        [&node.reads, &node.seals].map(node::recent_latency)
+    }
+
+    /// False if the links to more than half of the storage nodes in use are down, and to two at
+    /// least. Nodes that the keeper cannot reach either do not count: that is not our trouble.
+    pub fn reaches_most_nodes(&self) -> bool {
+        self.topology().reaches_most_nodes()
+    }
+
+    /// How much of an upload fills a stripe; 0 if the cluster codes nothing.
+    pub fn stripe_bytes(&self) -> u32 {
+        let scheme = self.shared.maps.borrow().scheme();
+        if scheme.is_coded() { stripe_blocks(scheme) * BLOCK_SIZE as u32 } else { 0 }
+    }
+
+    /// Resolves when a storage node's answer suggests that the map is out of date. Whoever feeds
+    /// the map can then fetch it at once, rather than at the next poll.
+    pub async fn map_doubted(&self) {
+        self.shared.map_doubted.notified().await;
+    }
+
+    /// Exports the counters of what went wrong with replicas.
+    pub fn register(&self, registry: &mut Registry) {
+        self.shared.metrics.register(registry);
+    }
+
+    /// The latest map, joined with what is known of each node.
+    fn topology(&self) -> Arc<Topology> {
+        let map = self.shared.maps.borrow();
+        let known = self.shared.topology.read().clone();
+        if Arc::ptr_eq(&known.map, &map) {
+            return known;
+        }
+        let mut known = self.shared.topology.write();
+        if !Arc::ptr_eq(&known.map, &map) {
+            *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.shared.linker));
+        }
+        known.clone()
+    }
+
+    fn hedging(&self, priority: Priority) -> &Hedging {
+        if priority.is_small() { &self.shared.small_hedging } else { &self.shared.bulk_hedging }
+    }
+
+    /// Waits for a map that is newer than `epoch`, but not for long.
+    async fn await_map_after(&self, epoch: u64) {
+        let mut maps = self.shared.maps.clone();
+        let _ = timeout(MAP_PATIENCE, maps.wait_for(|map| map.epoch > epoch)).await;
+    }
+
+    /// Runs work that nobody waits for, and that the keeper would make up for: so when there is
+    /// no room or no more time for it, it is dropped.
+    fn run_errand(&self, patience: Duration, errand: impl Future<Output = ()> + Send + 'static) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && let Ok(permit) = self.shared.errands.clone().try_acquire_owned()
+        {
+            runtime.spawn(async move {
+                let _ = timeout(patience, errand).await;
+                drop(permit);
+            });
+        }
+    }
+}
+
+/// What a client may be told of a storage node's failure. Its kinds describe one copy, and would
+/// mislead if they were taken to describe the object (O-13).
+fn for_client(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Busy | ErrorKind::StorageFull | ErrorKind::Unavailable => error,
+        _ => Error::new(ErrorKind::Unavailable, error.to_string()),
+    }
+}

@@ -1,0 +1,241 @@
+//! One storage node, as its callers see it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::cluster::StorageNode;
+use keelhaul_model::{Error, ErrorKind, Priority};
+use keelhaul_mux::{Block, Cooldown, Credit, Health, Latency, Open, Stream};
+use keelhaul_queue::FairQueue;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Caller;
+use crate::link::{Link, Linker};
+
+/// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes
+/// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
+const WRITE_PERMITS: u32 = 256;
+
+/// A write weighs one permit more for each so many blocks. So about 30 MB at most are on their way
+/// to a node, and another tenant's write waits for no more than those.
+const BLOCKS_PER_PERMIT: u32 = 8;
+
+/// Enough to keep a node busy. More would only hold memory while they queued, until every stream's
+/// share was a page or two and each byte cost twice as much to read.
+const BULK_READ_PERMITS: u32 = 48;
+const SMALL_READ_PERMITS: u32 = 128;
+
+/// How long a node counts as full after it has refused a write for lack of room.
+const FULL_FOR: Duration = Duration::from_secs(5);
+
+/// Trying a node again costs only a hedged read or a late copy, so its cooldowns are short.
+const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
+
+/// How long a node that has failed a write gets none. Longer leaves more copies for repair to make.
+const UNWRITABLE_FOR: Duration = Duration::from_secs(2);
+
+/// A node that has been asked nothing for this long has no latency to go by.
+const STALE_AFTER: Duration = Duration::from_secs(30);
+
+/// How willing we are to use a storage node. Better is less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Good,
+    /// Another node is preferred, if there is one.
+    Ejected,
+    /// Unreachable, silent or failing. It is used only when there is no other way.
+    Down,
+}
+
+pub(crate) struct Node {
+    pub(crate) id: u32,
+    pub(crate) name: String,
+    pub(crate) address: String,
+    /// Reads and seals are judged apart, because a disk that is slow to sync may still read well.
+    pub(crate) reads: Health,
+    pub(crate) seals: Health,
+    unwritable: Cooldown,
+    full: Cooldown,
+    /// The keeper cannot reach it. That may be the keeper's trouble, or old news.
+    pub(crate) reported_down: AtomicBool,
+    /// Small operations have a link to themselves, so they never wait behind bulk for a stream
+    /// slot, for credit, or in either end's socket buffer.
+    small_link: Arc<Link>,
+    bulk_link: Arc<Link>,
+    writes_in_flight: AtomicU32,
+    /// A bulk read waits here before it takes memory, and only for the node that it will ask first.
+    /// A small read waits in each attempt, and can thus be hedged meanwhile.
+    pub(crate) read_queue: FairQueue,
+    pub(crate) write_queue: FairQueue,
+    /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
+    seal_queue: FairQueue,
+    bulk_write_latency: Mutex<Latency<16>>,
+}
+
+impl Node {
+    pub(crate) fn new(entry: &StorageNode, linker: &Arc<Linker>) -> Self {
+        let link = |is_bulk| Link::new(linker.clone(), is_bulk, &entry.name, &entry.address);
+        Self {
+            id: entry.id,
+            name: entry.name.clone(),
+            address: entry.address.clone(),
+            reads: Health::new(COOLDOWNS),
+            seals: Health::new(COOLDOWNS),
+            unwritable: Cooldown::default(),
+            full: Cooldown::default(),
+            reported_down: AtomicBool::new(false),
+            small_link: link(false),
+            bulk_link: link(true),
+            writes_in_flight: AtomicU32::new(0),
+            read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
+            write_queue: FairQueue::new([WRITE_PERMITS; 2]),
+            seal_queue: FairQueue::new([WRITE_PERMITS]),
+            bulk_write_latency: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn read_standing(&self, now: Instant) -> Standing {
+        self.standing(&self.reads, now)
+    }
+
+    pub(crate) fn write_standing(&self, now: Instant) -> Standing {
+        if self.unwritable.is_active(now) {
+            Standing::Down
+        } else {
+            self.standing(&self.seals, now)
+        }
+    }
+
+    /// How many of this process's appends and seals the node has yet to answer.
+    pub(crate) fn write_load(&self) -> u32 {
+        self.writes_in_flight.load(Relaxed)
+    }
+
+    /// How long its bulk writes have taken of late, queueing included.
+    pub(crate) fn write_time(&self) -> Duration {
+        self.bulk_write_latency.lock().mean()
+    }
+
+    pub(crate) fn failed_a_write(&self) {
+        self.unwritable.begin(UNWRITABLE_FOR..=UNWRITABLE_FOR, Instant::now());
+    }
+
+    pub(crate) fn had_no_room(&self) {
+        self.full.begin(FULL_FOR..=FULL_FOR, Instant::now());
+        self.failed_a_write();
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.full.is_active(Instant::now())
+    }
+
+    /// Whether its links work. `None` if it has none to go by.
+    pub(crate) fn is_reachable(&self) -> Option<bool> {
+        let links = [&self.small_link, &self.bulk_link];
+        let is_down = links.iter().any(|link| link.is_down());
+        (is_down || links.iter().any(|link| link.is_open())).then_some(!is_down)
+    }
+
+    fn standing(&self, health: &Health, now: Instant) -> Standing {
+        if self.small_link.is_down() || self.bulk_link.is_down() {
+            Standing::Down
+        } else if self.reported_down.load(Relaxed) || health.is_ejected(now) {
+            Standing::Ejected
+        } else {
+            Standing::Good
+        }
+    }
+
+    pub(crate) async fn open(&self, priority: Priority, open: Open) -> Result<Stream, Error> {
+        let link = if priority.is_small() { &self.small_link } else { &self.bulk_link };
+        let connection = link.connection().await?;
+        connection.open(open).await.map_err(|error| self.error(error))
+    }
+
+    /// Sends a request with its whole body, and waits for the answer. Each block is let go as
+    /// soon as the socket has taken it.
+    pub(crate) async fn call(
+        &self,
+        caller: &Caller,
+        operation: Operation,
+        body: Vec<Block>,
+    ) -> Result<Bytes, Error> {
+        let request = caller.request(operation);
+        let open = Open { request, body, end: Some(Bytes::new()), credit: Credit::None };
+        let stream = self.open(caller.context.priority, open).await?;
+        stream.answer().await.map_err(|error| self.error(error))
+    }
+
+    /// A [`call`](Self::call) that counts towards the node's load.
+    pub(crate) async fn write(
+        &self,
+        caller: &Caller,
+        operation: Operation,
+        body: Vec<Block>,
+    ) -> Result<(), Error> {
+        struct InFlight<'a>(&'a AtomicU32);
+        impl Drop for InFlight<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Relaxed);
+            }
+        }
+
+        let priority = caller.context.priority;
+        let _call = caller.waits.call(self.id);
+        self.writes_in_flight.fetch_add(1, Relaxed);
+        let _in_flight = InFlight(&self.writes_in_flight);
+        let started = Instant::now();
+        let weight = 1 + body.len() as u32 / BLOCKS_PER_PERMIT;
+        let is_bulk_seal = body.is_empty() && !priority.is_small();
+        let queue = if is_bulk_seal { &self.seal_queue } else { &self.write_queue };
+        let _permit = queue.acquire(&caller.context, weight).await;
+        if caller.context.is_expired() {
+            return Err(Error::new(ErrorKind::TimedOut, format!("in the queue for {}", self.name)));
+        }
+        self.call(caller, operation, body).await?;
+        if !priority.is_small() {
+            self.bulk_write_latency.lock().record(started.elapsed());
+        }
+        Ok(())
+    }
+
+    /// Says what went wrong on a stream to this node, and names the node.
+    pub(crate) fn error(&self, error: keelhaul_mux::Error) -> Error {
+        let error = match error {
+            keelhaul_mux::Error::Closed { code, payload } => Error::decode(code, &payload),
+            lost => Error::new(ErrorKind::Unavailable, lost.to_string()),
+        };
+        Error { reason: format!("{}: {}", self.name, error.reason), ..error }
+    }
+
+    pub(crate) fn timed_out(&self) -> Error {
+        Error::new(ErrorKind::Unavailable, format!("{} did not answer in time", self.name))
+    }
+}
+
+/// A latency estimate, unless it is stale.
+pub(crate) fn recent_latency(health: &Health) -> Option<Duration> {
+    health.latency(STALE_AFTER, Instant::now())
+}
+
+/// Records in a node's health how long a request took, whether it ends or is given up.
+pub(crate) struct Timer<'a>(&'a Health, Instant);
+
+impl<'a> Timer<'a> {
+    pub(crate) fn start(health: &'a Health) -> Self {
+        Self(health, Instant::now())
+    }
+}
+
+impl Drop for Timer<'_> {
+    fn drop(&mut self) {
+        let now = Instant::now();
+        self.0.record(now - self.1, now);
+    }
+}

@@ -1,0 +1,220 @@
+//! One cluster map, joined with what is known of each node: where to write, and whom to read from.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use keelhaul_model::chunk::{Chunk, Scheme};
+use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::column::Column;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::Health;
+use keelhaul_queue::RequestContext;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::Instant;
+
+use crate::link::Linker;
+use crate::node::{Node, Standing};
+
+/// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
+/// are unhealthy once in four billion times.
+const MAX_DRAWS: usize = 32;
+/// One node in ten that is down leaves one coded group in ten healthy.
+const MAX_CODED_DRAWS: usize = 128;
+
+pub(crate) struct Topology {
+    pub(crate) map: Arc<ClusterMap>,
+    nodes: FxHashMap<u32, Arc<Node>>,
+    /// The numbers of the groups of copies.
+    copied: Vec<u32>,
+    /// Those of the groups that have the map's scheme, and each member in a domain of its own.
+    coded: Vec<u32>,
+}
+
+impl Topology {
+    /// Nodes that were in `former` keep their links and their records.
+    pub(crate) fn new(map: Arc<ClusterMap>, former: Option<&Self>, linker: &Arc<Linker>) -> Self {
+        let mut nodes = FxHashMap::default();
+        for entry in &map.storage_nodes {
+            let node = former
+                .and_then(|former| former.nodes.get(&entry.id))
+                .filter(|node| node.address == entry.address)
+                .map_or_else(|| Arc::new(Node::new(entry, linker)), Arc::clone);
+            node.reported_down.store(entry.down, Relaxed);
+            nodes.insert(entry.id, node);
+        }
+        let domains: FxHashMap<_, _> =
+            map.storage_nodes.iter().map(|it| (it.id, &it.domain)).collect();
+        let is_spread = |group: &Group| {
+            let apart: FxHashSet<_> =
+                group.members.iter().filter_map(|it| domains.get(it)).collect();
+            apart.len() == group.scheme().pieces() && apart.len() == group.members.len()
+        };
+        let (mut copied, mut coded) = (Vec::new(), Vec::new());
+        for (group, number) in map.groups.iter().zip(0..) {
+            if group.scheme == Scheme::Copies as i32 {
+                copied.push(number);
+            } else if group.scheme == map.scheme && is_spread(group) {
+                coded.push(number);
+            }
+        }
+        Self { map, nodes, copied, coded }
+    }
+
+    pub(crate) fn node(&self, id: u32) -> Result<Arc<Node>, Error> {
+        self.nodes.get(&id).cloned().ok_or_else(|| not_in_map(format!("storage node {id}")))
+    }
+
+    pub(crate) fn group(&self, number: u32) -> Result<&Group, Error> {
+        self.map.groups.get(number as usize).ok_or_else(|| not_in_map(format!("group {number}")))
+    }
+
+    /// See [`Replicas::reaches_most_nodes`](crate::Replicas::reaches_most_nodes).
+    pub(crate) fn reaches_most_nodes(&self) -> bool {
+        let nodes = self.nodes.values().filter(|node| !node.reported_down.load(Relaxed));
+        let verdicts = Vec::from_iter(nodes.filter_map(|node| node.is_reachable()));
+        let lost = verdicts.iter().filter(|is_reachable| !**is_reachable).count();
+        lost < 2 || 2 * lost <= verdicts.len()
+    }
+
+    pub(crate) fn quorum(&self) -> usize {
+        self.map.write_quorum.max(1) as usize
+    }
+
+    /// Picks the group for a new chunk of copies.
+    pub(crate) fn choose_group(&self) -> Result<u32, Error> {
+        let best = self.choose_among(&self.copied, MAX_DRAWS);
+        Ok(best.ok_or_else(|| not_in_map("a placement group".to_owned()))?.1)
+    }
+
+    /// Picks the group for a new coded chunk, if there is one with no member down. A chunk that
+    /// began a piece short would fail with the next node, and copies can be written instead.
+    pub(crate) fn choose_coded_group(&self, scheme: Scheme) -> Option<u32> {
+        let (cost, number) = self.choose_among(&self.coded, MAX_CODED_DRAWS)?;
+        (scheme == self.map.scheme() && cost.down == 0).then_some(number)
+    }
+
+    /// The less loaded of two healthy groups, drawn at random.
+    ///
+    /// Chance keeps the spread even and keeps gateways from herding; the comparison steers writes
+    /// away from a node as soon as they start to queue there.
+    fn choose_among(&self, groups: &[u32], max_draws: usize) -> Option<(Cost, u32)> {
+        if groups.is_empty() {
+            return None;
+        }
+        let now = Instant::now();
+        let draw = || {
+            let number = groups[rand::random_range(0..groups.len())];
+            (Cost::of(self.nodes(&self.map.groups[number as usize].members), now), number)
+        };
+        let mut best = draw();
+        let mut healthy = usize::from(best.0.is_healthy());
+        for _ in 1..max_draws {
+            let next = draw();
+            healthy += usize::from(next.0.is_healthy());
+            if next.0 < best.0 {
+                best = next;
+            }
+            if healthy == 2 {
+                break;
+            }
+        }
+        Some(best)
+    }
+
+    /// The members of `group` to write to. Those that are down are left to repair, unless the
+    /// quorum needs them.
+    pub(crate) fn writers(&self, group: &Group) -> Vec<Arc<Node>> {
+        let (members, now) = (|| self.nodes(&group.members).cloned(), Instant::now());
+        let up: Vec<_> =
+            members().filter(|node| node.write_standing(now) < Standing::Down).collect();
+        if up.len() >= self.quorum() { up } else { members().collect() }
+    }
+
+    /// Why a chunk of this group has failed, given the `error` of the copy that ended its hopes.
+    ///
+    /// `StorageFull` makes a client give up. That is right only if too few members have room, and
+    /// not if one is full while another is away.
+    pub(crate) fn explain(&self, group: u32, error: Error) -> Error {
+        let members = self.group(group).map_or(&[][..], |group| &group.members);
+        let with_room = || self.nodes(members).filter(|node| !node.is_full()).count();
+        if error.kind == ErrorKind::StorageFull && with_room() >= self.quorum() {
+            return Error { kind: ErrorKind::Unavailable, ..error };
+        }
+        error
+    }
+
+    /// The nodes that may hold a copy or a piece, in the order in which to ask them.
+    ///
+    /// Every gateway prefers the same one, so that a chunk fills one page cache and not three. But
+    /// a node passes on what is beyond its share of the load, whether it is popular or slow.
+    pub(crate) fn readers(&self, chunk: &Chunk) -> Result<Vec<Arc<Node>>, Error> {
+        let (column, now) = (Column::from_number(chunk.group), Instant::now());
+        let group = self.group(column.group)?;
+        if column.position.is_some() {
+            let mut nodes: Vec<_> = self.holders(group, column).cloned().collect();
+            nodes.sort_by_cached_key(|node| node.read_standing(now));
+            return Ok(nodes);
+        }
+        let mut nodes: Vec<_> = self.nodes(&group.members).cloned().collect();
+        let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
+        nodes.rotate_left(first as usize);
+        let is_good = |node: &Arc<Node>| node.read_standing(now) == Standing::Good;
+        let good_members = nodes.iter().filter(|node| is_good(node)).count();
+        nodes.extend(self.nodes(&group.leavers).cloned());
+        if good_members < nodes.len() {
+            nodes.sort_by_cached_key(|node| node.read_standing(now));
+        }
+        if good_members > 1 {
+            let chosen = Health::choose(nodes[..good_members].iter().map(|node| &node.reads), now);
+            nodes[..good_members].rotate_left(chosen);
+        }
+        Ok(nodes)
+    }
+
+    /// Whether `request` would meet a standing queue at every node that may hold `chunk`.
+    pub(crate) fn is_overloaded(&self, chunk: &Chunk, request: &RequestContext) -> bool {
+        let column = Column::from_number(chunk.group);
+        self.group(column.group).is_ok_and(|group| {
+            self.holders(group, column).all(|node| node.read_queue.is_overloaded(request))
+        })
+    }
+
+    fn holders(&self, group: &Group, column: Column) -> impl Iterator<Item = &Arc<Node>> {
+        let holders = group.holders_of(column.group).filter(move |it| it.column == column);
+        holders.filter_map(|holder| self.nodes.get(&holder.node))
+    }
+
+    fn nodes<'a>(&'a self, ids: &'a [u32]) -> impl Iterator<Item = &'a Arc<Node>> {
+        ids.iter().filter_map(|id| self.nodes.get(id))
+    }
+}
+
+/// What counts against writing to a group, weightiest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    down: u32,
+    ejected: u32,
+    /// Of the busiest member, since a write waits for all of them.
+    load: u32,
+}
+
+impl Cost {
+    fn of<'a>(members: impl Iterator<Item = &'a Arc<Node>>, now: Instant) -> Self {
+        members.fold(Self::default(), |cost, node| {
+            let standing = node.write_standing(now);
+            Self {
+                down: cost.down + u32::from(standing == Standing::Down),
+                ejected: cost.ejected + u32::from(standing == Standing::Ejected),
+                load: cost.load.max(node.write_load()),
+            }
+        })
+    }
+
+    fn is_healthy(self) -> bool {
+        self.down + self.ejected == 0
+    }
+}
+
+fn not_in_map(what: String) -> Error {
+    Error::new(ErrorKind::Unavailable, format!("the cluster map lacks {what}"))
+}

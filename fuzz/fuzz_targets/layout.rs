@@ -1,5 +1,0 @@
-//! Any layout or manifest.
-
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|input: &[u8]| keelhaul_replicas::fuzz_layout(input));

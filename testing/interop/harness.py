@@ -1,0 +1,192 @@
+"""One cluster and one front, shared by all the tests, and a bucket for each test."""
+
+import atexit
+import functools
+import http.client
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import unittest
+import urllib.parse
+from contextlib import contextmanager
+from pathlib import Path
+
+import boto3
+from botocore.auth import HmacV1Auth, S3SigV4Auth, S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+from botocore.credentials import Credentials
+from botocore.exceptions import ClientError
+
+MIB = 1 << 20
+ROOT = Path(__file__).parents[2]
+PATIENCE_S = 180
+
+needs_ffmpeg = unittest.skipUnless(shutil.which("ffprobe"), "ffmpeg is not installed")
+
+
+def run(*command, **options) -> str:
+    """Runs a command that must succeed, and returns what it printed."""
+    command = [str(word) for word in command]
+    done = subprocess.run(
+        command, check=False, capture_output=True, text=True, timeout=PATIENCE_S, **options
+    )
+    assert done.returncode == 0, f"{command} exited {done.returncode}\n{done.stdout}{done.stderr}"
+    return done.stdout
+
+
+def noise(size: int, seed: int = 0) -> bytes:
+    return random.Random(seed).randbytes(size)
+
+
+@functools.cache
+def cluster() -> Path:
+    scratch = Path(tempfile.mkdtemp(prefix="keelhaul-interop-"))
+    atexit.register(shutil.rmtree, scratch)
+    folder = scratch / "cluster"
+    shape = ["--gateways=2", "--storage=3", "--catalog-shards=1"]
+    atexit.register(run, "keelhaul", "cluster", "down", folder)
+    run("keelhaul", "cluster", "up", folder, "--detach", *shape)
+    os.environ["KEELHAUL_CONFIG"] = str(folder / "client.toml")
+    # Whatever the user has set up for the real S3 must not reach these clients.
+    for name in [name for name in os.environ if name.startswith(("AWS_", "RCLONE_"))]:
+        del os.environ[name]
+    os.environ |= {"AWS_CONFIG_FILE": os.devnull, "AWS_SHARED_CREDENTIALS_FILE": os.devnull}
+    os.environ["no_proxy"] = os.environ["NO_PROXY"] = "*"
+    return folder
+
+
+class Front:
+    """A `keelhaul s3` process."""
+
+    def __init__(self, *options):
+        cluster()
+        command = ["keelhaul", "s3", "--listen=127.0.0.1:0", "--json", *map(str, options)]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        atexit.register(self.stop)
+        with self.process.stdout as output:
+            said = json.loads(output.readline())
+        self.endpoint, self.keys = said["endpoint"], (said["access_key"], said["secret_key"])
+        self.environment = os.environ | {
+            "AWS_ENDPOINT_URL": self.endpoint,
+            "AWS_ACCESS_KEY_ID": self.keys[0],
+            "AWS_SECRET_ACCESS_KEY": self.keys[1],
+        }
+
+    def client(self, keys=None, **settings):
+        access_key, secret_key = keys or self.keys
+        settings = {"retries": {"total_max_attempts": 1}, "signature_version": "s3v4"} | settings
+        return boto3.client(
+            "s3",
+            endpoint_url=self.endpoint,
+            aws_access_key_id=access_key,
+            aws_secret_access_key=secret_key,
+            config=Config(**settings),
+            verify=False,
+        )
+
+    def stop(self):
+        self.process.kill()
+        self.process.wait()
+
+
+@functools.cache
+def shared_front() -> Front:
+    return Front()
+
+
+def fetch(method: str, url: str, body=None, headers=None) -> tuple[int, bytes]:
+    """One plain HTTP request. A body that is an iterator is sent in chunks."""
+    parts = urllib.parse.urlsplit(url)
+    connection = http.client.HTTPConnection(parts.netloc, timeout=PATIENCE_S)
+    try:
+        connection.request(method, f"{parts.path}?{parts.query}", body, headers or {})
+        answer = connection.getresponse()
+        return answer.status, answer.read()
+    finally:
+        connection.close()
+
+
+class Case(unittest.TestCase):
+    numbers = itertools.count()
+
+    def setUp(self):
+        self.front = shared_front()
+        self.s3 = self.front.client()
+        self.addCleanup(self.s3.close)
+        self.bucket = f"bucket-{next(self.numbers)}"
+        self.s3.create_bucket(Bucket=self.bucket)
+        scratch = tempfile.TemporaryDirectory()
+        self.addCleanup(scratch.cleanup)
+        self.folder = Path(scratch.name)
+
+    def at(self, name: str) -> dict:
+        return {"Bucket": self.bucket, "Key": name}
+
+    def put(self, name: str, body: bytes = b"", **options) -> dict:
+        return self.s3.put_object(**self.at(name), Body=body, **options)
+
+    def read(self, name: str, **options) -> bytes:
+        return self.s3.get_object(**self.at(name), **options)["Body"].read()
+
+    def assert_holds(self, name: str, body: bytes):
+        self.assertTrue(self.read(name) == body, f"{name} has other bytes")
+
+    def tool(self, *command, **options) -> str:
+        return run(*command, **{"env": self.front.environment, "cwd": self.folder} | options)
+
+    @contextmanager
+    def refused(self, status: int, code: str):
+        with self.assertRaises(ClientError) as caught:
+            yield
+        answer = caught.exception.response
+        found = (answer["ResponseMetadata"]["HTTPStatusCode"], answer["Error"]["Code"])
+        self.assertEqual(found, (status, code))
+        self.assertTrue(answer["Error"]["Message"])
+
+
+class RawCase(Case):
+    """For requests that no SDK would send as they are."""
+
+    def url(self, name: str, method: str = "GET") -> str:
+        return self.tool(
+            "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--method", method
+        ).strip()
+
+    def sign(self, method, target, headers=None, payload="UNSIGNED-PAYLOAD") -> AWSRequest:
+        """Signs whatever `payload` says about the body, true or not."""
+        request = AWSRequest(method, f"{self.front.endpoint}/{self.bucket}{target}", headers)
+        auth = S3SigV4Auth(Credentials(*self.front.keys), "s3", "us-east-1")
+        auth.payload = lambda _: payload
+        auth.add_auth(request)
+        return request
+
+    def sign_as_version_2(self, request: AWSRequest):
+        HmacV1Auth(Credentials(*self.front.keys)).add_auth(request)
+
+    def signed(self, method, target, body=b"", headers=None, payload="UNSIGNED-PAYLOAD"):
+        request = self.sign(method, target, headers, payload)
+        return fetch(method, request.url, body, dict(request.headers))
+
+    def presigned(self, target: str) -> str:
+        """A URL to put to, whose query is signed as it stands."""
+        target = urllib.parse.quote(target, safe="/?=&")
+        request = AWSRequest("PUT", f"{self.front.endpoint}/{self.bucket}{target}")
+        S3SigV4QueryAuth(Credentials(*self.front.keys), "s3", "us-east-1").add_auth(request)
+        return request.url
+
+    def post(self, form: dict, file: bytes) -> tuple[int, bytes]:
+        part = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
+        fields = "".join(f"{part.format(name)}{it}\r\n" for name, it in form["fields"].items())
+        sent = (fields + part.format("file")).encode() + file + b"\r\n--edge--\r\n"
+        return fetch(
+            "POST", form["url"], sent, {"Content-Type": "multipart/form-data; boundary=edge"}
+        )
+
+    def assert_error(self, answer, status, code):
+        self.assertEqual(answer[0], status, answer[1])
+        self.assertIn(f"<Code>{code}</Code>".encode(), answer[1])

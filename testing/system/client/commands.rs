@@ -1,0 +1,222 @@
+//! The client commands, as a script would use them.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use keelhaul_lab::wait_until;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::shell::Shell;
+use crate::support::{MIB, random_bytes};
+
+#[test]
+fn a_file_goes_up_across_and_down() {
+    let shell = Shell::new();
+    shell.write("clip.ts", "123456789");
+    let put =
+        shell.json("cp clip.ts kh://farm/in/ --json --content-type video/mp2t --attribute a=b=c");
+    assert_eq!((&put["size"], &put["checksum"]), (&9.into(), &"ae8b14860a799888".into()));
+    let stat = shell.json("stat kh://farm/in/clip.ts --json");
+    assert_eq!((&stat["version"], &stat["attributes"]["a"]), (&put["version"], &"b=c".into()));
+
+    shell.ok("cp kh://farm/in/clip.ts kh://farm/copy");
+    assert!(shell.ok("stat kh://farm/copy").contains("video/mp2t"));
+    assert_eq!(shell.json("cp kh://farm/copy out/ --json")["checksum"], put["checksum"]);
+    assert_eq!(shell.tree("out"), [("copy".into(), b"123456789".into())]);
+    shell.ok("cp kh://farm/copy /dev/null");
+    assert_eq!(shell.ok("cp kh://farm/copy -"), "123456789");
+    for (range, expected) in [("2-4", "345"), ("7-99", "89"), ("6-", "789"), ("-2", "89")] {
+        assert_eq!(shell.ok(&format!("cat kh://farm/copy --range {range}")), expected);
+    }
+
+    assert_eq!(shell.names("ls kh://farm"), ["copy", "in/"]);
+    assert_eq!(shell.ok("ls -r kh://farm/in").lines().count(), 1);
+    assert_eq!(shell.names("ls"), ["farm"]);
+    shell.fails("rb kh://farm", 1, "not empty");
+    shell.ok("rm -r kh://farm");
+    shell.ok("rb kh://farm");
+    wait_until("it is healthy", || shell.json("admin status --json")["healthy"] == true);
+    assert!(shell.ok("admin status").contains("healthy"));
+}
+
+#[test]
+fn exit_codes_tell_scripts_what_happened() {
+    let shell = Shell::new();
+    shell.write("a", "first");
+    shell.write("b", "second");
+    for command in ["cat", "stat", "rm"] {
+        shell.fails(&format!("{command} kh://farm/none"), 3, "kh://farm/none");
+    }
+    shell.fails("cp kh://farm/none out", 3, "not found");
+    shell.fails("cp -r kh://farm/none out", 3, "not found");
+    shell.fails("cp a kh://nowhere/a", 3, "bucket not found");
+    shell.fails("ls kh://nowhere", 3, "bucket not found");
+
+    let first = shell.json("cp a kh://farm/x --if-absent --idempotency-key k --json");
+    shell.fails("cp b kh://farm/x --if-absent", 4, "condition");
+    shell.fails("cp b kh://farm/x --idempotency-key k", 4, "idempotency key");
+    shell.ok(&format!("cp b kh://farm/x --if-version {}", first["version"]));
+    shell.fails(&format!("cp a kh://farm/x --if-version {}", first["version"]), 4, "condition");
+    assert_eq!(shell.json("cp a kh://farm/x --if-absent --idempotency-key k --json"), first);
+    shell.fails("cp kh://farm/x a --if-absent", 4, "exists");
+
+    shell.fails("cat kh://farm/x --range 50-60", 1, "range");
+    shell.fails("cp a kh://farm/x --size 6", 1, "size");
+    shell.fails("cp missing kh://farm/x", 1, "missing");
+    shell.fails("cp a b", 1, "kh://");
+    shell.fails("mb kh://farm", 1, "exists");
+    shell.write("typo.toml", "gatways = []");
+    shell.fails("ls --config typo.toml", 1, "gatways");
+    assert_eq!(shell.ok("cat kh://farm/x"), "second");
+    assert_eq!(shell.tree(".").len(), 3, "a failed download left a file");
+}
+
+#[test]
+fn a_tree_is_copied_in_every_direction() {
+    let shell = Shell::new();
+    for n in 0..1100 {
+        shell.write(&format!("in/{}/thumb {n}é.jpg", n % 7), random_bytes(n, n as usize * 20));
+    }
+    shell.write("in/master", random_bytes(1, 3 * MIB));
+    shell.ok("cp -r in kh://farm/take-1");
+    shell.ok("cp -r kh://farm/take-1 kh://farm/take-10");
+    shell.fails("cp -r kh://farm/take-1 kh://farm/take-1/again", 1, "itself");
+    shell.ok("rm -r kh://farm/take-1");
+    assert_eq!(shell.names("ls kh://farm"), ["take-10/"]);
+    assert_eq!(shell.names("ls -r kh://farm").len(), 1101);
+    shell.ok("cp -r kh://farm/take-10/ out");
+    assert!(shell.tree("out") == shell.tree("in"));
+}
+
+#[test]
+fn a_copy_never_replaces_one_of_its_own_sources() {
+    let shell = Shell::new();
+    shell.write("in/x", "outer");
+    shell.write("in/logs/x", "inner");
+    shell.ok("cp -r in kh://farm/logs");
+    shell.fails("cp -r kh://farm/logs kh://farm", 1, "itself");
+    assert_eq!(shell.ok("cat kh://farm/logs/x"), "outer");
+    assert_eq!(shell.ok("cat kh://farm/x"), "outer");
+}
+
+#[test]
+fn a_mistyped_place_is_not_taken_for_a_path() {
+    let shell = Shell::new();
+    shell.write("in/a", "x");
+    shell.ok("cp -r in kh://farm/in");
+    for dest in ["", "s3://farm/out", "kh:/farm/out"] {
+        shell.fails(&format!("cp -r kh://farm/in {dest}"), 2, "path");
+        shell.fails(&format!("sync kh://farm/in {dest}"), 2, "path");
+    }
+    shell.ok("cp -r kh://farm/in ./s3://farm");
+}
+
+#[test]
+fn a_download_keeps_the_permissions_of_the_file_that_it_replaces() {
+    let shell = Shell::new();
+    shell.write("shared", "x");
+    shell.ok("cp shared kh://farm/a");
+    fs::set_permissions(shell.path("shared"), fs::Permissions::from_mode(0o666)).unwrap();
+    shell.ok("cp kh://farm/a shared");
+    assert_eq!(fs::metadata(shell.path("shared")).unwrap().permissions().mode() & 0o777, 0o666);
+}
+
+#[test]
+fn a_failed_condition_does_not_hide_a_worse_failure() {
+    let shell = Shell::new();
+    shell.write("out/a", "there already");
+    shell.ok("cp out/a kh://farm/in/a");
+    shell.fails("cp -r --if-absent -j1 kh://farm/in out", 4, "1 of 1 failed");
+    shell.ok("cp out/a kh://farm/in/b//unsafe");
+    shell.fails("cp -r --if-absent -j1 kh://farm/in out", 1, "2 of 2 failed");
+}
+
+#[test]
+fn p4_a_a_lookup_that_fails_does_not_pass_for_there_being_no_object() {
+    let shell = Shell::new();
+    shell.write("clip", "x");
+    shell.ok("cp clip kh://farm/clip");
+    // The cluster is away for all of the lookup's time, and is back for a list that follows it.
+    shell.cluster.pause("serve");
+    let mut removal = shell.spawn("rm -r --timeout 2s kh://farm/clip");
+    std::thread::sleep(Duration::from_secs(3));
+    shell.cluster.resume("serve");
+    if removal.wait().unwrap().success() {
+        shell.fails("stat kh://farm/clip", 3, "not found");
+    }
+
+    // Here the list would fail too, so the error has to be the lookup's.
+    let too_long = format!("kh://farm/{}", "x".repeat(1025));
+    shell.fails(&format!("rm -r {too_long}"), 1, "the object's name");
+    shell.fails(&format!("cp -r {too_long} out"), 1, "the object's name");
+}
+
+#[test]
+fn no_name_makes_a_download_write_outside_its_folder() {
+    let shell = Shell::new();
+    shell.write("bait", "x");
+    let absolute = format!("job/{}", shell.path("absolute").display());
+    for name in ["job/../escaped", "job/a/../../../escaped", &absolute, "job/..", "job/fine"] {
+        shell.ok(&format!("cp bait kh://farm/{name}"));
+    }
+    shell.fails("cp -r kh://farm/job deep/out", 1, "4 of 5 failed");
+    shell.fails("cp kh://farm/job/.. deep/out/", 1, "not safe");
+    let files: Vec<_> = shell.tree(".").into_iter().map(|(path, _)| path).collect();
+    assert_eq!(files, [Path::new("bait"), Path::new("deep/out/fine")]);
+
+    // Nor through a link that is there already.
+    std::os::unix::fs::symlink("../..", shell.path("deep/out/link")).unwrap();
+    shell.ok("cp bait kh://farm/linked/link/escaped");
+    shell.fails("cp -r kh://farm/linked deep/out", 1, "is a link");
+    assert!(!shell.path("escaped").exists());
+}
+
+#[test]
+fn pipes_work_both_ways() {
+    let shell = Shell::new();
+    let body = random_bytes(2, 5 * MIB + 1);
+    let mut upload = shell.spawn("cp - kh://farm/piped");
+    upload.stdin.take().unwrap().write_all(&body).unwrap();
+    assert!(upload.wait().unwrap().success());
+    assert!(shell.bytes("cat kh://farm/piped") == body);
+
+    // As in `cat | head`: no complaint, but no claim of success either.
+    let mut cat = shell.command("cat kh://farm/piped");
+    let mut cat = cat.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    cat.stdout.take().unwrap().read_exact(&mut [0; 10]).unwrap();
+    let output = cat.wait_with_output().unwrap();
+    assert!(!output.status.success() && output.stderr.is_empty(), "{output:?}");
+}
+
+#[test]
+fn p2_c_an_interrupted_upload_is_not_ended_by_its_pipe_closing() {
+    let shell = Shell::new();
+    let mut upload = shell.spawn("cp - kh://farm/piped");
+    let mut pipe = upload.stdin.take().unwrap();
+    pipe.write_all(&random_bytes(3, 4 * MIB)).unwrap();
+    kill_process(Pid::from_child(&upload), Signal::TERM).unwrap();
+    drop(pipe);
+    assert!(!upload.wait().unwrap().success());
+    shell.fails("stat kh://farm/piped", 3, "not found");
+}
+
+#[test]
+fn p4_g_an_interrupted_download_leaves_the_old_file_and_nothing_else() {
+    let shell = Shell::new();
+    shell.write("master", random_bytes(4, 200 * MIB));
+    shell.ok("cp master kh://farm/master");
+    shell.write("out/master", "old");
+    let mut download = shell.spawn("cp kh://farm/master out");
+    while fs::read_dir(shell.path("out")).unwrap().count() < 2 {
+        assert!(download.try_wait().unwrap().is_none(), "it ended too soon");
+        std::thread::yield_now();
+    }
+    shell.cluster.pause("serve");
+    kill_process(Pid::from_child(&download), Signal::INT).unwrap();
+    assert_eq!(download.wait().unwrap().code(), Some(130));
+    assert!(shell.tree("out") == [("master".into(), b"old".into())]);
+}

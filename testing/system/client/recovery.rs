@@ -1,0 +1,373 @@
+//! Riding through gateways that die, pause and come back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keelhaul_client::{
+    Attempt, AttemptOutcome, Condition, Config, ErrorKind, GetOptions, PutOptions,
+};
+use keelhaul_lab::Cluster;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::support::{BUCKET, Farm, Gated, KIB, MIB, connect, eventually, keyed, random_bytes};
+
+type Fault = fn(&Cluster, &str);
+
+const KILL: Fault = |cluster, name| cluster.kill(name);
+const PAUSE: Fault = |cluster, name| cluster.pause(name);
+
+fn bytes_sent(attempts: &[Attempt]) -> usize {
+    attempts.iter().map(|attempt| attempt.bytes_sent as usize).sum()
+}
+
+/// Strikes the gateway of an upload that is past its first chunk.
+async fn upload_through(fault: Fault, is_replayable: bool) {
+    let farm = Farm::replicated(|config| config.memory = 24 << 20).await;
+    let body = random_bytes(1, 90 * MIB + 3);
+    let (source, mut gate) = Gated::new(&body, is_replayable, 80 * MIB + 1);
+    let (client, victim) = (farm.client.on_connection(0), farm.log.gateway_at(0));
+    farm.log.take_attempts();
+    let strike = async {
+        gate.reached().await;
+        fault(&farm.cluster, &victim);
+        gate.open();
+    };
+    let (put, ()) = tokio::join!(client.put(BUCKET, "master", source, Default::default()), strike);
+    put.unwrap();
+
+    let attempts = farm.log.take_attempts();
+    let (first, last) = (&attempts[0], attempts.last().unwrap());
+    assert!(*first.gateway == victim && *last.gateway != victim);
+    assert_eq!(first.key, last.key, "P3.h");
+    assert!((last.bytes_sent as usize) < body.len() - 31 * MIB, "it began again: {attempts:?}");
+    farm.assert_holds("master", &body).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_d_h_a_file_goes_on_from_its_checkpoint_when_the_gateway_dies() {
+    upload_through(KILL, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_d_h_a_pipe_goes_on_from_its_checkpoint_when_the_gateway_dies() {
+    upload_through(KILL, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_a_a_file_leaves_a_paused_gateway() {
+    upload_through(PAUSE, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_a_a_pipe_leaves_a_paused_gateway() {
+    upload_through(PAUSE, false).await;
+}
+
+/// Strikes the gateway of a download whose object has been replaced meanwhile.
+async fn download_through(fault: Fault) {
+    let farm = Farm::replicated(|config| config.memory = 16 << 20).await;
+    let body = random_bytes(2, 40 * MIB);
+    farm.put("master", &body).await;
+    let options = GetOptions { range: Some((5..).into()), ..GetOptions::default() };
+    let mut download = farm.client.on_connection(0).get(BUCKET, "master", options).await.unwrap();
+    let mut read = Vec::new();
+    while read.len() < MIB {
+        read.extend_from_slice(&download.next().await.unwrap().unwrap());
+    }
+    farm.put("master", &"newer".into()).await;
+    let victim = farm.log.gateway_at(0);
+    fault(&farm.cluster, &victim);
+    read.extend_from_slice(&download.bytes().await.unwrap());
+    assert!(read == body[5..]);
+    assert!(*farm.log.take_attempts().last().unwrap().gateway != victim);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_d_a_download_keeps_its_version_when_the_gateway_dies() {
+    download_through(KILL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_d_a_download_keeps_its_version_when_the_gateway_pauses() {
+    download_through(PAUSE).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_g_a_download_cut_short_is_an_error_for_good() {
+    let farm = Farm::on(Cluster::builder().serve(), |config| config.memory = 8 << 20).await;
+    farm.put("master", &random_bytes(3, 16 * MIB)).await;
+    let client = farm.client.with_timeout(Duration::from_secs(3));
+    let mut download = client.get(BUCKET, "master", GetOptions::default()).await.unwrap();
+    farm.cluster.kill("serve");
+    while download.next().await.is_ok_and(|chunk| chunk.map(|_| true).expect("a short success")) {}
+    assert_eq!(download.next().await.unwrap_err().kind(), ErrorKind::Unavailable);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again() {
+    let farm = Farm::replicated(|_| {}).await;
+    let (client, victim) = (farm.client.on_connection(0), farm.log.gateway_at(0));
+    farm.log.take_attempts();
+    farm.cluster.pause(&victim);
+    let first = client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await.unwrap();
+    let attempts = farm.log.take_attempts();
+    assert!(matches!(attempts[0].outcome, AttemptOutcome::Unknown(_)), "{attempts:?}");
+    farm.put("thumb", &"second".into()).await;
+
+    // The first attempt is still in its socket. A replay through it comes behind that.
+    farm.cluster.resume(&victim);
+    eventually("the place goes home", || farm.log.gateway_at(0) == victim).await;
+    assert_eq!(client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await.unwrap(), first);
+    farm.assert_holds("thumb", b"second").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_b_e_only_a_write_whose_end_mark_left_is_unknown() {
+    let farm = Farm::single().await;
+    let client = farm.client.with_timeout(Duration::from_secs(2));
+    let (small, large) = (random_bytes(4, KIB), random_bytes(5, 32 * MIB));
+    farm.cluster.pause("serve");
+    let (ended, unended, read) = tokio::join!(
+        client.put(BUCKET, "ended", small.clone(), keyed("k")),
+        client.put(BUCKET, "unended", large, keyed("k")),
+        client.head(BUCKET, "ended", None),
+    );
+    assert!(ended.unwrap_err().is_outcome_unknown());
+    assert_eq!(unended.unwrap_err().kind(), ErrorKind::TimedOut);
+    assert_eq!(read.unwrap_err().kind(), ErrorKind::TimedOut);
+
+    farm.cluster.resume("serve");
+    farm.client.put(BUCKET, "ended", small.clone(), keyed("k")).await.unwrap();
+    farm.assert_holds("ended", &small).await;
+    assert_eq!(farm.read("unended").await, Err(ErrorKind::NotFound));
+    assert_eq!(farm.log.connections_made(), 4, "with one gateway there is nowhere to move");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_d_a_new_process_goes_on_only_from_a_checkpoint_of_its_own_bytes() {
+    let farm = Farm::single().await;
+    let body = random_bytes(6, 80 * MIB + 9);
+    let mut edited = body.to_vec();
+    edited[5] ^= 1;
+    for (name, retried) in [("same", body.clone()), ("edited", edited.into())] {
+        let (source, mut gate) = Gated::new(&body, true, 79 * MIB);
+        tokio::select! {
+            put = farm.client.put(BUCKET, name, source, keyed("k")) => panic!("{put:?}"),
+            () = gate.reached() => {}
+        }
+        let (restarted, log) = connect(&farm.cluster, |_| {});
+        let put = async || {
+            let options = PutOptions { resume: true, ..keyed("k") };
+            let written = restarted.put(BUCKET, name, retried.clone(), options).await.unwrap();
+            (written, bytes_sent(&log.take_attempts()))
+        };
+        let (written, sent) = put().await;
+        assert_eq!(sent < body.len(), name == "same", "{name} sent {sent}");
+        farm.assert_holds(name, &retried).await;
+        assert_eq!(put().await, (written, 0), "what is committed need not be sent at all");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_writes_take_effect_once_while_connections_keep_dropping() {
+    let farm = Farm::replicated(|_| {}).await;
+    let writer = async |seed: u64| {
+        let (name, mut last) = (format!("writer-{seed}"), None);
+        for round in 0..12 {
+            let body = random_bytes(seed + round, [KIB, 300 * KIB][round as usize % 2]);
+            // A write that was applied twice would fail its own condition.
+            let condition = Some(last.map_or(Condition::Absent, Condition::Version));
+            let options = PutOptions { condition, ..PutOptions::default() };
+            last =
+                Some(farm.client.put(BUCKET, &name, body.clone(), options).await.unwrap().version);
+            farm.assert_holds(&name, &body).await;
+        }
+    };
+    let storms = async {
+        for _ in 0..8 {
+            tokio::time::sleep(Duration::from_millis(30)).await;
+            farm.client.drop_connections();
+            farm.client.ready().await.unwrap();
+        }
+    };
+    tokio::join!(join_all((0..48).map(writer)), storms);
+    assert!(
+        farm.log.take_attempts().iter().any(|a| matches!(a.outcome, AttemptOutcome::Unknown(_)))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_c_gateways_are_learned_of_and_get_their_share_back() {
+    let farm = Farm::replicated(|config| config.gateways.truncate(1)).await;
+    let share = || (0..4).filter(|&place| farm.log.gateway_at(place) == "gateway-1").count();
+    eventually("the pool has spread", || share() == 2).await;
+
+    // SIGTERM drains: the upload under way ends without an error, wherever it does so.
+    let place = (0..4).find(|&place| farm.log.gateway_at(place) == "gateway-1").unwrap();
+    let (client, body) = (farm.client.on_connection(place), random_bytes(7, 2 * MIB));
+    let (source, mut gate) = Gated::new(&body, false, MIB);
+    let put = tokio::spawn(async move { client.put(BUCKET, "clip", source, keyed("k")).await });
+    gate.reached().await;
+    let log = farm.log.clone();
+    let finish = tokio::spawn(async move {
+        eventually("the place has moved", || log.gateway_at(place) == "gateway-0").await;
+        gate.open();
+        put.await.unwrap().unwrap()
+    });
+    farm.cluster.terminate("gateway-1");
+    finish.await.unwrap();
+    farm.assert_holds("clip", &body).await;
+    eventually("every place has moved", || share() == 0).await;
+
+    farm.cluster.start_node("gateway-1");
+    eventually("the share is back", || share() == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dns_name_will_do_and_a_dead_address_is_passed_over() {
+    let farm = Farm::on(Cluster::builder().serve(), |config| {
+        let by_name = config.gateways[0].replace("127.0.0.1", "localhost");
+        (config.gateways, config.discover) = (vec!["127.0.0.1:1".into(), by_name], false);
+    })
+    .await;
+    farm.put("clip", &"x".into()).await;
+}
+
+/// Passes connections on to `address`. What comes back is held up for as long as the sender says.
+async fn relay(address: String) -> (String, watch::Sender<Duration>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (own_address, delay) = (listener.local_addr().unwrap(), watch::Sender::new(Duration::ZERO));
+    let delays = delay.subscribe();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let gateway = TcpStream::connect(&address).await.unwrap();
+            let [(mut from_client, mut to_client), (mut from_gateway, mut to_gateway)] =
+                [client, gateway].map(TcpStream::into_split);
+            let delay = delays.clone();
+            tokio::spawn(async move { copy(&mut from_client, &mut to_gateway).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; MIB];
+                while let Ok(size @ 1..) = from_gateway.read(&mut buffer).await {
+                    let pause = *delay.borrow();
+                    tokio::time::sleep(pause).await;
+                    to_client.write_all(&buffer[..size]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    (own_address.to_string(), delay)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
+    let farm = Farm::single().await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[0], delay) = relay(addresses[0].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 1);
+    });
+    for (name, is_replayable) in [("file", true), ("pipe", false)] {
+        // A connection is ready at its WELCOME. Slots and the opening allowance follow in another
+        // packet, which the relay must not hold back, and an answer shows that they have come.
+        let absent = client.get(BUCKET, name, GetOptions::default()).await.map(drop);
+        assert_eq!(absent.unwrap_err().kind(), ErrorKind::NotFound);
+        log.take_attempts();
+        let body = random_bytes(7, 100);
+        let (source, gate) = Gated::new(&body, is_replayable, body.len());
+        gate.open();
+        delay.send_replace(Duration::from_secs(3600));
+        let lose_the_answer = async {
+            let committed = async { while farm.read(name).await.is_err() {} };
+            let patience = Duration::from_secs(60);
+            tokio::time::timeout(patience, committed).await.expect("the put is never committed");
+            delay.send_replace(Duration::ZERO);
+            client.drop_connections();
+        };
+        let (put, ()) = tokio::join!(client.put(BUCKET, name, source, keyed("k")), lose_the_answer);
+        put.unwrap();
+        let attempts = log.take_attempts();
+        assert!(attempts.len() > 1 && bytes_sent(&attempts) == body.len(), "{attempts:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
+    let farm = Farm::replicated(|_| {}).await;
+    let master = random_bytes(9, 24 * MIB);
+    farm.put("thumb", &"x".into()).await;
+    // Its version tells its download from the thumbnail's.
+    farm.put("master", &"draft".into()).await;
+    farm.put("master", &master).await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[1], delay) = relay(addresses[1].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 2);
+    });
+    client.ready().await.unwrap();
+    let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
+    let readers = (0..2).map(|place| client.on_connection(place)).map(async |client| {
+        loop {
+            let thumb = client.get(BUCKET, "thumb", GetOptions::default()).await.unwrap();
+            assert_eq!(thumb.bytes().await.unwrap(), "x");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+
+    let (pinned, body) = (client.on_connection(place), random_bytes(8, 2 * MIB));
+    let (source, mut gate) = Gated::new(&body, false, MIB);
+    let story = async {
+        gate.reached().await;
+        let download = pinned.get(BUCKET, "master", GetOptions::default()).await.unwrap();
+        let version = download.info().version;
+        // Too short for it to seem silent.
+        delay.send_replace(Duration::from_millis(200));
+        eventually("the place has left", || log.gateway_at(place) == "gateway-0").await;
+        assert!(download.bytes().await.unwrap() == master);
+        delay.send_replace(Duration::ZERO);
+        eventually("the place is back", || log.gateway_at(place) == "gateway-1").await;
+        gate.open();
+        version
+    };
+    let put = async { tokio::join!(pinned.put(BUCKET, "clip", source, keyed("k")), story) };
+    let version = tokio::select! {
+        (written, version) = put => written.map(|_| version).unwrap(),
+        _ = join_all(readers) => unreachable!("they read for ever"),
+    };
+    let (uploads, reads): (Vec<_>, Vec<_>) =
+        log.take_attempts().into_iter().partition(|it| it.key.is_some());
+    let finished = reads.iter().rfind(|it| it.version == Some(version)).unwrap();
+    assert_eq!(&*finished.gateway, "gateway-0");
+    let sent: Vec<_> = uploads.into_iter().map(|it| (it.gateway, it.bytes_sent)).collect();
+    assert_eq!(sent, [("gateway-1".into(), body.len() as u64)], "the upload was disturbed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_operations_go_round_a_gateway_that_lags_a_little_and_its_connection_stays() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[1], delay) = relay(addresses[1].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 2);
+    });
+    client.ready().await.unwrap();
+    let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
+    let pinned = client.on_connection(place);
+    for (delay_ms, expected) in [(100, "gateway-0"), (0, "gateway-1")] {
+        delay.send_replace(Duration::from_millis(delay_ms));
+        let reads = async {
+            while log.take_attempts().last().is_none_or(|last| &*last.gateway != expected) {
+                pinned.head(BUCKET, "thumb", None).await.unwrap();
+                assert_eq!(log.gateway_at(place), "gateway-1");
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), reads).await.unwrap();
+    }
+}

@@ -1,0 +1,198 @@
+//! `keelhaul cluster`, `serve` and `generate`, as scripts use them.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use keelhaul_lab::{Cluster, keelhaul, wait_until};
+
+fn is_running(pid: i32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+fn signal(pid: impl ToString, name: &str) {
+    let kill =
+        Command::new("sh").args(["-c", r#"kill -s "$0" "$1""#, name, &pid.to_string()]).status();
+    assert!(kill.is_ok_and(|status| status.success()));
+}
+
+/// The standard error of a command that must fail.
+fn refusal(command: &mut Command) -> String {
+    let output = command.output().expect("keelhaul");
+    assert!(!output.status.success(), "{command:?} succeeded");
+    String::from_utf8_lossy(&output.stderr).into_owned()
+}
+
+fn save(cluster: &Cluster, text: &str) {
+    let file = cluster.dir().join("note.txt");
+    fs::write(&file, text).expect("a file in the cluster's folder");
+    cluster.run(&["mb", "kh://notes"]);
+    cluster.run(&["cp", &file.to_string_lossy(), "kh://notes/note.txt"]);
+}
+
+#[test]
+fn a_cluster_goes_down_and_comes_up_with_its_addresses_and_its_data() {
+    let cluster = Cluster::builder().catalog_shards(2).gateway_memory("96MiB").start();
+    let dir = cluster.dir().to_str().unwrap();
+    let counts = ["gateway", "storage", "catalog", "keeper"].map(|role| cluster.names(role).len());
+    assert_eq!(counts, [2, 4, 6, 2]);
+    let before = cluster.nodes();
+    for node in &before {
+        assert!(node.data_dir.is_dir() && node.pid.is_some_and(is_running), "{node:?}");
+        assert!(cluster.get(&node.name, "/readyz").is_some(), "{node:?}");
+    }
+    assert_eq!(cluster.metric("gateway-1", "keelhaul_memory_limit_bytes"), f64::from(96 << 20));
+    assert!(cluster.metric("storage-0", "process_resident_memory_bytes") > 0.0);
+    save(&cluster, "kept");
+
+    // At once, while the old process may still be dying.
+    signal(cluster.node("storage-0").pid.unwrap(), "KILL");
+    cluster.start_node("storage-0");
+    cluster.wait_healthy();
+
+    let pids: Vec<_> = cluster.nodes().iter().map(|node| node.pid.unwrap()).collect();
+    cluster.pause("gateway-0");
+    cluster.pause("catalog-0-1");
+    cluster.run(&["cluster", "down", dir]);
+    assert!(!pids.into_iter().any(is_running));
+    assert!(cluster.nodes().iter().all(|node| node.pid.is_none()));
+
+    cluster.run(&["cluster", "up", dir, "--detach"]);
+    assert!(cluster.nodes().iter().zip(&before).all(|(now, then)| now.address == then.address));
+    assert_eq!(cluster.run(&["cat", "kh://notes/note.txt"]), "kept");
+}
+
+#[test]
+fn in_the_foreground_it_restarts_nodes_and_stops_them_on_ctrl_c() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let mut up = cluster.command();
+    let mut up =
+        up.args(["cluster", "up"]).arg(cluster.dir()).stdout(Stdio::null()).spawn().unwrap();
+    wait_until("it supervises", || cluster.dir().join("pid").exists());
+
+    let first = cluster.node("gateway-0").pid;
+    cluster.kill("gateway-0");
+    wait_until("it is back", || {
+        cluster.node("gateway-0").pid.is_some_and(|pid| Some(pid) != first)
+    });
+    cluster.wait_healthy();
+
+    signal(up.id(), "INT");
+    assert!(up.wait().unwrap().success());
+    assert!(cluster.nodes().iter().all(|node| node.pid.is_none()));
+}
+
+#[test]
+fn bad_wishes_get_a_reason_and_start_nothing() {
+    for (wish, reason) in [
+        ("--set=keeper.graze=5s", "unknown field `graze`"),
+        ("--set=keeper.grace=5", "not a time"),
+        ("--set=keepr.grace=5s", "\"keepr\" is not"),
+        ("--storage=2", "3 failure domains"),
+        ("--set=catalog.cash=1GiB", "unknown field `cash`"),
+        ("--catalog-members=4", "3 or 5 members"),
+        ("--catalog-members=1", "3 or 5 members"),
+        ("--gateways=0", "needs a gateway"),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        let said = refusal(Command::new(keelhaul()).args(["cluster", "up", wish]).arg(dir.path()));
+        assert!(said.contains(reason), "{wish}: {said}");
+        assert!(!dir.path().join("nodes").exists());
+    }
+}
+
+#[test]
+fn the_single_process_server_keeps_its_data_and_its_folder_to_itself() {
+    let server = Cluster::builder().serve();
+    save(&server, "one copy");
+    assert_eq!(server.admin_status()["copies"], 1);
+    assert!(refusal(server.command().arg("serve").arg(server.dir())).contains("is in use"));
+    let log = fs::read_to_string(server.node("serve").log).unwrap();
+    assert!(log.contains("does not survive losing its disk"), "{log}");
+
+    server.restart("serve");
+    assert_eq!(server.run(&["cat", "kh://notes/note.txt"]), "one copy");
+    server.wait_healthy();
+}
+
+#[test]
+fn issued_tokens_have_the_rights_that_were_asked_for() {
+    let server = Cluster::builder().serve();
+    save(&server, "public");
+    let token = server.run(&["token", server.dir().to_str().unwrap(), "--grant", "read:notes/no"]);
+    let mut config: toml::Table =
+        fs::read_to_string(server.client_config()).unwrap().parse().unwrap();
+    config.insert("token".into(), token.trim().into());
+    fs::write(server.client_config(), config.to_string()).unwrap();
+
+    assert_eq!(server.run(&["cat", "kh://notes/note.txt"]), "public");
+    for forbidden in
+        [&["rm", "kh://notes/note.txt"][..], &["cat", "kh://notes/x"], &["admin", "status"]]
+    {
+        assert!(refusal(server.command().args(forbidden)).contains("not allowed"), "{forbidden:?}");
+    }
+}
+
+#[test]
+fn a_generated_nodes_folder_stands_alone_and_keeps_its_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let topology = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/topology.toml");
+    let generate = || {
+        let output =
+            Command::new(keelhaul()).arg("generate").arg(&topology).arg(dir.path()).output();
+        let output = output.unwrap();
+        assert!(output.status.success());
+        let creations = String::from_utf8_lossy(&output.stdout).matches(".toml --create").count();
+        (creations, fs::read(dir.path().join("nodes/gateway-1/node.key")).unwrap())
+    };
+    let (first, second) = (generate(), generate());
+    assert_eq!((first.0, second.0, first.1), (5, 0, second.1));
+
+    let elsewhere = tempfile::tempdir().unwrap();
+    for (role, name) in [
+        ("gateway", "gateway-1"),
+        ("storage", "storage-2"),
+        ("keeper", "keeper-0"),
+        ("catalog", "catalog-0-4"),
+    ] {
+        let home = elsewhere.path().join(name);
+        fs::rename(dir.path().join("nodes").join(name), &home).unwrap();
+        let mut check = Command::new(keelhaul());
+        check.args([role, "--check", "--config"]).arg(home.join("config.toml"));
+        assert!(check.status().unwrap().success());
+        assert!(refusal(check.arg("--set=node.lisen=x")).contains("unknown field `lisen`"));
+        assert!(!home.join("ca.key").exists() && !home.join("token.key").exists());
+    }
+}
+
+#[test]
+fn an_operator_changes_a_cluster_with_its_topology_and_an_admin_token() {
+    let cluster = Cluster::start();
+    save(&cluster, "kept");
+    let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join("topology.toml"));
+    let (topology, roster) = (file.to_str().unwrap(), cluster.dir().join("roster.json"));
+    let first_roster = fs::read(&roster).unwrap();
+    let name = "name = \"storage-3\"\n";
+    let drained =
+        fs::read_to_string(&file).unwrap().replace(name, &format!("{name}drain = true\n"));
+    fs::write(&file, drained).unwrap();
+    cluster.run(&["generate", topology, dir]);
+    cluster.run(&["admin", "apply", dir]);
+    cluster.wipe("storage-3");
+    assert_eq!(cluster.admin_status()["under_replicated_chunks"], 0);
+    cluster.start_node("storage-3");
+
+    // Here nothing is really restarted.
+    let log = cluster.dir().join("restarted");
+    let with = format!("echo $ROLE $NAME $HOST >> {}", log.display());
+    cluster.run(&["admin", "restart", topology, "--with", &with, "--from=gateway-1"]);
+    let expected = ["gateway gateway-1", "keeper keeper-0", "keeper keeper-1"];
+    assert_eq!(fs::read_to_string(log).unwrap(), expected.join(" 127.0.0.1\n") + " 127.0.0.1\n");
+
+    let apply = || refusal(cluster.command().args(["admin", "apply", dir]));
+    fs::write(&roster, first_roster).unwrap();
+    assert!(apply().contains("revision 1, and 2 is in force"));
+    fs::write(cluster.dir().join("cluster-id"), "another").unwrap();
+    assert!(apply().contains("another cluster"));
+    assert_eq!(cluster.run(&["cat", "kh://notes/note.txt"]), "kept");
+}

@@ -1,0 +1,253 @@
+//! Gateways that clients can reach, but that cannot reach the rest of the cluster (O-79).
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, LazyLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keelhaul_client::{Attempt, Client, Config, ErrorKind, Observer};
+use keelhaul_lab::faults::{Plan, Suite};
+use keelhaul_lab::{Cluster, Lab, keelhaul};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+
+/// Too large to be kept in the catalog, so each call needs the storage nodes as well.
+const BODY_BYTES: usize = 60_000;
+
+/// A gateway holds a request that it cannot serve for 8 s. A client that waits for that has not left.
+const LONGEST_WAIT: Duration = Duration::from_secs(6);
+
+/// The Go client, as a program that takes requests on its input. Go may need the network to build
+/// it, so this must be used before a lab is entered.
+static PUPPET: LazyLock<PathBuf> = LazyLock::new(|| {
+    let puppet = keelhaul().with_file_name("keelhaul-puppet");
+    let mut go = Command::new("go");
+    go.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/go"));
+    go.args(["build", "-buildvcs=false", "-o"]).arg(&puppet).arg("./internal/puppet");
+    assert!(go.status().expect("go").success(), "{go:?}");
+    puppet
+});
+
+/// Puts an object and gets it back, and panics if either fails.
+type Caller = Box<dyn FnMut() + Send>;
+
+fn rust_caller(config: &Path) -> Caller {
+    let (runtime, config) = (Runtime::new().expect("a runtime"), Config::load(config));
+    let client = runtime.block_on(async { Client::new(config?) }).expect("a client");
+    let body = Bytes::from(vec![7; BODY_BYTES]);
+    Box::new(move || {
+        let calls = async {
+            client.put("calls", "rust", body.clone(), Default::default()).await?;
+            client.get("calls", "rust", Default::default()).await?.bytes().await
+        };
+        assert!(runtime.block_on(calls).expect("a put and a get") == body);
+    })
+}
+
+fn go_caller(config: &Path) -> Caller {
+    let mut puppet = Command::new(&*PUPPET);
+    puppet.env("KEELHAUL_CONFIG", config).stdin(Stdio::piped()).stdout(Stdio::piped());
+    #[expect(clippy::zombie_processes, reason = "it ends when its input is closed")]
+    let mut puppet = puppet.spawn().expect("the Go client");
+    let mut requests = puppet.stdin.take().expect("a pipe");
+    let mut replies = BufReader::new(puppet.stdout.take().expect("a pipe")).lines();
+    let base64 = "AAAA".repeat(BODY_BYTES / 3);
+    Box::new(move || {
+        for op in ["put", "get"] {
+            let request = json!({ "op": op, "bucket": "calls", "name": "go", "body": base64 });
+            requests.write_all(format!("{request}\n").as_bytes()).expect("a request");
+            let reply = replies.next().expect("a reply").expect("a reply");
+            let reply: Value = serde_json::from_str(&reply).expect("JSON");
+            assert_eq!(reply["status"], "ok", "{}", reply["reason"]);
+        }
+    })
+}
+
+/// Writes a client's config: the cluster's own, with `changes`.
+fn config_with(lab: &Lab, changes: toml::Table) -> PathBuf {
+    let usual = std::fs::read_to_string(lab.client_config()).expect("a config");
+    let mut config: toml::Table = usual.parse().expect("a config");
+    config.extend(changes);
+    let path = lab.client_config().with_file_name("callers.toml");
+    std::fs::write(&path, config.to_string()).expect("writing a config");
+    path
+}
+
+/// Keeps `callers` busy during `fault`, and gives the longest that each waited.
+fn longest_waits<const N: usize>(callers: &mut [Caller; N], fault: impl FnOnce()) -> [Duration; N] {
+    let is_over = &AtomicBool::new(false);
+    let keep_calling = |caller: &mut Caller| {
+        let mut longest = Duration::ZERO;
+        while !is_over.load(Relaxed) {
+            let began = Instant::now();
+            caller();
+            longest = longest.max(began.elapsed());
+            thread::sleep(Duration::from_millis(20));
+        }
+        longest
+    };
+    thread::scope(|scope| {
+        let threads = callers.each_mut().map(|caller| scope.spawn(move || keep_calling(caller)));
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(fault));
+        is_over.store(true, Relaxed);
+        let waits = threads.map(|thread| thread.join().expect("every call succeeds"));
+        outcome.map_or_else(|failure| std::panic::resume_unwind(failure), |()| waits)
+    })
+}
+
+/// Each gateway is cut off in turn, so every connection meets the fault wherever it is.
+fn clients_leave_a_gateway_that_is_cut_off_from(roles: &[&str]) {
+    LazyLock::force(&PUPPET);
+    let plan = Plan { min_success: 1.0, round: Duration::from_secs(16), ..Plan::default() };
+    Suite::run(&plan, |suite| {
+        let lab = suite.lab();
+        lab.run(&["mb", "kh://calls"]);
+        let config = config_with(lab, toml::toml! { connections = 1 });
+        let mut callers = [rust_caller(&config), go_caller(&config)];
+        callers.iter_mut().for_each(|caller| caller());
+        suite.endure(&[]);
+        let mut longest = Duration::ZERO;
+        for gateway in lab.names("gateway") {
+            let mut others = lab.network().others(&gateway);
+            others.retain(|it| roles.iter().any(|role| it.starts_with(role)));
+            lab.network().heal();
+            // The partition lasts until the calls that it caught have ended.
+            let [rust, go] = longest_waits(&mut callers, || {
+                thread::sleep(Duration::from_secs(2));
+                lab.network().partition(&[&gateway], &others);
+                thread::sleep(Duration::from_secs(5));
+            });
+            println!("{gateway} cut off from {roles:?}: Rust waited {rust:.1?}, and Go {go:.1?}");
+            longest = longest.max(rust).max(go);
+        }
+        assert!(longest < LONGEST_WAIT);
+        lab.network().heal();
+    });
+}
+
+#[test]
+fn o_79_clients_leave_a_gateway_that_is_cut_off_from_every_server() {
+    clients_leave_a_gateway_that_is_cut_off_from(&["catalog", "storage", "keeper", "gateway"]);
+}
+
+#[test]
+fn o_79_clients_leave_a_gateway_that_is_cut_off_from_the_catalog() {
+    clients_leave_a_gateway_that_is_cut_off_from(&["catalog"]);
+}
+
+#[test]
+fn o_79_clients_leave_a_gateway_that_is_cut_off_from_the_storage_nodes() {
+    clients_leave_a_gateway_that_is_cut_off_from(&["storage"]);
+}
+
+/// Stands in front of `gateway`, and counts the connections to it. Returns its own address.
+async fn counting_proxy(gateway: String, dials: Arc<AtomicU32>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
+    let address = listener.local_addr().expect("an address").to_string();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            dials.fetch_add(1, Relaxed);
+            let mut server = TcpStream::connect(&gateway).await.expect("a gateway");
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut server).await },
+            );
+        }
+    });
+    address
+}
+
+#[test]
+fn o_79_p6_when_all_gateways_lose_the_catalog_clients_keep_their_transfers_and_dial_little() {
+    const OUTAGE: Duration = Duration::from_secs(10);
+    /// For each client: what doubling pauses allow, and a move of its four connections and back.
+    const MOST_DIALS: u32 = 7 + 2 * 4 + 4;
+    LazyLock::force(&PUPPET);
+    Lab::run(Cluster::builder().gateways(4).storage(3), |lab| {
+        lab.run(&["mb", "kh://calls"]);
+        let (runtime, dials) = (Runtime::new().expect("a runtime"), Arc::<AtomicU32>::default());
+        let gateways = lab.names("gateway");
+        let proxy = |name| runtime.block_on(counting_proxy(lab.node(name).address, dials.clone()));
+        let proxies = Vec::from_iter(gateways.iter().map(String::as_str).map(proxy));
+        let config = config_with(lab, toml::toml! { gateways = proxies discover = false });
+        let mut callers = [rust_caller(&config), go_caller(&config)];
+        callers.iter_mut().for_each(|caller| caller());
+
+        // One download on each gateway. They can end during the outage only if they have not moved.
+        let config = Config::load(lab.client_config()).expect("a config");
+        let client = runtime.block_on(async { Client::new(config) }).expect("a client");
+        let film = Bytes::from(vec![9; 24 << 20]);
+        let put = client.put("calls", "film", film.clone(), Default::default());
+        runtime.block_on(put).expect("a put");
+        let downloads = [0, 1, 2, 3].map(|place| {
+            let client = client.on_connection(place).with_read_ahead(64 << 10);
+            runtime.block_on(client.get("calls", "film", Default::default())).expect("a get")
+        });
+
+        let (before, members) = (dials.load(Relaxed), lab.names("catalog"));
+        let members = Vec::from_iter(members.iter().map(String::as_str));
+        let mut outage = Duration::ZERO;
+        let waits = longest_waits(&mut callers, || {
+            let began = Instant::now();
+            // They lose it one by one, so that for a moment some seem better than others.
+            for gateway in &gateways {
+                lab.network().partition(&[gateway], &members);
+                thread::sleep(Duration::from_millis(100));
+            }
+            thread::sleep(OUTAGE);
+            let dialled = dials.load(Relaxed) - before;
+            println!("two clients dialled {dialled} times");
+            assert!(dialled <= 2 * MOST_DIALS);
+            for download in downloads {
+                assert!(runtime.block_on(download.bytes()).expect("a download") == film);
+            }
+            lab.network().heal();
+            outage = began.elapsed();
+        });
+        println!("after an outage of {outage:.1?}, calls had waited {waits:.1?}");
+        assert!(waits.iter().all(|wait| *wait < outage + Duration::from_secs(10)));
+    });
+}
+
+/// The gateway of each attempt.
+#[derive(Default)]
+struct Gateways(Mutex<Vec<Arc<str>>>);
+
+impl Observer for Gateways {
+    fn attempt_ended(&self, attempt: &Attempt) {
+        self.0.lock().push(attempt.gateway.clone());
+    }
+}
+
+/// A gateway does not count as cut off for lack of one shard, so it is left to each call's retry.
+#[test]
+fn calls_for_a_shard_that_one_gateway_cannot_reach_are_retried_on_another() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        lab.run(&["mb", "kh://calls"]);
+        let runtime = Runtime::new().expect("a runtime");
+        let config =
+            Config { connections: 2, ..Config::load(lab.client_config()).expect("a config") };
+        let client = runtime.block_on(async { Client::new(config) }).expect("a client");
+        runtime.block_on(client.ready()).expect("two connections");
+        let gateways_tried = async |number: u32| {
+            let tried = Arc::<Gateways>::default();
+            let client = client.on_connection(0).with_observer(tried.clone());
+            let head = client.head("calls", &number.to_string(), Default::default()).await;
+            assert_eq!(head.expect_err("there is no object").kind(), ErrorKind::NotFound);
+            tried.0.lock().clone()
+        };
+
+        let (first, mut members) = (runtime.block_on(gateways_tried(0)), lab.names("catalog"));
+        members.retain(|name| name.starts_with("catalog-1-"));
+        lab.network().partition(&[&first[0]], &Vec::from_iter(members.iter().map(String::as_str)));
+        let calls = runtime.block_on(join_all((0..120).map(gateways_tried)));
+        assert_eq!(calls.iter().map(Vec::len).max(), Some(2), "{calls:?}");
+    });
+}

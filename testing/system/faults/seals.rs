@@ -1,0 +1,57 @@
+//! A gateway's seal may find a node busy with repair's seal of the same chunk.
+
+use std::time::Duration;
+
+use keelhaul_catalog::Catalog;
+use keelhaul_chunks::{Replicas, Saved, Upload, Writer};
+use keelhaul_lab::{Cluster, Lab};
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::{Owner, UploadId};
+use keelhaul_model::{BLOCK_SIZE, now_ms};
+use keelhaul_node::{Node, Role};
+
+const SYNC: Duration = Duration::from_secs(1);
+
+/// When repair comes is a race, so here a second writer of the chunk takes its part.
+#[test]
+fn a_seal_waits_for_another_of_the_same_chunk_on_a_slow_disk() {
+    Lab::run(Cluster::builder().gateways(1).storage(3), |lab| {
+        lab.kill("gateway-0");
+        tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
+            let (node, replicas) = in_place_of_the_gateway(lab).await;
+            let upload = || Upload {
+                id: UploadId { started_ms: now_ms(), random: rand::random() },
+                owner: Owner { bucket_id: 1, name: "a".into() },
+                salt: 7,
+            };
+            let write = async |upload: Upload, after: Duration| {
+                tokio::time::sleep(after).await;
+                let mut writer = Writer::new(&replicas, upload, Saved::default());
+                let (bytes, mut sum) = ([1; BLOCK_SIZE], BodySum::default());
+                let account = node.budget().account("").child();
+                let mut page = account.lease(1).await.page().expect("a page");
+                page.extend(&bytes);
+                sum.update(&bytes);
+                writer.write(vec![page.into_block(writer.position().checksum(&bytes))])?;
+                writer.finish(Vec::new(), sum).await
+            };
+            write(upload(), Duration::ZERO).await.expect("a write that opens the links");
+            lab.names("storage").iter().for_each(|name| lab.disk(name).set_delay(SYNC));
+            let both = upload();
+            let (first, second) =
+                tokio::join!(write(both.clone(), Duration::ZERO), write(both, SYNC / 4));
+            first.and(second).expect("each has sealed it");
+        });
+    });
+}
+
+async fn in_place_of_the_gateway(lab: &Lab) -> (Node, Replicas) {
+    let path = lab.node("gateway-0").log.with_file_name("config.toml");
+    let config: keelhaul_gateway::Config =
+        keelhaul_node::config::load(&path, &[]).expect("a config");
+    let node = Node::start(&config.node, Role::Gateway).await.expect("a node");
+    let maps = Catalog::connect(config.catalog.endpoints, &node.client_tls()).watch_map().await;
+    let replicas =
+        Replicas::new(node.client_tls(), node.budget().clone(), maps, Default::default());
+    (node, replicas)
+}

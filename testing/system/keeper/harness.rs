@@ -1,0 +1,168 @@
+//! A cluster, a client, and a record of what the client was told is saved.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use keelhaul_client::{Client, Config, PutOptions};
+use keelhaul_lab::{Builder, Cluster, wait_until};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+pub(crate) const BUCKET: &str = "media";
+pub(crate) const MIB: usize = 1 << 20;
+
+pub(crate) struct Harness {
+    pub(crate) client: Client,
+    pub(crate) runtime: Runtime,
+    cluster: Cluster,
+    /// Each object's seed and size.
+    saved: Mutex<BTreeMap<String, (u64, usize)>>,
+    seeds: AtomicU64,
+}
+
+impl Deref for Harness {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+pub(crate) fn body(seed: u64, size: usize) -> Bytes {
+    let mut bytes = vec![0; size];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+impl Harness {
+    pub(crate) fn start(builder: Builder) -> Self {
+        let cluster = builder.gateways(1).start();
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(2).enable_all().build().expect("a runtime");
+        let client = runtime.block_on(async {
+            let config = Config::load(cluster.client_config()).expect("client.toml");
+            let client = Client::new(config).expect("a client");
+            client.create_bucket(BUCKET).await.expect("a bucket");
+            client
+        });
+        Self { client, runtime, cluster, saved: Mutex::default(), seeds: AtomicU64::new(1) }
+    }
+
+    /// Saves so many objects under `prefix`: mostly small, and every sixteenth of 1 MiB.
+    pub(crate) fn fill(&self, prefix: &str, count: usize) {
+        let put = async |n: usize| {
+            let size = if n.is_multiple_of(16) { MIB } else { 1 + n * 977 % 40_000 };
+            let (name, seed) =
+                (format!("{prefix}/{n}"), self.seeds.fetch_add(1, Ordering::Relaxed));
+            let put = self.client.put(BUCKET, &name, body(seed, size), PutOptions::default());
+            put.await.unwrap_or_else(|error| panic!("put {name}: {error}"));
+            self.record(&name, seed, size);
+        };
+        self.runtime.block_on(futures::stream::iter(0..count).for_each_concurrent(16, put));
+    }
+
+    pub(crate) fn record(&self, name: &str, seed: u64, size: usize) {
+        self.saved.lock().expect("no panic").insert(name.to_owned(), (seed, size));
+    }
+
+    pub(crate) fn delete(&self, prefix: &str) {
+        let mut saved = self.saved.lock().expect("no panic");
+        for (name, _) in saved.extract_if(.., |name, _| name.starts_with(prefix)) {
+            let delete = self.client.delete(BUCKET, &name, Default::default());
+            assert!(self.runtime.block_on(delete).expect("a delete").is_some());
+        }
+    }
+
+    /// Runs `faults` while new objects are saved without a break. Every write must succeed.
+    pub(crate) fn under_load<T>(&self, faults: impl FnOnce() -> T) -> T {
+        /// Ends the load even if `faults` panics.
+        struct Stop<'a>(&'a AtomicBool);
+        impl Drop for Stop<'_> {
+            fn drop(&mut self) {
+                self.0.store(true, Ordering::Relaxed);
+            }
+        }
+        let stopped = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !stopped.load(Ordering::Relaxed) {
+                    self.fill(&format!("load-{}", self.seeds.load(Ordering::Relaxed)), 16);
+                    // So that a fast machine does not fill its disk.
+                    std::thread::sleep(std::time::Duration::from_millis(100));
+                }
+            });
+            let _stop = Stop(&stopped);
+            faults()
+        })
+    }
+
+    /// Reads back all that was saved.
+    pub(crate) fn verify(&self) {
+        let check = async |(name, (seed, size)): (String, (u64, usize))| {
+            let read =
+                async { self.client.get(BUCKET, &name, Default::default()).await?.bytes().await };
+            let bytes = read.await.unwrap_or_else(|error| panic!("get {name}: {error}"));
+            assert!(bytes == body(seed, size), "{name} came back wrong");
+        };
+        let saved = self.saved.lock().expect("no panic").clone();
+        self.runtime.block_on(futures::stream::iter(saved).for_each_concurrent(16, check));
+    }
+
+    /// Waits until the nodes hold three copies of the saved bytes, and not a byte more.
+    pub(crate) fn wait_exact(&self) {
+        let what = format!("the nodes hold three copies of {} bytes", self.saved_bytes());
+        self.wait_status(&what, |status| self.is_exact(status));
+    }
+
+    pub(crate) fn is_exact(&self, status: &Value) -> bool {
+        held_bytes(status) == 3 * self.saved_bytes() && is_whole(status)
+    }
+
+    fn saved_bytes(&self) -> u64 {
+        self.saved.lock().expect("no panic").values().map(|(_, size)| *size as u64).sum()
+    }
+
+    /// A keeper metric, added up over the keepers that run.
+    pub(crate) fn keeper_metric(&self, name: &str) -> f64 {
+        let keepers = self.nodes().into_iter().filter(|n| n.role == "keeper" && n.pid.is_some());
+        keepers.map(|node| self.metric(&node.name, &format!("keelhaul_keeper_{name}"))).sum()
+    }
+
+    /// The keeper that leads, and the one that stands by.
+    pub(crate) fn keepers(&self) -> (&'static str, &'static str) {
+        wait_until("one keeper leads", || self.keeper_metric("leading") == 1.0);
+        let first_leads = self.metric("keeper-0", "keelhaul_keeper_leading") == 1.0;
+        if first_leads { ("keeper-0", "keeper-1") } else { ("keeper-1", "keeper-0") }
+    }
+}
+
+/// Every chunk has its copies on nodes that are up, and no group is moving.
+pub(crate) fn is_whole(status: &Value) -> bool {
+    status["under_replicated_chunks"] == 0 && status["moving_groups"] == 0
+}
+
+/// On the storage nodes that are up.
+pub(crate) fn held_bytes(status: &Value) -> u64 {
+    let nodes = status["nodes"].as_array().into_iter().flatten();
+    nodes.filter_map(|node| node["live_bytes"].as_u64()).sum()
+}
+
+pub(crate) fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).expect("a folder").map(|entry| entry.expect("an entry").path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Whether the status is unhealthy, with a problem that has these words in it.
+pub(crate) fn has_problem(status: &Value, words: &str) -> bool {
+    let mut problems = status["problems"].as_array().into_iter().flatten();
+    status["healthy"] == false
+        && problems.any(|it| it.as_str().is_some_and(|it| it.contains(words)))
+}

@@ -1,0 +1,201 @@
+//! Lost data is never reported as healthy, and the report names it (P1.h).
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use futures::StreamExt;
+use keelhaul_lab::{Builder, Cluster, wait_until};
+use serde_json::Value;
+
+use crate::harness::{BUCKET, Harness, MIB, body, files_under, has_problem};
+
+/// Three storage nodes with some objects that have all their copies, and are not to be lost.
+fn healthy_cluster(builder: Builder) -> Harness {
+    let cluster = Harness::start(builder.storage(3));
+    cluster.fill("kept", 100);
+    cluster.wait_healthy();
+    // The keeper has had time to note which disks there are.
+    wait_until("the audit has run", || {
+        cluster.keeper_metric(r#"passes_total{task="audit"}"#) > 2.0
+    });
+    cluster
+}
+
+/// Waits until the status names exactly these objects as lost. It may not be healthy meanwhile.
+fn wait_lost(cluster: &Cluster, names: impl IntoIterator<Item = String>) {
+    let expected: BTreeSet<_> = names.into_iter().collect();
+    let name = |object: &Value| {
+        assert!(object["tenant"] == "default" && object["bucket"] == BUCKET, "{object}");
+        object["name"].as_str().unwrap().to_owned()
+    };
+    cluster.wait_status("the lost objects are named", |status| {
+        assert_ne!(status["healthy"], true, "{status:#}");
+        let named = status["lost_objects"].as_array().into_iter().flatten();
+        named.map(name).collect::<BTreeSet<_>>() == expected
+    });
+}
+
+fn numbered(prefix: &str, count: usize) -> impl Iterator<Item = String> {
+    (0..count).map(move |n| format!("{prefix}/{n}"))
+}
+
+/// Copies a node's data folder, while the node is stopped.
+fn copy_disk(cluster: &Cluster, node: &str) -> PathBuf {
+    let copy = cluster.dir().join(format!("{node}.copy"));
+    cluster.terminate(node);
+    let status = Command::new("cp").arg("-a").arg(cluster.node(node).data_dir).arg(&copy).status();
+    assert!(status.unwrap().success());
+    cluster.start_node(node);
+    copy
+}
+
+/// Leaves the node stopped.
+fn put_back(cluster: &Cluster, node: &str, copy: PathBuf) {
+    cluster.wipe(node);
+    fs::rename(copy, cluster.node(node).data_dir).unwrap();
+}
+
+#[test]
+fn p1_h_objects_lost_to_a_wiped_disk_and_an_old_one_are_named() {
+    let cluster = healthy_cluster(Cluster::builder());
+    let old = copy_disk(&cluster, "storage-1");
+    cluster.kill("storage-0");
+    cluster.fill("lost", 200);
+    cluster.wipe("storage-2");
+    put_back(&cluster, "storage-1", old);
+    cluster.start_all();
+    wait_lost(&cluster, numbered("lost", 200));
+
+    // The finding outlives the keepers that made it, and ends with the objects.
+    cluster.names("keeper").iter().for_each(|keeper| cluster.restart(keeper));
+    wait_lost(&cluster, numbered("lost", 200));
+    cluster.delete("lost");
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_objects_lost_to_a_wiped_disk_and_a_removed_node_are_named() {
+    let cluster = healthy_cluster(Cluster::builder().set("keeper.dead_after=3s"));
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.kill("storage-0");
+    cluster.fill("lost", 200);
+    cluster.wipe("storage-1");
+    cluster.wipe("storage-2");
+    cluster.start_node("storage-0");
+    cluster.start_node("storage-1");
+    cluster.run(&["cluster", "add", dir, "storage", "--no-wait"]);
+    cluster.run(&["cluster", "remove", dir, "storage-2"]);
+    wait_lost(&cluster, numbered("lost", 200));
+}
+
+/// The upload can still be completed, and its object then has a manifest that is not lost.
+#[test]
+fn p1_h_a_lost_part_is_named_before_and_after_its_upload_is_completed() {
+    let cluster = healthy_cluster(Cluster::builder());
+    let upload = cluster.client.create_multipart(BUCKET, "film", Default::default());
+    let upload = cluster.runtime.block_on(upload).unwrap();
+    let send = |numbers: std::ops::RangeInclusive<u32>| -> Vec<_> {
+        let parts = numbers.map(|n| upload.put_part(n, body(n.into(), 100), None));
+        let parts = futures::stream::iter(parts).buffered(16).map(Result::unwrap);
+        cluster.runtime.block_on(parts.collect())
+    };
+    cluster.kill("storage-0");
+    let mut parts = send(1..=1);
+    cluster.wipe("storage-1");
+    cluster.wipe("storage-2");
+    cluster.start_all();
+    wait_lost(&cluster, ["film".to_owned()]);
+
+    parts.extend(send(2..=200));
+    cluster.runtime.block_on(upload.complete(&parts, Default::default())).unwrap();
+    let passes = || cluster.keeper_metric("audits_total");
+    let before = passes();
+    wait_until("a whole audit has seen the object", || passes() >= before + 2.0);
+    wait_lost(&cluster, ["film".to_owned()]);
+}
+
+#[test]
+fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
+    let cluster = healthy_cluster(Cluster::builder().set("storage.scrub_pause=1s"));
+    let bytes = body(7, MIB);
+    let put = cluster.client.put(BUCKET, "master", bytes.clone(), Default::default());
+    cluster.runtime.block_on(put).unwrap();
+    cluster.wait_healthy();
+
+    // The same block on each node, with no chance for repair in between.
+    let (nodes, target) = (cluster.names("storage"), &bytes[200_000..][..32]);
+    let find = |node: &String| {
+        files_under(&cluster.node(node).data_dir).into_iter().find_map(|path| {
+            let at = fs::read(&path).unwrap().windows(32).position(|bytes| bytes == target)?;
+            Some((fs::File::options().write(true).open(path).unwrap(), at))
+        })
+    };
+    let places: Vec<_> = nodes.iter().map(|node| find(node).expect("the bytes")).collect();
+    for (file, at) in &places {
+        file.write_at(&[!target[0]], *at as u64).unwrap();
+    }
+    cluster.wait_status("the scrubber has found it", |status| status["healthy"] == false);
+    wait_lost(&cluster, ["master".to_owned()]);
+}
+
+#[test]
+fn p1_h_it_is_not_healthy_after_a_restart_until_the_audit_ends_nor_when_audits_stall() {
+    let points = tempfile::tempdir().unwrap();
+    let builder = Cluster::builder().env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap());
+    let cluster = healthy_cluster(builder);
+    let hold = points.path().join("AuditBegun");
+    fs::write(&hold, "").unwrap();
+    cluster.wait_status("the audit is overdue", |status| has_problem(status, "audit is stuck"));
+    cluster.restart("storage-1");
+    let status = cluster.admin_status();
+    assert!(has_problem(&status, "storage-1 has started"), "{status:#}");
+    fs::remove_file(hold).unwrap();
+    cluster.wait_healthy();
+}
+
+#[test]
+fn p1_h_it_is_not_healthy_while_no_keeper_leads() {
+    let cluster = healthy_cluster(Cluster::builder());
+    // A killed leader has not resigned, so for some seconds every node is up and none leads.
+    cluster.restart(cluster.keepers().0);
+    cluster.wait_healthy();
+    assert_eq!(cluster.keeper_metric("leading"), 1.0);
+}
+
+#[test]
+fn p1_h_admin_status_fails_when_it_is_not_healthy_and_still_prints_the_report() {
+    let cluster = healthy_cluster(Cluster::builder());
+    cluster.run(&["admin", "status"]);
+    cluster.kill("storage-0");
+    for arguments in [&["admin", "status"][..], &["admin", "status", "--json"]] {
+        let output = cluster.command().args(arguments).output().unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8(output.stdout).unwrap().contains("storage-0: "));
+    }
+}
+
+/// The keepers are what frees a full shard, so they must be able to take office in one.
+#[test]
+fn p1_h_a_keeper_takes_office_and_collects_while_the_root_shard_is_full() {
+    let builder = Cluster::builder().catalog_shards(1).set("keeper.grace=1s");
+    let cluster = healthy_cluster(builder);
+    let (dir, members) = (cluster.dir().to_str().unwrap(), cluster.names("catalog"));
+    cluster.names("keeper").iter().chain(&members).for_each(|node| cluster.kill(node));
+    cluster.run(&["cluster", "up", dir, "--detach", "--set", "catalog.quota=1B"]);
+    let impatient = cluster.client.with_timeout(Duration::from_secs(1));
+    wait_until("the shard refuses new objects", || {
+        let put = impatient.put(BUCKET, "kept/empty", body(0, 0), Default::default());
+        cluster.runtime.block_on(put).is_err_and(|error| error.to_string().contains("nearly full"))
+    });
+
+    cluster.kill(cluster.keepers().0);
+    wait_until("the other keeper leads", || cluster.keeper_metric("leading") == 1.0);
+    cluster.start_all();
+    cluster.delete("kept");
+    cluster.wait_exact();
+}

@@ -1,0 +1,112 @@
+//! `healthy` is leave to stop the next node.
+
+use keelhaul_lab::{Cluster, wait_until};
+
+use crate::harness::Harness;
+
+#[test]
+fn it_is_never_healthy_just_after_a_node_of_any_role_has_stopped() {
+    let cluster = Harness::start(Cluster::builder());
+    cluster.fill("objects", 20);
+    for node in ["storage-1", "catalog-0-2", "keeper-0"] {
+        cluster.wait_healthy();
+        cluster.kill(node);
+        assert_eq!(cluster.admin_status()["healthy"], false, "{node} is dead");
+        cluster.start_node(node);
+    }
+    for node in ["storage-2", "catalog-0-1", "keeper-1"] {
+        cluster.wait_healthy();
+        cluster.pause(node);
+        assert_eq!(cluster.admin_status()["healthy"], false, "{node} is paused");
+        cluster.resume(node);
+    }
+    cluster.wait_healthy();
+}
+
+#[test]
+fn it_is_healthy_under_load_but_not_while_a_node_that_is_up_lacks_chunks() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.fill("objects", 200);
+    cluster.under_load(|| (0..5).for_each(|_| cluster.wait_healthy()));
+
+    cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
+    cluster.wipe("storage-0");
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.run(&["cluster", "up", dir, "--detach", "--set", "keeper.repair_rate=1B/s"]);
+    let status = cluster.admin_status();
+    assert_eq!(status["healthy"], false);
+    assert!(status["under_replicated_chunks"].as_u64() > Some(150), "{status:#}");
+    assert!(
+        status["nodes"].as_array().unwrap().iter().all(|node| node["up"] == true),
+        "{status:#}"
+    );
+}
+
+#[test]
+fn it_is_not_healthy_when_the_nodes_agree_only_because_every_copy_is_gone() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.fill("lost", 20);
+    cluster.wait_healthy();
+    wait_until("the disks are known", || {
+        cluster.keeper_metric(r#"passes_total{task="audit"}"#) > 2.0
+    });
+    let chunks = cluster.admin_status()["chunks"].clone();
+    cluster.names("storage").iter().for_each(|node| cluster.wipe(node));
+    cluster.names("storage").iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_status("the loss is counted", |status| {
+        assert_eq!(status["healthy"], false);
+        status["lost_chunks"] == chunks && status["under_replicated_chunks"] == chunks
+    });
+
+    cluster.fill("lost", 20);
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn it_names_each_shards_leader_and_says_when_there_is_none() {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(2).start();
+    let leader = || {
+        let mut members = cluster.nodes().into_iter().filter(|it| it.name.starts_with("catalog-1"));
+        members.find(|it| it.metric("keelhaul_catalog_is_leader") == Some(1.0))
+    };
+    for members_up in [3, 2] {
+        let status = cluster.wait_status("it names the member that leads", |status| {
+            let shard = &status["shards"][1];
+            shard["members_up"] == members_up
+                && leader().is_some_and(|leader| shard["leader"] == leader.address)
+        });
+        let nodes = status["nodes"].as_array().unwrap();
+        let count = |state: &str| nodes.iter().filter(|node| node["state"] == state).count();
+        assert_eq!((count("leader"), count("follower")), (2, members_up + 1), "{status:#}");
+        let address = status["shards"][1]["leader"].as_str().unwrap();
+        let row = format!("1  {members_up} of 3      {address}");
+        wait_until("top shows it too", || cluster.run(&["top", "--once"]).contains(&row));
+        cluster.kill(&cluster.nodes().iter().find(|node| node.address == address).unwrap().name);
+    }
+    cluster.wait_status("it says that no member leads", |status| {
+        status["problems"][0] == "shard 1 has no leader that answers"
+    });
+}
+
+/// With this many nodes, the keeper asks every second one, and that asks the one before it.
+#[test]
+fn a_node_that_asks_for_another_neither_hides_its_death_nor_takes_it_along() {
+    let cluster = Harness::start(Cluster::builder().storage(18));
+    cluster.fill("objects", 20);
+    let down = |status: &serde_json::Value| -> Vec<String> {
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.filter(|it| it["up"] == false).map(|it| it["name"].as_str().unwrap().into()).collect()
+    };
+    let mut storage = cluster.names("storage");
+    storage.sort();
+    for node in &storage[..2] {
+        cluster.wait_healthy();
+        cluster.pause(node);
+        assert!(down(&cluster.admin_status()).contains(node));
+        cluster.wait_status("it alone is down", |status| down(status) == [node.clone()]);
+        wait_until("the map says so", || cluster.keeper_metric("storage_nodes_down") == 1.0);
+        cluster.resume(node);
+        wait_until("it is back", || cluster.keeper_metric("storage_nodes_down") == 0.0);
+    }
+}

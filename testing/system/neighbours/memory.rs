@@ -1,0 +1,176 @@
+//! Real memory, read from outside the process, against the budget and the tenant's limit (P5.l).
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
+use keelhaul_lab::Cluster;
+
+use crate::rude::{OBJECTS, Rude, TENANT, UPLOADS};
+use crate::support::{BUCKET, Farm, KIB, MIB, connect, eventually, random_bytes};
+
+/// A client can stall these by itself: it does not end its body, or does not read the answer's.
+const STALLED_BY_THE_CLIENT: &[&str] = &[
+    "put",
+    "put-part",
+    "get",
+    "list",
+    "list-parts",
+    "list-multiparts",
+    "list-buckets",
+    "admin-status",
+    "admin-view",
+    "admin-policy",
+    "admin-apply",
+];
+
+/// These pile up only while the catalog does not answer.
+const STALLED_BY_THE_CATALOG: &[&str] = &[
+    "head",
+    "delete",
+    "copy",
+    "create-multipart",
+    "complete-multipart",
+    "abort-multipart",
+    "create-bucket",
+    "delete-bucket",
+];
+
+/// The allocator gives freed memory back to the kernel within this time.
+pub(crate) const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
+
+const STORAGE_BUDGET: usize = 64 * MIB;
+
+async fn farm(gateway_budget: usize) -> Farm {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = cluster.set(&format!("storage.node.memory={STORAGE_BUDGET}B"));
+    Farm::on(cluster.gateway_memory(&format!("{gateway_budget}B")).start(), |_| {}).await
+}
+
+/// A process's resident memory, without the pages of the program's own file: no request makes more
+/// of those.
+pub(crate) fn resident(pid: i32) -> Option<usize> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let line = status.lines().find(|line| line.starts_with("RssAnon:"))?;
+    Some(line.split_whitespace().nth(1)?.parse::<usize>().ok()? * KIB)
+}
+
+/// How far a node's resident memory has risen since this was made.
+struct Growth {
+    idle: usize,
+    peak: Arc<AtomicUsize>,
+}
+
+impl Growth {
+    fn watch(cluster: &Cluster, node: &str) -> Self {
+        let pid = cluster.node(node).pid.unwrap();
+        let resident = move || resident(pid);
+        let (idle, peak) = (resident().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let watched = Arc::downgrade(&peak);
+        std::thread::spawn(move || {
+            while let Some((peak, now)) = watched.upgrade().zip(resident()) {
+                peak.fetch_max(now, Relaxed);
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        });
+        Self { idle, peak }
+    }
+
+    /// The most since the last call.
+    fn take_peak(&self) -> usize {
+        self.peak.swap(0, Relaxed).saturating_sub(self.idle)
+    }
+}
+
+/// Stalls each of `verbs` in turn on more streams than fit, and holds each node to its allowance.
+async fn stall_each(farm: &Farm, verbs: &[&str], connections: usize, gateway_allowance: usize) {
+    let nodes = [("gateway-0", gateway_allowance), ("storage-0", STORAGE_BUDGET)];
+    let rude = Rude::prepare(farm).await;
+    // Threads' stacks and caches are in use by now. They are the program's, and not a tenant's.
+    tokio::time::sleep(ALLOCATOR_DECAY).await;
+    let growths = nodes.map(|(node, _)| Growth::watch(&farm.cluster, node));
+    let (members, mut excesses) = (farm.cluster.names("catalog"), Vec::new());
+    for verb in verbs {
+        tokio::time::sleep(ALLOCATOR_DECAY).await;
+        growths.iter().for_each(|growth| _ = growth.take_peak());
+        let paused = if STALLED_BY_THE_CATALOG.contains(verb) { &members[..] } else { &[] };
+        paused.iter().for_each(|member| farm.cluster.pause(member));
+        let streams = rude.stall(verb, connections).await.opened();
+        paused.iter().for_each(|member| farm.cluster.resume(member));
+        let open = || farm.cluster.metric("gateway-0", "keelhaul_open_requests");
+        eventually("the requests have ended", || open() == 0.0).await;
+
+        for ((node, allowance), growth) in nodes.iter().zip(&growths) {
+            let peak = growth.take_peak();
+            let finding = format!("{streams} of {verb}: {node} grew by {} MiB", peak / MIB);
+            println!("{finding}");
+            excesses.extend((peak > *allowance).then_some(finding));
+        }
+    }
+    assert!(excesses.is_empty(), "{excesses:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_requests_that_their_client_stalls_stay_within_the_budgets() {
+    let budget = 128 * MIB;
+    stall_each(&farm(budget).await, STALLED_BY_THE_CLIENT, 64, budget).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_requests_that_wait_for_the_catalog_stay_within_the_budgets() {
+    let budget = 128 * MIB;
+    stall_each(&farm(budget).await, STALLED_BY_THE_CATALOG, 64, budget).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_stalled_requests_stay_within_their_tenants_limit() {
+    let farm = farm(1024 * MIB).await;
+    farm.cluster.run(&["admin", "limit", TENANT, "--memory=64MiB"]);
+    stall_each(&farm, STALLED_BY_THE_CLIENT, 16, 64 * MIB).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_lists_that_nobody_reads_stop_no_other_tenant_no_dial_and_no_operator() {
+    let farm = farm(128 * MIB).await;
+    let rude = Rude::prepare(&farm).await;
+    let _stalled = rude.stall("list", 64).await;
+
+    let body = random_bytes(1, MIB);
+    for _ in 0..8 {
+        let (newcomer, log) = connect(&farm.cluster, |config| config.connections = 1);
+        newcomer.put(BUCKET, "clip", body.clone(), PutOptions::default()).await.unwrap();
+        let page = newcomer.list_page(BUCKET, &ListOptions::default()).await.unwrap();
+        assert_eq!(page.entries.len(), 1);
+        assert_eq!(log.take_attempts().len(), 2, "an attempt was refused");
+    }
+    farm.assert_holds("clip", &body).await;
+    farm.cluster.run(&["admin", "revoke", "--tenant", TENANT, "--subject=someone"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_47_lists_that_are_cut_short_by_a_tenants_limit_leave_nothing_out() {
+    let farm = farm(128 * MIB).await;
+    farm.cluster.run(&["admin", "limit", TENANT, "--memory=4MiB"]);
+    let client = Rude::prepare(&farm).await.client;
+
+    let (mut objects, mut options) = (0, ListOptions::default());
+    loop {
+        let page = client.list_page(BUCKET, &options).await.unwrap();
+        assert!(page.entries.len() < OBJECTS, "the page was not cut short");
+        objects += page.entries.len();
+        options.cursor = page.next.into();
+        if options.cursor.is_empty() {
+            break;
+        }
+    }
+    let (mut uploads, mut after) = (0, Some(MultipartInfo::default()));
+    while let Some(MultipartInfo { name, id, .. }) = after {
+        let page = client.list_multiparts(BUCKET, "", (&name, MultipartId::from_bytes(&id)));
+        let page = page.await.unwrap();
+        (uploads, after) = (uploads + page.uploads.len(), page.next);
+    }
+    assert_eq!((objects, uploads), (OBJECTS, UPLOADS));
+}

@@ -1,0 +1,105 @@
+//! What an ordinary stream costs its gateway while it waits for its client: in real memory, read
+//! from outside the process, and in what it is charged (P5.l).
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use keelhaul_client::PutOptions;
+use keelhaul_lab::Cluster;
+use keelhaul_model::object::request::Operation;
+use keelhaul_model::object::{Get, IdempotencyKey, Metadata, Put, Request};
+use keelhaul_mux::{Connection, Credit, Open, Stream};
+use prost::Message;
+
+use crate::memory::{ALLOCATOR_DECAY, resident};
+use crate::rude::{Rude, STREAMS_PER_CONNECTION};
+use crate::support::{BUCKET, Farm, KIB, MIB, eventually, random_bytes};
+
+const MOST_BYTES: usize = 4 * KIB;
+
+const NAME: &str = "projects/2f6c1a9e/renditions/1080p-h264/segment-000123.m4s";
+
+/// The first connections fill the gateway's caches, and are not measured.
+const FIRST_CONNECTIONS: usize = 16;
+const MEASURED_CONNECTIONS: usize = 48;
+
+/// A download has this many blocks sent to it before it stops.
+const BLOCKS_READ: u32 = 8;
+
+fn metadata() -> Metadata {
+    let attributes = [("job".to_owned(), "transcode-7731-attempt-2".to_owned())];
+    Metadata { content_type: "video/mp4".into(), attributes: attributes.into_iter().collect() }
+}
+
+fn open(operation: Operation) -> Open {
+    Open::new(Request { id: 1, time_left_ms: 0, operation: Some(operation) }.encode_to_vec())
+}
+
+async fn park_a_download(_: &Rude, connection: &Connection) -> Stream {
+    let get = Get { bucket: BUCKET.into(), name: NAME.into(), ..Get::default() };
+    let credit = Credit::Exactly(connection.account().try_lease(BLOCKS_READ).unwrap());
+    let stream = connection.open(Open { credit, ..open(Operation::Get(get)) }).await.unwrap();
+    for _ in 0..BLOCKS_READ {
+        stream.recv().await.unwrap().unwrap();
+    }
+    stream
+}
+
+/// It has sent a block, and so has an open chunk on three nodes.
+async fn park_an_upload(rude: &Rude, connection: &Connection) -> Stream {
+    let key = Some(IdempotencyKey { id: random_bytes(rand::random(), 16).into(), issued_ms: 0 });
+    let (bucket, name, metadata) = (BUCKET.into(), NAME.into(), Some(metadata()));
+    let put = Operation::Put(Put { bucket, name, key, metadata, ..Put::default() });
+    let stream =
+        connection.open(Open { body: vec![rude.block.clone()], ..open(put) }).await.unwrap();
+    stream.flushed().await.unwrap();
+    stream
+}
+
+async fn assert_cheap(park: impl AsyncFn(&Rude, &Connection) -> Stream) {
+    // With seven nodes, an upload is ready to be erasure-coded, which costs it a little more.
+    // Each thread keeps free pages and an allocator's cache, which no stream makes more of.
+    let cluster = Cluster::builder().gateways(1).storage(7).catalog_shards(1).busy();
+    let cluster = cluster.set("gateway.node.threads=2").gateway_memory("256MiB");
+    let farm = Farm::on(cluster.start(), |_| {}).await;
+    let rude = Rude::prepare(&farm).await;
+    let options = PutOptions { metadata: metadata(), ..PutOptions::default() };
+    rude.client.put(BUCKET, NAME, random_bytes(1, MIB), options).await.unwrap();
+    // This fills the gateway's pool of free pages, so that it does not grow during the measurement.
+    let body = random_bytes(2, 4 * MIB);
+    join_all((0..16).map(|_| farm.put("master", &body))).await;
+
+    let metric = |name| farm.cluster.metric("gateway-0", name) as usize;
+    let measure = async |streams| {
+        eventually("no block is on its way", || metric("keelhaul_memory_held_bytes") == 0).await;
+        tokio::time::sleep(2 * ALLOCATOR_DECAY).await;
+        assert_eq!(metric("keelhaul_open_requests"), streams);
+        let real = resident(farm.cluster.node("gateway-0").pid.unwrap()).unwrap();
+        (real, metric("keelhaul_memory_overhead_bytes"))
+    };
+    let fill = async |connections: &[Connection]| {
+        let slots = connections.iter().flat_map(|it| [it; STREAMS_PER_CONNECTION]);
+        stream::iter(slots).map(|it| park(&rude, it)).buffered(16).collect::<Vec<_>>().await
+    };
+    let dials = stream::iter(0..FIRST_CONNECTIONS + MEASURED_CONNECTIONS).then(|_| rude.dial());
+    let connections: Vec<_> = dials.map(Option::unwrap).collect().await;
+    let first = fill(&connections[..FIRST_CONNECTIONS]).await;
+    let before = measure(first.len()).await;
+    let measured = fill(&connections[FIRST_CONNECTIONS..]).await;
+    let after = measure(first.len() + measured.len()).await;
+
+    let real = (after.0 - before.0) / measured.len();
+    // Rounded up, because a connection has been charged for a few slots while it was idle.
+    let charged = ((after.1 - before.1) / measured.len()).next_multiple_of(KIB);
+    println!("a parked stream takes {real} bytes, and is charged {charged}");
+    assert!(real <= charged && charged <= MOST_BYTES, "it takes {real}, and is charged {charged}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_parked_download_costs_at_most_4_kib_and_is_charged_for_it() {
+    assert_cheap(park_a_download).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_parked_upload_costs_at_most_4_kib_and_is_charged_for_it() {
+    assert_cheap(park_an_upload).await;
+}

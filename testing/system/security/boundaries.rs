@@ -1,0 +1,133 @@
+//! What a token cannot reach, and what a certificate cannot pass for.
+
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_catalog::{Catalog, Options, engine};
+use keelhaul_client::{Config, CopyOptions, ErrorKind, ListOptions};
+use keelhaul_lab::Cluster;
+use keelhaul_model::object::Hello;
+use keelhaul_mux::tls::{self, ClientConfig, Identity, Trust};
+use keelhaul_mux::{Budget, Dialer};
+use keelhaul_node::pki::Authority;
+use keelhaul_node::{Role, files};
+use prost::Message;
+
+use crate::support::{BUCKET, Farm, keyed};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_sees_nothing_of_anothers_and_makes_no_admin_call() {
+    let farm = Farm::single().await;
+    let written = farm.client.put(BUCKET, "clip", Bytes::from("ours"), keyed("k")).await.unwrap();
+    let token = farm.token(&["--grant=all:*", "--tenant=guest", "--subject=owner"]);
+    let guest = farm.client_with(&token);
+    assert_eq!(guest.list_buckets().await.unwrap(), []);
+    guest.create_bucket("mine").await.unwrap();
+    let copy = guest.copy(BUCKET, "clip", "mine", "clip", CopyOptions::default()).await;
+    assert_eq!(copy.unwrap_err().kind(), ErrorKind::BucketNotFound);
+
+    // The same bucket, name, subject and idempotency key.
+    guest.create_bucket(BUCKET).await.unwrap();
+    assert_eq!(guest.list_page(BUCKET, &ListOptions::default()).await.unwrap().entries, []);
+    assert_eq!(guest.head(BUCKET, "clip", None).await.unwrap_err().kind(), ErrorKind::NotFound);
+    let theirs = guest.put(BUCKET, "clip", Bytes::from("theirs"), keyed("k")).await.unwrap();
+    assert_ne!(theirs.checksum, written.checksum);
+    farm.assert_holds("clip", b"ours").await;
+
+    let refusals = [
+        guest.admin_status().await.map(drop),
+        guest.admin_view("").await.map(drop),
+        guest.admin_policy(None).await.map(drop),
+        guest.admin_apply("", b"{}").await,
+    ];
+    assert_eq!(refusals.map(|result| result.unwrap_err().kind()), [ErrorKind::Forbidden; 4]);
+}
+
+/// Whether a caller with these settings is let in by the node `name`, taken for one of `role`.
+async fn is_admitted(
+    cluster: &Cluster,
+    tls: &Arc<ClientConfig>,
+    name: &str,
+    role: Role,
+    hello: &[u8],
+) -> bool {
+    let address = cluster.node(name).address;
+    if role == Role::Catalog {
+        let members = cluster.nodes().into_iter().filter(|node| node.role == "catalog");
+        let shard = engine::Remote::new(members.map(|node| node.address).collect(), tls);
+        let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
+        return Catalog::new(Arc::new(shard), options).refresh_map().await.is_ok();
+    }
+    let dialer =
+        Dialer { tls: tls.clone(), budget: Budget::new(1 << 24), config: Default::default() };
+    dialer.dial(&address, &role.dns_name(), hello.to_vec().into()).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_role() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let read = |name: &str| files::read(&cluster.dir().join(name)).unwrap();
+    let (id, trust) = (read("cluster-id"), Trust::from_pem(read("ca.pem").as_bytes()).unwrap());
+    let ours = Authority::load(id.trim(), cluster.dir()).unwrap();
+    let namesake = Authority::generate(id.trim()).unwrap();
+    let as_role = |authority: &Authority, role| {
+        let pem = authority.issue(role, "caller", &[]).unwrap();
+        let identity = Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes()).unwrap();
+        tls::client_config(&trust, Some(&identity)).unwrap()
+    };
+    let (keeper, foreign) = (as_role(&ours, Role::Keeper), as_role(&namesake, Role::Keeper));
+    let client = tls::client_config(&trust, None).unwrap();
+    let token = Config::load(cluster.client_config()).unwrap().token;
+    let hello = Hello { token, ..Hello::default() }.encode_to_vec();
+
+    for (name, role) in
+        [("storage-0", Role::Storage), ("keeper-0", Role::Keeper), ("catalog-0-0", Role::Catalog)]
+    {
+        crate::until("a keeper is let in", async || {
+            is_admitted(&cluster, &keeper, name, role, &[]).await
+        })
+        .await;
+        assert!(!is_admitted(&cluster, &client, name, role, &hello).await, "{name}");
+        assert!(!is_admitted(&cluster, &foreign, name, role, &[]).await, "{name}");
+    }
+    assert!(
+        !is_admitted(&cluster, &as_role(&ours, Role::Storage), "keeper-0", Role::Keeper, &[]).await
+    );
+    assert!(
+        !is_admitted(&cluster, &as_role(&ours, Role::Catalog), "storage-0", Role::Storage, &[])
+            .await
+    );
+    // A certificate is no token, and a storage node cannot pass for a gateway.
+    assert!(is_admitted(&cluster, &client, "gateway-0", Role::Gateway, &hello).await);
+    assert!(!is_admitted(&cluster, &keeper, "gateway-0", Role::Gateway, &[]).await);
+    assert!(!is_admitted(&cluster, &keeper, "storage-0", Role::Gateway, &[]).await);
+}
+
+#[test]
+fn every_file_that_holds_a_key_or_a_token_is_private() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |before: &[&str], after: &[&str]| {
+        let mut command = std::process::Command::new(keelhaul_lab::keelhaul());
+        assert!(
+            command.args(before).arg(dir.path()).args(after).output().unwrap().status.success()
+        );
+    };
+    run(&["generate", concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/topology.toml")], &[]);
+    for root in ["authority", "token-key"] {
+        for step in ["begin", "switch", "finish", "begin"] {
+            run(&["rotate", root], &[step]);
+        }
+    }
+    let mut secrets = 0;
+    for entry in walkdir::WalkDir::new(dir.path()).into_iter().map(Result::unwrap) {
+        let text = std::fs::read_to_string(entry.path()).unwrap_or_default();
+        if text.contains("PRIVATE KEY") || text.contains("\"eyJ") {
+            let mode = entry.metadata().unwrap().permissions().mode();
+            assert_eq!(mode & 0o077, 0, "{}", entry.path().display());
+            secrets += 1;
+        }
+    }
+    assert!(secrets > 10);
+}

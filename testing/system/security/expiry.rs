@@ -1,0 +1,103 @@
+//! Expiry rules.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use keelhaul_client::{Config, ErrorKind, PutOptions};
+
+use crate::support::{BUCKET, Farm};
+use crate::until;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_deletes_only_what_is_old_and_under_its_tenant_bucket_and_prefix() {
+    let (farm, body) = (Farm::single().await, Bytes::from("frames"));
+    let guest = farm.client_with(&farm.token(&["--grant=all:*", "--tenant=guest"]));
+    let elsewhere = [(&guest, BUCKET), (&farm.client, "other")];
+    for (client, bucket) in elsewhere {
+        client.create_bucket(bucket).await.unwrap();
+        client.put(bucket, "tmp/a", body.clone(), PutOptions::default()).await.unwrap();
+    }
+    for name in ["tmp", "tmp0", "logs/young", "tmp/a", "tmp/b/c"] {
+        farm.put(name, &body).await;
+    }
+    farm.admin(&["expire", "kh://missing", "--after=1s"]);
+    farm.admin(&["expire", "kh://farm/logs/", "--after=1d"]);
+    farm.admin(&["expire", "kh://farm/tmp/", "--after=1s"]);
+    for name in ["tmp/a", "tmp/b/c"] {
+        until("it expires", async || farm.read(name).await == Err(ErrorKind::NotFound)).await;
+    }
+    for name in ["tmp", "tmp0", "logs/young"] {
+        farm.assert_holds(name, &body).await;
+    }
+    for (client, bucket) in elsewhere {
+        client.head(bucket, "tmp/a", None).await.unwrap();
+    }
+    farm.admin(&["expire", "kh://farm/tmp/", "--never"]);
+    assert!(!farm.admin(&["policy"]).contains("tmp/"));
+
+    // A URL means the same bucket to this command as to every other.
+    let gateways = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let token = farm.token(&["--admin", "--tenant=guest"]);
+    let path = farm.cluster.dir().join("guest.toml");
+    std::fs::write(&path, format!("gateways = {gateways:?}\nca = 'ca.pem'\ntoken = '{token}'"))
+        .unwrap();
+    farm.admin(&["expire", "kh://farm/tmp/", "--after=1d", "--config", path.to_str().unwrap()]);
+    assert!(farm.admin(&["policy"]).contains("kh://farm/tmp/ of guest"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_written_again_while_the_keeper_is_paused_is_spared() {
+    let points = tempfile::tempdir().unwrap();
+    let cluster = keelhaul_lab::Cluster::builder().gateways(1).storage(3);
+    let cluster = cluster.env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap()).start();
+    let (farm, hold) = (Farm::on(cluster, |_| {}).await, points.path().join("ExpiryListed"));
+    for name in ["tmp/again", "tmp/once"] {
+        farm.put(name, &"old".into()).await;
+    }
+    wait_until_all_are_a_millisecond_old(&farm).await;
+    let passes = || crate::passes(&farm.cluster, "expiry_rules");
+
+    std::fs::write(&hold, "").unwrap();
+    farm.admin(&["expire", "kh://farm/tmp/", "--after=1ms"]);
+    until("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    farm.put("tmp/again", &"new".into()).await;
+    farm.admin(&["expire", "kh://farm/tmp/", "--never"]);
+    let before = passes();
+    std::fs::remove_file(hold).unwrap();
+    until("the pass has ended", async || passes() > before).await;
+    assert_eq!(farm.read("tmp/once").await, Err(ErrorKind::NotFound));
+    farm.assert_holds("tmp/again", b"new").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_with_many_objects_does_not_keep_another_waiting() {
+    let points = tempfile::tempdir().unwrap();
+    let cluster = keelhaul_lab::Cluster::builder().gateways(1).storage(3);
+    let cluster = cluster.env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap()).start();
+    let (farm, hold) = (Farm::on(cluster, |_| {}).await, points.path().join("ExpiryListed"));
+    // Eight pages of a list, and two.
+    let names =
+        (0..8000).map(|n| format!("a/{n:04}")).chain((0..2000).map(|n| format!("b/{n:04}")));
+    let put = async |name: String| _ = farm.put(&name, &Bytes::new()).await;
+    futures::stream::iter(names).for_each_concurrent(64, put).await;
+    wait_until_all_are_a_millisecond_old(&farm).await;
+
+    std::fs::write(&hold, "").unwrap();
+    farm.admin(&["expire", "kh://farm/a/", "--after=1ms"]);
+    until("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    farm.admin(&["expire", "kh://farm/b/", "--after=1ms"]);
+    std::fs::remove_file(hold).unwrap();
+    let is_gone = async |name| farm.read(name).await == Err(ErrorKind::NotFound);
+    until("the first rule is done", async || is_gone("a/7999").await).await;
+    assert!(is_gone("b/1999").await);
+}
+
+/// Ages go by the catalog's clock. Once a younger object has expired, all the others are as old.
+async fn wait_until_all_are_a_millisecond_old(farm: &Farm) {
+    farm.put("younger", &"old".into()).await;
+    farm.admin(&["expire", "kh://farm/younger", "--after=1ms"]);
+    until("it expires", async || farm.read("younger").await == Err(ErrorKind::NotFound)).await;
+    farm.admin(&["expire", "kh://farm/younger", "--never"]);
+    let passes = || crate::passes(&farm.cluster, "expiry_rules");
+    let before = passes();
+    until("no pass has that rule", async || passes() > before).await;
+}

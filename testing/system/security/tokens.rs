@@ -1,0 +1,97 @@
+//! Revocation, fresh tokens, and tenants' limits.
+
+use std::time::Duration;
+
+use keelhaul_client::{Client, Config, ErrorKind, GetOptions, PutOptions};
+use keelhaul_node::files;
+
+use crate::support::{BUCKET, Farm, Gated, KIB, MIB, connect, eventually, random_bytes};
+use crate::until;
+
+async fn is_refused(client: &Client) -> bool {
+    let head = client.head(BUCKET, "clip", None).await;
+    head.is_err_and(|error| error.kind() == ErrorKind::Unauthenticated)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_token_loses_its_open_streams_and_no_other_token_does() {
+    let farm = Farm::single().await;
+    let body = random_bytes(1, 32 * MIB);
+    farm.put("clip", &body).await;
+    let [stolen, spared] = [(); 2].map(|()| farm.token(&["--grant=all:*", "--subject=encoder"]));
+    let (thief, encoder) = (farm.client_with(&stolen), farm.client_with(&spared));
+    let download = thief.get(BUCKET, "clip", GetOptions::default()).await.unwrap();
+    let (source, mut gate) = Gated::new(&random_bytes(2, MIB), true, 64 * KIB);
+    let revoke = async {
+        gate.reached().await;
+        let open = || farm.cluster.metric("serve", "keelhaul_open_requests");
+        eventually("both streams are open", || open() == 2.0).await;
+        farm.admin(&["revoke", &stolen]);
+        until("the thief is refused", async || is_refused(&thief).await).await;
+        eventually("its streams end", || open() == 0.0).await;
+        gate.open();
+    };
+    let (upload, ()) =
+        tokio::join!(thief.put(BUCKET, "clip", source, PutOptions::default()), revoke);
+    assert_eq!(upload.unwrap_err().kind(), ErrorKind::Unauthenticated);
+    assert_eq!(download.bytes().await.map(drop).unwrap_err().kind(), ErrorKind::Unauthenticated);
+    assert!(is_refused(&farm.client_with(&stolen)).await);
+    farm.assert_holds("clip", &body).await;
+    encoder.head(BUCKET, "clip", None).await.unwrap();
+
+    let cut_short = farm.cluster.command().args(["admin", "revoke", &spared[..30]]).output();
+    assert!(!cut_short.unwrap().status.success());
+    farm.admin(&["revoke", "--subject=encoder"]);
+    until("the subject is refused", async || is_refused(&encoder).await).await;
+    assert_eq!(farm.admin(&["policy"]).lines().count(), 2);
+    farm.admin(&["revoke", "--subject=encoder", "--undo"]);
+    until("it is back", async || encoder.head(BUCKET, "clip", None).await.is_ok()).await;
+    assert!(is_refused(&thief).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_download_outlives_its_token_if_the_token_file_has_a_fresh_one() {
+    let farm = Farm::single().await;
+    let body = random_bytes(1, 32 * MIB);
+    farm.put("clip", &body).await;
+    let [old, fresh] = [(); 2].map(|()| farm.token(&["--grant=all:*"]));
+    let (file, config) =
+        (farm.cluster.dir().join("token"), farm.cluster.dir().join("encoder.toml"));
+    let gateways = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let text = format!("gateways = {gateways:?}\nca = 'ca.pem'\ntoken_file = 'token'\n");
+    files::write(&config, &text).unwrap();
+    files::write_private(&file, &old).unwrap();
+    let encoder = Client::new(Config::load(config).unwrap()).unwrap();
+    let download = encoder.get(BUCKET, "clip", GetOptions::default()).await.unwrap();
+
+    files::write_private(&file, &format!("{fresh}\n")).unwrap();
+    let witness = farm.client_with(&old);
+    witness.ready().await.unwrap();
+    farm.admin(&["revoke", &old]);
+    until("the old token is refused", async || is_refused(&witness).await).await;
+    assert!(download.bytes().await.unwrap() == body);
+    encoder.head(BUCKET, "clip", None).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_is_held_to_its_limit_and_others_are_not() {
+    let farm = Farm::single().await;
+    let token = farm.token(&["--grant=all:*", "--tenant=guest"]);
+    let guest = |timeout| {
+        let tune =
+            |it: &mut Config| (it.token, it.connections, it.timeout) = (token.clone(), 1, timeout);
+        connect(&farm.cluster, tune).0
+    };
+    let first = guest(keelhaul_lab::PATIENCE);
+    first.create_bucket(BUCKET).await.unwrap();
+    farm.admin(&["limit", "guest", "--connections=1", "--memory=8MiB"]);
+    let is_busy = async || {
+        guest(Duration::from_secs(1)).ready().await.is_err_and(|it| it.kind() == ErrorKind::Busy)
+    };
+    until("a second connection is refused", is_busy).await;
+    first.put(BUCKET, "clip", random_bytes(1, 16 * MIB), PutOptions::default()).await.unwrap();
+    connect(&farm.cluster, |_| {}).0.ready().await.unwrap();
+
+    farm.admin(&["limit", "guest"]);
+    guest(keelhaul_lab::PATIENCE).ready().await.unwrap();
+}
