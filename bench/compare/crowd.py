@@ -22,7 +22,7 @@ from .usage import cpu_seconds, status_bytes
 KEELHAUL = Path("target/release/keelhaul").resolve()
 WORKLOAD = Path("bench/workloads/light.toml")
 WINDOW_S = 10
-PATIENCE_S = 30
+TIMEOUT_S = 30
 
 
 class Crowd:
@@ -95,7 +95,7 @@ class Crowd:
 def wait_until(what: str, holds: Callable[[], bool]) -> float:
     start = time.monotonic()
     while not holds():
-        if time.monotonic() - start > PATIENCE_S:
+        if time.monotonic() - start > TIMEOUT_S:
             raise Failed(f"gave up waiting until {what}")
         time.sleep(0.05)
     return time.monotonic() - start

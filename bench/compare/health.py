@@ -40,7 +40,13 @@ class Site:
     def __init__(self, rig: Rig, folder: Path, flags: list[str], workload: str):
         self.rig, self.folder, self.config = rig, folder, flags[1]
         self.nodes = keelhaul.nodes(rig.keelhaul, folder)
-        bench = [rig.keelhaul, "bench", ROOT / f"bench/workloads/{workload}.toml", *flags, *rig.flags]
+        bench = [
+            rig.keelhaul,
+            "bench",
+            ROOT / f"bench/workloads/{workload}.toml",
+            *flags,
+            *rig.flags,
+        ]
         self.bench = pinned(bench, rig.client_cores)
         # Filled apart, so that it is known when the load starts.
         run(*self.bench, "--warmup=0s", "--duration=1s")

@@ -61,12 +61,12 @@ func (o *operation) writing(key *pb.IdempotencyKey) *operation {
 
 // open starts an attempt.
 func (o *operation) open(opening mux.Opening) error {
-	opening.Patience = o.client.config.Timeout
+	opening.Timeout = o.client.config.Timeout
 	since, avoid := time.Now(), (*gateway)(nil)
 	if o.failures > 0 {
 		since, avoid = o.failingSince, o.gateway
 	}
-	conn, err := o.client.pool.get(o.ctx, avoid, since.Add(opening.Patience))
+	conn, err := o.client.pool.get(o.ctx, avoid, since.Add(opening.Timeout))
 	if err != nil {
 		return err
 	}

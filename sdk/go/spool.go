@@ -219,8 +219,8 @@ func (s *spool) next(u *upload) (piece, error) {
 		}
 		s.forget(saved)
 		var stopped <-chan time.Time
-		if patience := s.flushIfDue(); patience > 0 {
-			stopped = time.After(patience)
+		if timeout := s.flushIfDue(); timeout > 0 {
+			stopped = time.After(timeout)
 		}
 		if s.short && !s.ended && len(s.blocks) > 0 && s.asked <= s.forgotten.Size {
 			s.asked = s.cleared
@@ -248,12 +248,12 @@ func (s *spool) clearStripes() {
 
 // flushIfDue lets part of a stripe go if the caller has stopped, or if memory is wanted and the
 // spool has nothing else to free. Otherwise it says how long that part may still wait.
-func (s *spool) flushIfDue() (patience time.Duration) {
+func (s *spool) flushIfDue() (timeout time.Duration) {
 	if s.size() <= s.cleared {
 		return 0
 	}
-	if patience = stoppedAfter - s.idleFor(); patience > 0 && !(s.short && s.cleared <= s.forgotten.Size) {
-		return patience
+	if timeout = stoppedAfter - s.idleFor(); timeout > 0 && !(s.short && s.cleared <= s.forgotten.Size) {
+		return timeout
 	}
 	s.cleared = s.size()
 	return 0

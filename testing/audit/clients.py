@@ -14,7 +14,7 @@ import botocore.exceptions
 import keelhaul
 
 PART_BYTES = 5 << 20
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 
 @dataclass
@@ -45,7 +45,7 @@ class Reply:
 
 def insist(client, request):
     """Sends a request that is not recorded, until it has succeeded."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (reply := client.send(request)).is_final() and time.monotonic() < deadline:
         time.sleep(0.1)
     assert reply.status == "ok", f"{request.op} {request.name}: {reply.status}: {reply.reason}"

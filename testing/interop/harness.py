@@ -24,7 +24,7 @@ from botocore.exceptions import ClientError
 
 MIB = 1 << 20
 ROOT = Path(__file__).parents[2]
-PATIENCE_S = 180
+TIMEOUT_S = 180
 
 needs_ffmpeg = unittest.skipUnless(shutil.which("ffprobe"), "ffmpeg is not installed")
 
@@ -33,7 +33,7 @@ def run(*command, **options) -> str:
     """Runs a command that must succeed, and returns what it printed."""
     command = [str(word) for word in command]
     done = subprocess.run(
-        command, check=False, capture_output=True, text=True, timeout=PATIENCE_S, **options
+        command, check=False, capture_output=True, text=True, timeout=TIMEOUT_S, **options
     )
     assert done.returncode == 0, f"{command} exited {done.returncode}\n{done.stdout}{done.stderr}"
     return done.stdout
@@ -102,7 +102,7 @@ def shared_front() -> Front:
 def fetch(method: str, url: str, body=None, headers=None) -> tuple[int, bytes]:
     """One plain HTTP request. A body that is an iterator is sent in chunks."""
     parts = urllib.parse.urlsplit(url)
-    connection = http.client.HTTPConnection(parts.netloc, timeout=PATIENCE_S)
+    connection = http.client.HTTPConnection(parts.netloc, timeout=TIMEOUT_S)
     try:
         connection.request(method, f"{parts.path}?{parts.query}", body, headers or {})
         answer = connection.getresponse()

@@ -7,14 +7,14 @@ import warnings
 import zlib
 from pathlib import Path
 
-from .harness import MIB, PATIENCE_S, Front, RawCase, cluster, fetch, noise
+from .harness import MIB, TIMEOUT_S, Front, RawCase, cluster, fetch, noise
 
 
 class Transport(RawCase):
     def start(self, url: str, method: str, headers: str = "") -> socket.socket:
         """A connection on which a request's head has been sent."""
         parts = urllib.parse.urlsplit(url)
-        connection = socket.create_connection((parts.hostname, parts.port), PATIENCE_S)
+        connection = socket.create_connection((parts.hostname, parts.port), TIMEOUT_S)
         self.addCleanup(connection.close)
         head = (
             f"{method} {parts.path}?{parts.query} HTTP/1.1\r\nHost: {parts.netloc}\r\n{headers}\r\n"

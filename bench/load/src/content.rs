@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 use rand::RngCore;
 use serde::{Serialize, Serializer};
 
-use crate::dice::Dice;
+use crate::rng::SplitMix;
 
 /// The attribute in which an object names the write that made it.
 pub(crate) const WRITE_ATTRIBUTE: &str = "bench-write";
@@ -22,7 +22,7 @@ const STRETCH: usize = 4096;
 /// Small enough to stay in the first-level cache.
 static PAD: LazyLock<[u8; 3 * STRETCH]> = LazyLock::new(|| {
     let mut pad = [0; 3 * STRETCH];
-    Dice::new(0).fill_bytes(&mut pad);
+    SplitMix::new(0).fill_bytes(&mut pad);
     pad
 });
 
@@ -65,12 +65,12 @@ impl Serialize for OpId {
 
 /// The bytes of one write.
 #[derive(Clone, Debug)]
-pub(crate) struct Content(Dice);
+pub(crate) struct Content(SplitMix);
 
 impl Content {
     /// The name takes part, so that a whole object served under another's name is wrong too.
     pub(crate) fn new(seed: u64, name: &str, write: OpId) -> Self {
-        Self(Dice::new(seed).named(name).fork(write.run).fork(write.serial))
+        Self(SplitMix::new(seed).named(name).fork(write.run).fork(write.serial))
     }
 
     /// Writes the bytes that belong at `offset`.
@@ -118,9 +118,9 @@ impl Content {
                 let skip = (at % STRETCH as u64) as usize;
                 let span = done..length.min(done + STRETCH - skip);
                 done = span.end;
-                let mut dice = self.0.fork(at / STRETCH as u64);
-                let start = dice.next_u32() as usize % (PAD.len() - STRETCH) / 8 * 8 + skip;
-                let mask = dice.next_u64().rotate_right(8 * (skip % 8) as u32);
+                let mut rng = self.0.fork(at / STRETCH as u64);
+                let start = rng.next_u32() as usize % (PAD.len() - STRETCH) / 8 * 8 + skip;
+                let mask = rng.next_u64().rotate_right(8 * (skip % 8) as u32);
                 (span.clone(), &PAD[start..start + span.len()], mask)
             })
         })

@@ -6,7 +6,7 @@ use keelhaul_model::BLOCK_SIZE;
 use rand::Rng;
 use tokio::time::{Instant, sleep_until};
 
-use crate::dice::Dice;
+use crate::rng::SplitMix;
 use crate::store::Failure;
 use crate::workload::{Class, StallTime};
 
@@ -52,22 +52,22 @@ impl Flow {
         streams: u64,
         end: Instant,
         length: u64,
-        dice: &mut Dice,
+        rng: &mut SplitMix,
     ) -> Self {
         let pace = class.pace.map(|pace| {
             // Ten pieces a second, unless that would wake the class over 2,000 times a second.
             let piece = (pace.0 / 10).max(pace.0.saturating_mul(streams) / 2_000);
             let piece = piece.clamp(1, BLOCK_SIZE as u64);
-            let lead = dice.random::<f64>() * piece as f64;
+            let lead = rng.random::<f64>() * piece as f64;
             Pace { start: Instant::now(), bytes_per_second: pace.0 as f64, piece, lead }
         });
-        let stall = class.stall.filter(|stall| dice.random_bool(stall.chance));
+        let stall = class.stall.filter(|stall| rng.random_bool(stall.chance));
         let stall = stall.filter(|stall| stall.after.0 < length).map(|stall| match stall.time {
             StallTime::For(time) => (stall.after.0, Pause::For(time)),
             StallTime::Forever => (stall.after.0, Pause::UntilCancelled(end)),
         });
-        let abort = class.abort.filter(|abort| dice.random_bool(abort.chance));
-        Self { length, pace, stall, abort_at: abort.map(|_| dice.random_range(0..length.max(1))) }
+        let abort = class.abort.filter(|abort| rng.random_bool(abort.chance));
+        Self { length, pace, stall, abort_at: abort.map(|_| rng.random_range(0..length.max(1))) }
     }
 
     pub(crate) fn length(&self) -> u64 {
@@ -150,7 +150,7 @@ mod tests {
     fn flow(fields: &str, length: u64, seed: u64) -> Flow {
         let class = format!("name = 'a'\nkeys = 'a'\nop = 'put'\nstreams = 1\n{fields}");
         let end = Instant::now() + Duration::from_secs(100);
-        Flow::draw(&toml::from_str(&class).unwrap(), 100_000, end, length, &mut Dice::new(seed))
+        Flow::draw(&toml::from_str(&class).unwrap(), 100_000, end, length, &mut SplitMix::new(seed))
     }
 
     /// How far the body gets within `limit` seconds, how many whole seconds that takes, and why it

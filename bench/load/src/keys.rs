@@ -9,7 +9,7 @@ use rand::Rng;
 use rand_distr::Zipf;
 
 use crate::content::OpId;
-use crate::dice::Dice;
+use crate::rng::SplitMix;
 use crate::workload::{Op, Part, Popularity, Sizes, Workload};
 
 /// So that no set's names can start with another's prefix.
@@ -27,7 +27,7 @@ pub(crate) struct Keys {
     pub count: u64,
     sizes: Sizes,
     popularity: Popularity,
-    dice: Dice,
+    rng: SplitMix,
     part: Part,
     deleted_by: DeletedBy,
     /// By key number, if the set has a count.
@@ -81,7 +81,7 @@ impl Keys {
             count: set.count.into(),
             sizes: set.size,
             popularity: set.popularity,
-            dice: Dice::new(workload.seed).named(&set.name),
+            rng: SplitMix::new(workload.seed).named(&set.name),
             part,
             deleted_by: match deleters().next() {
                 None => DeletedBy::Nobody,
@@ -112,12 +112,12 @@ impl Keys {
     }
 
     /// The key that the put `id` writes. `turn` counts its class's picks.
-    pub(crate) fn pick_to_write(&self, id: OpId, dice: &mut Dice, turn: &AtomicU64) -> Key<'_> {
+    pub(crate) fn pick_to_write(&self, id: OpId, rng: &mut SplitMix, turn: &AtomicU64) -> Key<'_> {
         match (self.count, self.popularity) {
             (0, _) => self.new_key(id, None),
             // Writing only what was lately written would soon leave one key in use.
-            (count, Popularity::Recent(_)) => self.numbered(dice.random_range(0..count)),
-            (count, _) => self.numbered(self.rank(count, dice, turn)),
+            (count, Popularity::Recent(_)) => self.numbered(rng.random_range(0..count)),
+            (count, _) => self.numbered(self.rank(count, rng, turn)),
         }
     }
 
@@ -125,11 +125,11 @@ impl Keys {
     pub(crate) fn pick_to_read(
         &self,
         run: u64,
-        dice: &mut Dice,
+        rng: &mut SplitMix,
         turn: &AtomicU64,
     ) -> Option<Key<'_>> {
         if let Some(saved) = self.saved.as_ref().filter(|saved| !saved.is_empty()) {
-            let rank = self.rank(saved.count() as u64, dice, turn) as usize;
+            let rank = self.rank(saved.count() as u64, rng, turn) as usize;
             // An entry may still be on its way in; one nearby will do.
             let (number, knowledge) = (0..=rank).rev().find_map(|rank| saved.get(rank))?;
             return Some(match self.count {
@@ -138,15 +138,15 @@ impl Keys {
             });
         }
         let readable = self.count > 0 && self.anything_saved.load(Relaxed);
-        readable.then(|| self.numbered(self.rank(self.count, dice, turn)))
+        readable.then(|| self.numbered(self.rank(self.count, rng, turn)))
     }
 
-    fn rank(&self, count: u64, dice: &mut Dice, turn: &AtomicU64) -> u64 {
+    fn rank(&self, count: u64, rng: &mut SplitMix, turn: &AtomicU64) -> u64 {
         match self.popularity {
-            Popularity::Uniform => dice.random_range(0..count),
-            Popularity::Recent(last) => dice.random_range(count.saturating_sub(last)..count),
+            Popularity::Uniform => rng.random_range(0..count),
+            Popularity::Recent(last) => rng.random_range(count.saturating_sub(last)..count),
             Popularity::Zipf(exponent) => Zipf::new(count as f64, exponent)
-                .map_or(0, |zipf| (dice.sample(zipf) as u64).clamp(1, count) - 1),
+                .map_or(0, |zipf| (rng.sample(zipf) as u64).clamp(1, count) - 1),
             Popularity::Sequential => {
                 // Parts that share a set start at different places in it.
                 let start = self.count * u64::from(self.part.index) / u64::from(self.part.count);
@@ -181,7 +181,7 @@ impl Keys {
         number: u64,
         known: Option<&'a Mutex<Knowledge>>,
     ) -> Key<'a> {
-        let size = self.sizes.draw(&mut self.dice.fork(number));
+        let size = self.sizes.draw(&mut self.rng.fork(number));
         Key { name, size, number, set: self, knowledge: known }
     }
 }
@@ -262,13 +262,13 @@ mod tests {
     #[test]
     fn reads_wait_for_a_saved_key_and_then_pick_among_the_recent_ones() {
         let keys = Keys::new(&Workload::parse(EXAMPLE).unwrap(), 1, Part::WHOLE);
-        let (mut dice, turn) = (Dice::new(1), AtomicU64::new(0));
-        assert!(keys.pick_to_read(5, &mut dice, &turn).is_none());
+        let (mut rng, turn) = (SplitMix::new(1), AtomicU64::new(0));
+        assert!(keys.pick_to_read(5, &mut rng, &turn).is_none());
         let written: Vec<_> =
-            (0..30).map(|n| keys.pick_to_write(OpId::new(5, 1, n), &mut dice, &turn)).collect();
+            (0..30).map(|n| keys.pick_to_write(OpId::new(5, 1, n), &mut rng, &turn)).collect();
         written.iter().for_each(|key| key.saved(key.knowledge(), None));
         for _ in 0..100 {
-            let read = keys.pick_to_read(5, &mut dice, &turn).unwrap();
+            let read = keys.pick_to_read(5, &mut rng, &turn).unwrap();
             assert!(written[20..].iter().any(|key| key.name == read.name && key.size == read.size));
             assert_eq!(keys.named(&read.name).unwrap().size, read.size);
         }

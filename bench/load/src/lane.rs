@@ -13,11 +13,11 @@ use tokio::time::sleep_until;
 use tokio_util::task::TaskTracker;
 
 use crate::content::OpId;
-use crate::dice::Dice;
 use crate::flow::Flow;
 use crate::meter::{Meter, Offer};
 use crate::operation::Operation;
 use crate::report::ClassReport;
+use crate::rng::SplitMix;
 use crate::session::Session;
 use crate::store::{Connection, Failure};
 use crate::timeline::Timeline;
@@ -116,7 +116,7 @@ impl Lane {
             return None;
         };
         let Range { start: last, end } = traffic.window;
-        let arrivals = Arrivals { dice: self.dice().named("arrivals"), rate, last, end };
+        let arrivals = Arrivals { rng: self.rng().named("arrivals"), rate, last, end };
         let idle_streams = traffic.class.streams;
         let queue = Queue { idle_streams, waiting: 0, started: 0, arrivals: arrivals.clone() };
         Some((Arc::new(OpenLoop { lane: self, queue: Mutex::new(queue) }), arrivals))
@@ -126,7 +126,7 @@ impl Lane {
         let Traffic { class, window, meter, .. } = &*self.traffic;
         let mut start = window.start;
         if class.is_slow() {
-            let phase: f64 = self.dice().named("start").random();
+            let phase: f64 = self.rng().named("start").random();
             start += SPREAD.mul_f64((f64::from(stream) + phase) / f64::from(class.streams));
         }
         sleep_until(start.min(window.end).into()).await;
@@ -152,20 +152,20 @@ impl Lane {
     fn plan(&self, stream: u32, sequence: u32, intended: Instant) -> Option<Operation<'_>> {
         let Traffic { session, class, timeline, window, meter, streams, turn, .. } = &*self.traffic;
         let id = OpId::new(session.run, self.first_stream + stream, sequence);
-        let dice = &mut Dice::new(session.workload.seed).fork(id.serial);
+        let rng = &mut SplitMix::new(session.workload.seed).fork(id.serial);
         let set = &session.sets[class.set];
         let key = match class.op {
-            Op::Put => set.pick_to_write(id, dice, turn),
-            _ => set.pick_to_read(session.run, dice, turn)?,
+            Op::Put => set.pick_to_write(id, rng, turn),
+            _ => set.pick_to_read(session.run, rng, turn)?,
         };
         // No range of an empty object is valid, so it is read whole.
         let range = class.range.filter(|_| class.op == Op::Range && key.size > 0).map(|range| {
             let length = range.0.min(key.size);
-            let start = dice.random_range(0..=key.size - length);
+            let start = rng.random_range(0..=key.size - length);
             start..start + length
         });
         let length = range.as_ref().map_or(key.size, |range| range.end - range.start);
-        let resend = class.resend.filter(|resend| dice.random_bool(resend.chance));
+        let resend = class.resend.filter(|resend| rng.random_bool(resend.chance));
         Some(Operation {
             session,
             connection: &self.connection,
@@ -178,24 +178,26 @@ impl Lane {
             key,
             range,
             flow: match class.op.has_body() {
-                true => Flow::draw(class, *streams, window.end.into(), length, dice),
+                true => Flow::draw(class, *streams, window.end.into(), length, rng),
                 false => Flow::free(0),
             },
             unknown_length: class.unknown_length,
-            conditional: class.conditional.is_some_and(|it| dice.random_bool(it.chance)),
+            conditional: class.conditional.is_some_and(|it| rng.random_bool(it.chance)),
             resend: resend.map(|resend| resend.after.map_or(Duration::ZERO, |after| after.0)),
         })
     }
 
-    fn dice(&self) -> Dice {
-        Dice::new(self.traffic.session.workload.seed).named("lane").fork(self.first_stream.into())
+    fn rng(&self) -> SplitMix {
+        SplitMix::new(self.traffic.session.workload.seed)
+            .named("lane")
+            .fork(self.first_stream.into())
     }
 }
 
 /// The times of a Poisson process. A clone gives the same ones.
 #[derive(Clone)]
 pub(crate) struct Arrivals {
-    dice: Dice,
+    rng: SplitMix,
     rate: f64,
     last: Instant,
     end: Instant,
@@ -205,7 +207,7 @@ impl Iterator for Arrivals {
     type Item = Instant;
 
     fn next(&mut self) -> Option<Instant> {
-        let gap = Duration::try_from_secs_f64(self.dice.sample::<f64, _>(Exp1) / self.rate);
+        let gap = Duration::try_from_secs_f64(self.rng.sample::<f64, _>(Exp1) / self.rate);
         self.last += gap.unwrap_or(Duration::MAX).min(self.end - self.last);
         (self.last < self.end).then_some(self.last)
     }
@@ -277,7 +279,7 @@ mod tests {
         let start = Instant::now();
         let end = start + Duration::from_secs(1_000);
         let mut counts = [0.0f64; 1_000];
-        for arrival in (Arrivals { dice: Dice::new(1), rate: 50.0, last: start, end }) {
+        for arrival in (Arrivals { rng: SplitMix::new(1), rate: 50.0, last: start, end }) {
             counts[(arrival - start).as_secs() as usize] += 1.0;
         }
         let mean = counts.iter().sum::<f64>() / 1e3;

@@ -11,7 +11,6 @@
 
 mod body;
 mod content;
-mod dice;
 mod error;
 mod flow;
 mod history;
@@ -24,6 +23,7 @@ mod prefill;
 mod read_back;
 mod rendezvous;
 mod report;
+mod rng;
 mod run;
 mod session;
 mod store;

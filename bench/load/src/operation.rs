@@ -18,7 +18,7 @@ use crate::workload::Op;
 const PAGE_NAMES: u32 = 100;
 
 /// Outside the run proper, an operation gets this long, and a second more for each megabyte.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Everything about an operation is decided before it starts.
 pub(crate) struct Operation<'a> {
@@ -67,7 +67,7 @@ impl<'a> Operation<'a> {
             meter: None,
             id,
             intended: now,
-            end: now + PATIENCE + Duration::from_micros(key.size),
+            end: now + TIMEOUT + Duration::from_micros(key.size),
             op,
             range: None,
             flow: Flow::free(key.size),

@@ -25,14 +25,14 @@ const POLL: Duration = Duration::from_millis(100);
 const NOTICE: Duration = Duration::from_secs(3);
 
 /// The other parts may be far behind with their prefill.
-const PATIENCE: Duration = Duration::from_secs(15 * 60);
+const TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// Waits until every part has called this, and says when they all start.
 pub(crate) async fn agree_on_start(session: &Session) -> Result<Instant, Error> {
     let board = Board { session, word: format!("{:x}", rand::random::<u64>()) };
     let agree =
         async { if session.part.index == 0 { board.lead().await } else { board.follow().await } };
-    let agreed = tokio::time::timeout(PATIENCE, agree).await;
+    let agreed = tokio::time::timeout(TIMEOUT, agree).await;
     let start = agreed.unwrap_or_else(|_| Err(Failure::error("they did not come in 15 minutes")));
     let start = start.map_err(Error::store("meet the other parts"))?;
     // The machines' clocks decide, unless they are too far apart to be right.

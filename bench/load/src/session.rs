@@ -8,10 +8,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::RngCore;
 
 use crate::Error;
-use crate::dice::Dice;
 use crate::history::{Header, History};
 use crate::keys::Keys;
 use crate::meter::StreamGauge;
+use crate::rng::SplitMix;
 use crate::store::{Client, Connection, Connector, Shape, Target};
 use crate::timeline::unix_time;
 use crate::workload::{Op, Part, Workload};
@@ -123,11 +123,11 @@ impl Session {
 
 /// The same for every run whose keys have the same names and sizes, and so can share objects.
 pub(crate) fn bucket_name(workload: &Workload) -> String {
-    let mut dice = Dice::new(workload.seed).named(&workload.name);
+    let mut rng = SplitMix::new(workload.seed).named(&workload.name);
     for set in &workload.sets {
-        dice = dice.named(&set.name).fork(set.count.into()).named(&format!("{:?}", set.size));
+        rng = rng.named(&set.name).fork(set.count.into()).named(&format!("{:?}", set.size));
     }
     let plain = |c: char| if c.is_ascii_alphanumeric() { c.to_ascii_lowercase() } else { '-' };
     let name: String = workload.name.chars().take(40).map(plain).collect();
-    format!("bench-{name}-{:08x}", dice.next_u32())
+    format!("bench-{name}-{:08x}", rng.next_u32())
 }

@@ -65,10 +65,10 @@ pub fn record(input: &[u8]) {
         8 => _ = reread::<Progress>(bytes),
         9 => _ = reread::<Multipart>(bytes),
         10 => _ = reread::<StoredPart>(bytes),
-        11 => _ = reread::<Discard>(bytes),
+        11 => _ = reread::<GarbageRecord>(bytes),
         12 => _ = reread::<Bucket>(bytes),
         13 => _ = reread::<Counter>(bytes),
-        14 => _ = reread::<Tenure>(bytes),
+        14 => _ = reread::<LeaderRecord>(bytes),
         15 => _ = reread::<ClusterMap>(bytes),
         16 => _ = reread::<Delta>(bytes).map(|delta| delta.apply(bytes)),
         17 => {

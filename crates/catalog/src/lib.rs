@@ -33,7 +33,7 @@ pub use client::multipart::{Assembly, MultipartName, Multiparts, Part};
 pub use client::objects::{Object, Objects};
 pub use client::purge::{Purged, Retention};
 pub use client::request::{Source, WriteRequest};
-pub use client::scanner::{Cursor, Garbage, Page, Scanner, Standing, Unfinished};
+pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Scanner, Unfinished};
 pub use client::write::{Body, Checkpoint, Refusal, Resume, Write};
 pub use client::{Catalog, Options};
 pub use error::Error;

@@ -24,7 +24,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::coded::Pieces;
 use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
-use crate::quorum::Terms;
+use crate::quorum::SealRequest;
 use crate::{Caller, Replicas, Upload};
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
@@ -42,10 +42,10 @@ const MAX_TRIES: usize = 3;
 /// How often, and for how long, a node that is sealing the chunk already is asked again. That seal
 /// waits for the node's disk, and giving up would only have the client send the chunk again.
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
-const BUSY_PATIENCE: Duration = Duration::from_secs(5);
+const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a request that nobody waits for is kept up.
-const ERRAND_PATIENCE: Duration = Duration::from_secs(2);
+const BACKGROUND_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Where an upload's chunks go, and what names them.
 pub(crate) struct Destination {
@@ -87,7 +87,11 @@ impl Destination {
                 let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
                 (node.clone(), async move { node.write(&step, append, blocks).await })
             });
-            let terms = Terms { group, quorum: topology.quorum(), late_patience: ERRAND_PATIENCE };
+            let terms = SealRequest {
+                group,
+                quorum: topology.quorum(),
+                late_timeout: BACKGROUND_REQUEST_TIMEOUT,
+            };
             let Err(error) = self.replicas.seal(terms, seals).await else {
                 shared.rewrites.earn();
                 return Ok(chunk);
@@ -287,7 +291,7 @@ impl OpenChunk {
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
         let lag = self.copies.lag(replicas.shared.config.replica_lag);
         let members = self.copies.close();
-        let late_patience = if self.copies.is_degraded() { Duration::ZERO } else { lag };
+        let late_timeout = if self.copies.is_degraded() { Duration::ZERO } else { lag };
         let (mut tries, began) = (0, Instant::now());
         loop {
             // The group may have changed since the chunk was opened.
@@ -300,7 +304,7 @@ impl OpenChunk {
             });
             let quorum =
                 if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
-            let terms = Terms { group, quorum, late_patience };
+            let terms = SealRequest { group, quorum, late_timeout };
             match replicas.seal(terms, Vec::from_iter(seals).into_iter()).await {
                 Ok(()) => break,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {
@@ -308,7 +312,7 @@ impl OpenChunk {
                     replicas.await_map_after(topology.map.epoch).await;
                 }
                 // Repair may be copying this very chunk from a replica that sealed it first.
-                Err(error) if error.kind == ErrorKind::Busy && began.elapsed() < BUSY_PATIENCE => {
+                Err(error) if error.kind == ErrorKind::Busy && began.elapsed() < BUSY_TIMEOUT => {
                     sleep(BUSY_PAUSE).await;
                 }
                 Err(error) => return Err(topology.explain(self.chunk.group, error)),
@@ -361,7 +365,7 @@ impl Drop for OpenChunk {
         let request = Operation::Abandon(Abandon { id: self.chunk.id });
         let caller = self.destination.replicas.caller.clone().with_priority(Priority::Background);
         let nodes = mem::take(&mut self.nodes);
-        self.destination.replicas.run_errand(ERRAND_PATIENCE, async move {
+        self.destination.replicas.run_background_request(BACKGROUND_REQUEST_TIMEOUT, async move {
             let abandon = |node| Node::call(node, &caller, request.clone(), Vec::new());
             join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
         });

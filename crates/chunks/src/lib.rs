@@ -61,10 +61,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The most requests that may outlive their callers. Their streams and blocks stay charged to the
 /// budget meanwhile (P5.f).
-const MAX_ERRANDS: usize = 4096;
+const MAX_BACKGROUND_REQUESTS: usize = 4096;
 
 /// How long to wait for a newer map, when a storage node has said that there is one.
-const MAP_PATIENCE: Duration = Duration::from_secs(3);
+const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The least time that a replica gets before another is asked too.
 const MIN_SMALL_HEDGE_DELAY: Duration = Duration::from_millis(5);
@@ -142,7 +142,7 @@ struct Shared {
     bulk_hedging: Hedging,
     /// For writing a chunk again, to another group.
     rewrites: RetryBudget,
-    errands: Arc<Semaphore>,
+    background_requests: Arc<Semaphore>,
     stripes: Arc<StripePool>,
     metrics: Metrics,
 }
@@ -169,7 +169,7 @@ impl Replicas {
             small_hedging: Hedging::new(MIN_SMALL_HEDGE_DELAY),
             bulk_hedging: Hedging::new(MIN_BULK_HEDGE_DELAY),
             rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
-            errands: Arc::new(Semaphore::new(MAX_ERRANDS)),
+            background_requests: Arc::new(Semaphore::new(MAX_BACKGROUND_REQUESTS)),
             stripes,
             metrics: Metrics::default(),
         });
@@ -240,17 +240,21 @@ impl Replicas {
     /// Waits for a map that is newer than `epoch`, but not for long.
     async fn await_map_after(&self, epoch: u64) {
         let mut maps = self.shared.maps.clone();
-        let _ = timeout(MAP_PATIENCE, maps.wait_for(|map| map.epoch > epoch)).await;
+        let _ = timeout(MAP_TIMEOUT, maps.wait_for(|map| map.epoch > epoch)).await;
     }
 
     /// Runs work that nobody waits for, and that the keeper would make up for: so when there is
     /// no room or no more time for it, it is dropped.
-    fn run_errand(&self, patience: Duration, errand: impl Future<Output = ()> + Send + 'static) {
+    fn run_background_request(
+        &self,
+        limit: Duration,
+        background_request: impl Future<Output = ()> + Send + 'static,
+    ) {
         if let Ok(runtime) = tokio::runtime::Handle::try_current()
-            && let Ok(permit) = self.shared.errands.clone().try_acquire_owned()
+            && let Ok(permit) = self.shared.background_requests.clone().try_acquire_owned()
         {
             runtime.spawn(async move {
-                let _ = timeout(patience, errand).await;
+                let _ = timeout(limit, background_request).await;
                 drop(permit);
             });
         }

@@ -18,11 +18,11 @@ const MIN_MARGIN: Duration = Duration::from_millis(2);
 const MAX_MARGIN: Duration = Duration::from_millis(100);
 
 /// What it takes to seal one chunk.
-pub(crate) struct Terms<'a> {
+pub(crate) struct SealRequest<'a> {
     pub(crate) group: &'a Group,
     pub(crate) quorum: usize,
     /// How long a late seal is kept up after the success, with any blocks that it holds.
-    pub(crate) late_patience: Duration,
+    pub(crate) late_timeout: Duration,
 }
 
 impl Replicas {
@@ -30,7 +30,7 @@ impl Replicas {
     /// quorum has and the rest have failed or are late. Only the group's members count.
     pub(crate) async fn seal<F>(
         &self,
-        terms: Terms<'_>,
+        terms: SealRequest<'_>,
         seals: impl Iterator<Item = (Arc<Node>, F)>,
     ) -> Result<(), Error>
     where
@@ -77,10 +77,10 @@ impl Replicas {
             self.caller.waits.excuse(node.id);
         }
         let mut expected = synced;
-        if !waiting.is_empty() && !terms.late_patience.is_zero() {
+        if !waiting.is_empty() && !terms.late_timeout.is_zero() {
             expected += waiting.len();
             self.shared.metrics.late_seals.inc();
-            self.run_errand(terms.late_patience, calls.for_each(|_| async {}));
+            self.run_background_request(terms.late_timeout, calls.for_each(|_| async {}));
         }
         if expected < terms.group.members.len() {
             self.shared.metrics.short_chunks.inc();

@@ -102,8 +102,8 @@ impl Replicas {
             if let Some(node) = asked {
                 attempts.push(wanted.attempt(node, lease.take().ok_or(pages), account));
             }
-            let patience = if untried.len() > 0 { hedging.delay() } else { REQUEST_TIMEOUT };
-            let mut next = timeout_at(context.step_deadline(patience), attempts.next()).await;
+            let hedge_delay = if untried.len() > 0 { hedging.delay() } else { REQUEST_TIMEOUT };
+            let mut next = timeout_at(context.step_deadline(hedge_delay), attempts.next()).await;
             let may_hedge = || untried.len() > 0 && !context.is_expired();
             if next.is_err() && may_hedge() && !hedging.permits() {
                 let deadline = context.step_deadline(hedging.further_delay());

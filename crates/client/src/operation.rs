@@ -145,7 +145,7 @@ impl Operation {
     }
 
     /// Waits for something that may rightly take any time, so that only a deadline cuts it short.
-    pub(crate) async fn wait_patiently<T, E: Into<Fault>>(
+    pub(crate) async fn wait_without_timeout<T, E: Into<Fault>>(
         &self,
         what: &'static str,
         future: impl Future<Output = Result<T, E>>,

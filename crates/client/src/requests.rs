@@ -260,7 +260,7 @@ impl Operation {
     async fn slow_answer(&mut self, exchange: &Exchange) -> Result<Bytes, Fault> {
         match self.wait("an answer", exchange.stream.answer()).await {
             Err(Fault::Fatal(error)) if error.kind() == ErrorKind::TimedOut => {
-                let answer = self.wait_patiently("an answer", exchange.stream.answer()).await;
+                let answer = self.wait_without_timeout("an answer", exchange.stream.answer()).await;
                 self.retry.restart_clock();
                 answer
             }

@@ -31,7 +31,7 @@ pub struct Geometry {
 
 /// Where one of a chunk's blocks is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct BlockLocation {
     /// Of its piece.
     pub index: usize,
     /// Its number within that piece.
@@ -42,11 +42,15 @@ pub struct Place {
 
 impl Geometry {
     /// Where `block` is, which must be one of the chunk's.
-    pub fn locate(self, block: u32) -> Place {
+    pub fn locate(self, block: u32) -> BlockLocation {
         let (stripe, within) = (block / self.stripe_blocks(), block % self.stripe_blocks());
         let cell = self.cell_blocks(stripe);
         let run = (cell - within % cell).min(self.blocks() - block);
-        Place { index: (within / cell) as usize, row: stripe * CELL_BLOCKS + within % cell, run }
+        BlockLocation {
+            index: (within / cell) as usize,
+            row: stripe * CELL_BLOCKS + within % cell,
+            run,
+        }
     }
 
     /// How many rows there are.
@@ -176,12 +180,12 @@ mod tests {
         for geometry in sizes.flat_map(|size| SCHEMES.map(|scheme| Geometry { scheme, size })) {
             let mut filled = vec![0; geometry.scheme.data()];
             for block in 0..geometry.blocks() {
-                let Place { index, row, run } = geometry.locate(block);
+                let BlockLocation { index, row, run } = geometry.locate(block);
                 let length = (geometry.size - block * BLOCK_BYTES).min(BLOCK_BYTES);
                 assert_eq!(filled[index], row * BLOCK_BYTES, "{geometry:?}");
                 assert_eq!(geometry.block_length(index, row), length as usize);
                 let last = geometry.locate(block + run - 1);
-                assert_eq!(last, Place { index, row: row + run - 1, run: 1 });
+                assert_eq!(last, BlockLocation { index, row: row + run - 1, run: 1 });
                 filled[index] += length;
             }
             let sizes = (0..geometry.scheme.pieces()).map(|index| geometry.piece_size(index));

@@ -17,4 +17,4 @@ mod arithmetic;
 mod geometry;
 
 pub use arithmetic::{Decoder, encode, row_sum};
-pub use geometry::{CELL_BLOCKS, CodedChunk, Geometry, Place, chunk_salt, stripe_blocks};
+pub use geometry::{BlockLocation, CELL_BLOCKS, CodedChunk, Geometry, chunk_salt, stripe_blocks};

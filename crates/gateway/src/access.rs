@@ -17,7 +17,7 @@ use tokio::sync::watch;
 const PATROL_PERIOD: Duration = Duration::from_secs(1);
 
 /// A token that was good when it was shown.
-pub(crate) struct Pass {
+pub(crate) struct VerifiedToken {
     pub(crate) claims: Claims,
     key_id: String,
 }
@@ -25,7 +25,7 @@ pub(crate) struct Pass {
 pub(crate) struct Access {
     verifier: RwLock<Verifier>,
     revoked: RwLock<Revoked>,
-    connections: Mutex<Vec<(Arc<Pass>, Probe)>>,
+    connections: Mutex<Vec<(Arc<VerifiedToken>, Probe)>>,
 }
 
 #[derive(Default)]
@@ -42,14 +42,14 @@ impl Access {
         access
     }
 
-    pub(crate) fn check(&self, token: &str) -> Result<Arc<Pass>, Rejected> {
+    pub(crate) fn check(&self, token: &str) -> Result<Arc<VerifiedToken>, Rejected> {
         let (claims, key_id) = self.verifier.read().verify_with_key(token)?;
-        let pass = Pass { claims, key_id };
+        let pass = VerifiedToken { claims, key_id };
         self.recheck(&pass).map(|()| Arc::new(pass))
     }
 
     /// Ends `connection` when `pass` stops being good.
-    pub(crate) fn watch(&self, pass: Arc<Pass>, connection: Probe) {
+    pub(crate) fn watch(&self, pass: Arc<VerifiedToken>, connection: Probe) {
         self.connections.lock().push((pass, connection));
     }
 
@@ -106,7 +106,7 @@ impl Access {
         });
     }
 
-    fn recheck(&self, Pass { claims, key_id }: &Pass) -> Result<(), Rejected> {
+    fn recheck(&self, VerifiedToken { claims, key_id }: &VerifiedToken) -> Result<(), Rejected> {
         if claims.is_expired() {
             Err(Rejected::Expired)
         } else if !self.verifier.read().trusts(key_id) {

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 const CHECK_EVERY: Duration = Duration::from_millis(400);
 
 /// Longer than an election usually takes, since every client acts on the news.
-const ROOT_PATIENCE: Duration = Duration::from_millis(1500);
+const ROOT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct Reach(Mutex<State>);
@@ -42,7 +42,7 @@ impl Reach {
     pub(crate) async fn watch(&self, catalog: &Catalog, replicas: &Replicas) {
         let mut reached_storage = true;
         loop {
-            let reaches_root = catalog.reaches_root(ROOT_PATIENCE).await;
+            let reaches_root = catalog.reaches_root(ROOT_TIMEOUT).await;
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = replicas.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;

@@ -10,13 +10,13 @@ use keelhaul_node::token::{Rejected, Verb};
 use keelhaul_queue::Tenant;
 use prost::Message;
 
-use crate::access::{Access, Pass};
+use crate::access::{Access, VerifiedToken};
 use crate::{validate, view};
 
 const MAX_LABEL_BYTES: usize = 256;
 
 pub(crate) struct Session {
-    pub(crate) pass: Arc<Pass>,
+    pub(crate) pass: Arc<VerifiedToken>,
     /// Whose share of each resource its requests use.
     pub(crate) tenant: Tenant,
     label: String,

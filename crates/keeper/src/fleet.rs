@@ -72,8 +72,8 @@ impl Fleet {
     pub(crate) async fn statuses(&self, squad: &[u32], status: &Status) -> Vec<Answer> {
         let deadline = Instant::now() + STATUS_TIMEOUT;
         let directly = async |node| {
-            let patience = deadline.saturating_duration_since(Instant::now());
-            (node, self.ask(node, Operation::Status(status.clone()), patience).await)
+            let limit = deadline.saturating_duration_since(Instant::now());
+            (node, self.ask(node, Operation::Status(status.clone()), limit).await)
         };
         // Waiting for a node that is likely to be silent would make the deputy late.
         let (silent, mut neighbours): (Vec<_>, Vec<_>) =
@@ -136,8 +136,8 @@ impl Fleet {
     pub(crate) async fn fetch(&self, node: u32, fetch: Fetch) -> Result<Fetched, Error> {
         let sizes = fetch.holdings.iter().filter_map(|holding| holding.chunk).map(|it| it.size);
         let alone = sizes.map(f64::from).sum::<f64>() / fetch.bytes_a_second.max(1) as f64;
-        let patience = FETCH_TIMEOUT + Duration::from_secs_f64(alone * FETCH_SLOWDOWN);
-        self.ask(node, Operation::Fetch(fetch), patience).await
+        let limit = FETCH_TIMEOUT + Duration::from_secs_f64(alone * FETCH_SLOWDOWN);
+        self.ask(node, Operation::Fetch(fetch), limit).await
     }
 
     /// Deletes up to [`IDS_PER_REMOVE`] chunks.
@@ -175,10 +175,10 @@ impl Fleet {
         &self,
         node: u32,
         operation: Operation,
-        patience: Duration,
+        limit: Duration,
     ) -> Result<T, Error> {
-        let late = || Error::new(ErrorKind::TimedOut, format!("no answer in {patience:?}"));
-        let body = timeout(patience, self.exchange(node, operation)).await;
+        let late = || Error::new(ErrorKind::TimedOut, format!("no answer in {limit:?}"));
+        let body = timeout(limit, self.exchange(node, operation)).await;
         T::decode(&*body.map_err(|_| late())??)
             .map_err(|error| Error::new(ErrorKind::Internal, error.to_string()))
     }

@@ -101,7 +101,7 @@ pub async fn run(
     });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
-        keeper.stand_for_office(&shutdown).await;
+        keeper.stand_for_post(&shutdown).await;
         keeper.node.set_ready(false);
     });
     Ok(())
@@ -125,7 +125,7 @@ struct Keeper {
 
 impl Keeper {
     /// Runs the jobs whenever this keeper leads.
-    async fn stand_for_office(self: &Arc<Self>, shutdown: &Shutdown) {
+    async fn stand_for_post(self: &Arc<Self>, shutdown: &Shutdown) {
         let election = async || {
             loop {
                 self.until_may_lead_is(true).await;

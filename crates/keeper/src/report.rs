@@ -24,7 +24,7 @@ use crate::compare::Comparison;
 use crate::domains::Domains;
 use crate::duty::Duty;
 use crate::placement::{self, Standing};
-use crate::survey::{Sighting, Survey, agree, ids};
+use crate::survey::{GroupSurvey, Survey, agree, ids};
 use crate::walk::Copies;
 use crate::{Keeper, roster};
 
@@ -335,7 +335,7 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
 async fn count_short(
     keeper: &Keeper,
     domains: &Domains,
-    sightings: &[Sighting],
+    sightings: &[GroupSurvey],
     lenience: Duration,
 ) -> (u64, usize) {
     let started = Instant::now();
@@ -357,7 +357,7 @@ async fn count_short(
 async fn list_short(
     keeper: &Keeper,
     domains: &Domains,
-    sighting: &Sighting,
+    sighting: &GroupSurvey,
     estimate: u64,
     lenient_until: Instant,
 ) -> Result<u64, keelhaul_model::Error> {
@@ -390,7 +390,7 @@ async fn list_short(
 
 /// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
 /// failure domains, or of the positions, that are needed.
-fn estimate_short(domains: &Domains, sighting: &Sighting) -> u64 {
+fn estimate_short(domains: &Domains, sighting: &GroupSurvey) -> u64 {
     let most = sighting.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
     let counted = || sighting.members.iter().chain(&sighting.leavers);
     let is_spread = |chunks: &u64| {
@@ -438,7 +438,7 @@ mod tests {
                 (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver, 9)]);
             estimate_short(
                 &domains,
-                &Sighting { number: 0, group, members, leavers, strays: vec![] },
+                &GroupSurvey { number: 0, group, members, leavers, strays: vec![] },
             )
         };
         assert_eq!((short_with(6), short_with(4)), (0, 9));

@@ -23,7 +23,7 @@ pub(crate) struct Survey {
 
 /// What a survey shows of one group. It lists only nodes that answered.
 #[derive(Clone, Debug)]
-pub(crate) struct Sighting {
+pub(crate) struct GroupSurvey {
     pub(crate) number: u32,
     pub(crate) group: Group,
     pub(crate) members: Vec<(Holder, GroupDigest)>,
@@ -80,18 +80,18 @@ impl Survey {
     }
 
     /// One for each group, in order.
-    pub(crate) fn sightings(&self) -> Vec<Sighting> {
+    pub(crate) fn sightings(&self) -> Vec<GroupSurvey> {
         let sight = |(number, group): (u32, &Group)| {
             let digest = |it: Holder| Some((it, digest_of(self.status(it.node)?, it.column)));
             let members = group.members_of(number).filter_map(digest).collect();
             let leavers = group.leavers_of(number).filter_map(digest).collect();
-            Sighting { number, group: group.clone(), members, leavers, strays: Vec::new() }
+            GroupSurvey { number, group: group.clone(), members, leavers, strays: Vec::new() }
         };
         let mut sightings: Vec<_> = (0..).zip(&self.map.groups).map(sight).collect();
         for (&node, status) in &self.statuses {
             for digest in status.iter().flat_map(|status| &status.digests) {
                 let holder = Holder { node, column: Column::from_number(digest.group) };
-                if let Some(Sighting { number, group, strays, .. }) =
+                if let Some(GroupSurvey { number, group, strays, .. }) =
                     sightings.get_mut(holder.column.group as usize)
                     && digest.chunks + digest.damaged_chunks > 0
                     && !group.holders_of(*number).any(|listed| listed == holder)
@@ -104,7 +104,7 @@ impl Survey {
     }
 }
 
-impl Sighting {
+impl GroupSurvey {
     /// How many chunks the fullest node has.
     pub(crate) fn chunks(&self) -> u64 {
         self.holders().map(|(_, digest)| digest.chunks).max().unwrap_or(0)

@@ -44,11 +44,11 @@ pub struct Incoming {
 }
 
 /// The connections that come to `listener`, of which at most `permits` hold a [`Permit`] at once.
-/// One that sends nothing for `patience` is closed.
+/// One that sends nothing for `timeout` is closed.
 pub fn accept(
     listener: TcpListener,
     permits: u32,
-    patience: Duration,
+    timeout: Duration,
 ) -> impl Stream<Item = Incoming> + Send {
     // Silent connections must leave the process enough files for its work.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -62,7 +62,7 @@ pub fn accept(
         ))
     });
     accepted
-        .map(move |incoming| first_bytes(incoming, patience))
+        .map(move |incoming| first_bytes(incoming, timeout))
         .buffer_unordered(usize::MAX)
         .filter_map(ready)
         .then(move |(socket, address)| {
@@ -84,13 +84,13 @@ async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
-async fn first_bytes(incoming: Incoming, patience: Duration) -> Option<(TcpStream, SocketAddr)> {
+async fn first_bytes(incoming: Incoming, timeout: Duration) -> Option<(TcpStream, SocketAddr)> {
     let Incoming { socket, address, permit } = incoming;
     tokio::select! {
         biased;
         readable = socket.readable() => readable.ok().map(|()| (socket, address)),
         () = permit.evicted() => None,
-        () = sleep(patience) => None,
+        () = sleep(timeout) => None,
     }
 }
 

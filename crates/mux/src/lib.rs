@@ -38,6 +38,6 @@ pub use few::Few;
 pub use health::{Cooldown, Health, Latency};
 pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};
 pub use listen::{Admitted, Hello, Server, Service};
-pub use probe::{ConnectionLook, Label, Probe, StreamLook};
+pub use probe::{ConnectionSnapshot, Label, Probe, StreamSnapshot};
 pub use socket::CONNECTION_BYTES;
 pub use stream::Stream;

@@ -16,16 +16,16 @@ pub struct Probe(pub(crate) Weak<Shared>);
 
 /// A connection at one instant.
 #[derive(Debug)]
-pub struct ConnectionLook {
+pub struct ConnectionSnapshot {
     /// The pages of its streams and of its opening allowance.
     pub pages: u32,
     /// Those of its open streams that have a label.
-    pub streams: Vec<StreamLook>,
+    pub streams: Vec<StreamSnapshot>,
 }
 
 /// A stream at one instant. Counts are of blocks.
 #[derive(Debug)]
-pub struct StreamLook {
+pub struct StreamSnapshot {
     /// From [`Stream::set_label`].
     pub label: Label,
     /// The pages behind the peer's credit, and behind its blocks until they are dropped.
@@ -45,10 +45,10 @@ pub struct StreamLook {
 impl Probe {
     /// `None` once the connection has ended. It holds the connection's lock for one pass over
     /// its streams.
-    pub fn look(&self) -> Option<ConnectionLook> {
+    pub fn look(&self) -> Option<ConnectionSnapshot> {
         let shared = self.0.upgrade()?;
         let streams = shared.with(|state| state.look())?;
-        Some(ConnectionLook { pages: shared.account.held(), streams })
+        Some(ConnectionSnapshot { pages: shared.account.held(), streams })
     }
 
     /// Ends the connection and all its streams at once, with a GOAWAY that has `code`.

@@ -198,7 +198,7 @@ mod tests {
     use super::*;
 
     /// Only a broken test waits for this long.
-    const PATIENCE: Duration = Duration::from_secs(30);
+    const TIMEOUT: Duration = Duration::from_secs(30);
 
     fn runtime(threads: usize) -> Runtime {
         Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap()
@@ -232,7 +232,7 @@ mod tests {
         let slow = parked(&runtime, || thread::sleep(2 * SLICE));
         let next = parked(&runtime, move || tell.send(thread::current().id()).unwrap());
         run_woken(|| [slow, next].into_iter().for_each(|wake| wake.send(()).unwrap()));
-        assert_ne!(told.recv_timeout(PATIENCE).unwrap(), thread::current().id());
+        assert_ne!(told.recv_timeout(TIMEOUT).unwrap(), thread::current().id());
     }
 
     #[test]
@@ -241,7 +241,7 @@ mod tests {
         let wake = parked(&theirs, move || tell.send(Handle::current().id()).unwrap());
         // Waking is the first thing in its slice, which thus has time for more.
         parked(&ours, || wake.send(()).unwrap()).send(()).unwrap();
-        assert_eq!(told.recv_timeout(PATIENCE), Ok(theirs.handle().id()));
+        assert_eq!(told.recv_timeout(TIMEOUT), Ok(theirs.handle().id()));
     }
 
     #[test]
@@ -249,7 +249,7 @@ mod tests {
         let runtime = runtime(2);
         // Each of the two waits for the other, so they end only if they run at the same time.
         let meet = |tell: mpsc::Sender<()>, told: mpsc::Receiver<()>| async move {
-            tell.send(()).is_ok() && told.recv_timeout(PATIENCE).is_ok()
+            tell.send(()).is_ok() && told.recv_timeout(TIMEOUT).is_ok()
         };
         let met = runtime.block_on(spawn_on(runtime.handle().clone(), async move {
             let ((to_one, at_one), (to_other, at_other)) = (mpsc::channel(), mpsc::channel());
@@ -294,6 +294,6 @@ mod tests {
         let wake = parked(&runtime, || drop(witness));
         drop(runtime);
         wake.send(()).unwrap();
-        assert_ne!(told.recv_timeout(PATIENCE).unwrap(), thread::current().id());
+        assert_ne!(told.recv_timeout(TIMEOUT).unwrap(), thread::current().id());
     }
 }

@@ -30,29 +30,29 @@ const TEXT: &str = "text/plain; charset=utf-8";
 
 /// What the endpoint shows.
 #[derive(Default)]
-pub(crate) struct Exhibit {
+pub(crate) struct EndpointState {
     pub(crate) registry: Mutex<Registry>,
     /// 1 or 0.
     pub(crate) ready: Gauge,
 }
 
 /// Serves until it is dropped.
-pub(crate) async fn serve(listener: TcpListener, exhibit: Arc<Exhibit>) {
+pub(crate) async fn serve(listener: TcpListener, endpoint_state: Arc<EndpointState>) {
     let mut incoming = pin!(accept(listener, MAX_CONNECTIONS, CONNECTION_LIFETIME));
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            Some(incoming) = incoming.next() => drop(connections.spawn(answer(incoming, exhibit.clone()))),
+            Some(incoming) = incoming.next() => drop(connections.spawn(answer(incoming, endpoint_state.clone()))),
         }
     }
 }
 
-async fn answer(Incoming { socket, permit, .. }: Incoming, exhibit: Arc<Exhibit>) {
+async fn answer(Incoming { socket, permit, .. }: Incoming, endpoint_state: Arc<EndpointState>) {
     let service = service_fn(|request: Request<_>| {
         // Some metrics are worked out when they are asked for, which must not hold up any stream.
-        let (exhibit, uri) = (exhibit.clone(), request.uri().clone());
-        permit.protect(tokio::task::spawn_blocking(move || exhibit.page(uri.path())))
+        let (endpoint_state, uri) = (endpoint_state.clone(), request.uri().clone());
+        permit.protect(tokio::task::spawn_blocking(move || endpoint_state.page(uri.path())))
     });
     let connection = http1::Builder::new()
         .keep_alive(false)
@@ -67,7 +67,7 @@ async fn answer(Incoming { socket, permit, .. }: Incoming, exhibit: Arc<Exhibit>
     }
 }
 
-impl Exhibit {
+impl EndpointState {
     fn page(&self, path: &str) -> Response<Full<Bytes>> {
         match path {
             "/metrics" => {

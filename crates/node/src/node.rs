@@ -11,7 +11,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::endpoint::{self, Exhibit};
+use crate::endpoint::{self, EndpointState};
 use crate::metrics::Basics;
 use crate::{Config, Error, Peer, Pem, Role, machine, reload};
 
@@ -28,7 +28,7 @@ struct Shared {
     server_tls: Arc<rustls::ServerConfig>,
     client_tls: Arc<rustls::ClientConfig>,
     budget: Budget,
-    exhibit: Arc<Exhibit>,
+    endpoint_state: Arc<EndpointState>,
     _endpoint: Option<AbortOnDropHandle<()>>,
     _rotation: AbortOnDropHandle<()>,
 }
@@ -52,12 +52,16 @@ impl Node {
         let version = env!("CARGO_PKG_VERSION");
         let labels = [("role", role.as_str()), ("name", &config.name), ("version", version)];
         let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
-        let exhibit = Arc::new(Exhibit::default());
-        exhibit.registry.lock().register("keelhaul_node", "Which node this is", info);
-        exhibit.registry.lock().register("keelhaul_ready", "1 if it serves", exhibit.ready.clone());
-        exhibit.registry.lock().register_collector(Box::new(Basics::new(budget.clone())));
+        let endpoint_state = Arc::new(EndpointState::default());
+        endpoint_state.registry.lock().register("keelhaul_node", "Which node this is", info);
+        endpoint_state.registry.lock().register(
+            "keelhaul_ready",
+            "1 if it serves",
+            endpoint_state.ready.clone(),
+        );
+        endpoint_state.registry.lock().register_collector(Box::new(Basics::new(budget.clone())));
         let endpoint = config.metrics.map(listen).transpose()?.map(|listener| {
-            AbortOnDropHandle::new(tokio::spawn(endpoint::serve(listener, exhibit.clone())))
+            AbortOnDropHandle::new(tokio::spawn(endpoint::serve(listener, endpoint_state.clone())))
         });
 
         tracing::info!(%role, name = config.name, listen = %config.listen, %memory, version, "starting");
@@ -67,7 +71,7 @@ impl Node {
             server_tls,
             client_tls,
             budget,
-            exhibit,
+            endpoint_state,
             _endpoint: endpoint,
             _rotation: rotation,
         };
@@ -111,17 +115,17 @@ impl Node {
 
     /// Adds metrics. Their names get the prefix `keelhaul_`.
     pub fn register<T>(&self, add: impl FnOnce(&mut Registry) -> T) -> T {
-        add(self.0.exhibit.registry.lock().sub_registry_with_prefix("keelhaul"))
+        add(self.0.endpoint_state.registry.lock().sub_registry_with_prefix("keelhaul"))
     }
 
     /// What it last [said](Self::set_ready).
     pub fn is_ready(&self) -> bool {
-        self.0.exhibit.ready.get() == 1
+        self.0.endpoint_state.ready.get() == 1
     }
 
     /// Tells `/readyz`, and systemd, whether the node serves.
     pub fn set_ready(&self, ready: bool) {
-        let was_ready = self.0.exhibit.ready.set(ready.into()) == 1;
+        let was_ready = self.0.endpoint_state.ready.set(ready.into()) == 1;
         if ready && !was_ready {
             tracing::info!(name = self.name(), "ready");
             sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();

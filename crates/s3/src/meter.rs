@@ -28,7 +28,7 @@ pub(crate) const MAX_HELD_BYTES: usize = 32 << 20;
 const MAX_UNSIGNED_BYTES: usize = 64 << 10;
 
 /// How long a request waits for memory, or holds some while it waits for its client.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Counts the bytes that have been read from a request's connection, and not yet passed on.
 pub(crate) struct Meter {
@@ -103,7 +103,7 @@ impl Meter {
             return Err(s3_error!(AccessDenied, "There is no signature in the first 64 KiB."));
         }
         let frame = match held > BUFFER_BYTES {
-            true => timeout(PATIENCE, body.frame()).await.map_err(|_| s3_error!(RequestTimeout))?,
+            true => timeout(TIMEOUT, body.frame()).await.map_err(|_| s3_error!(RequestTimeout))?,
             false => body.frame().await,
         };
         let frame = frame.transpose().map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
@@ -126,7 +126,7 @@ impl Meter {
         if count > covered {
             // Requests that each hold some may all be waiting for more. Giving up breaks that.
             let more = self.memory.clone().acquire_many_owned((count - covered) as u32);
-            let Ok(Ok(more)) = timeout(PATIENCE, more).await else {
+            let Ok(Ok(more)) = timeout(TIMEOUT, more).await else {
                 return Err(s3_error!(SlowDown, "The front is short of memory."));
             };
             match &mut self.held.lock().1 {

@@ -22,7 +22,7 @@ const MOST_AHEAD: u8 = 32;
 
 /// The streams that have both a block and the credit to send it (T-41).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Turns {
+pub(crate) struct Scheduler {
     new: VecDeque<StreamId>,
     bulk: VecDeque<StreamId>,
     /// Blocks that the first bulk stream has sent in this turn.
@@ -31,7 +31,7 @@ pub(crate) struct Turns {
     ahead: u8,
 }
 
-impl Turns {
+impl Scheduler {
     pub(crate) fn len(&self) -> usize {
         self.new.len() + self.bulk.len()
     }

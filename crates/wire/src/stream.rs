@@ -15,7 +15,7 @@ pub(crate) struct Stream<B> {
     pub(crate) inflow: Option<Inflow>,
     /// `None` once END has been written.
     pub(crate) outflow: Option<Outflow>,
-    pub(crate) heard: Heard,
+    pub(crate) heard: ReceiveState,
 
     pub(crate) request: Option<Bytes>,
     /// Its request goes in a reserved slot.
@@ -36,7 +36,7 @@ pub(crate) struct Stream<B> {
 
 /// How far the peer has got through its half of the stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Heard {
+pub(crate) enum ReceiveState {
     Nothing,
     Body,
     End,
@@ -54,7 +54,7 @@ impl<B> Stream<B> {
         Self {
             inflow: Some(Inflow::default()),
             outflow: Some(Outflow::default()),
-            heard: Heard::Nothing,
+            heard: ReceiveState::Nothing,
             request: None,
             is_reserved: false,
             head: None,

@@ -14,7 +14,7 @@ import keelhaul
 import pytest
 
 MIB = 1 << 20
-PATIENCE_S = 180
+TIMEOUT_S = 180
 _numbers = itertools.count()
 
 
@@ -26,7 +26,7 @@ def run(*command, **options) -> str:
     """Runs a command that must succeed, and returns what it printed."""
     command = [str(word) for word in command]
     done = subprocess.run(
-        command, check=False, capture_output=True, text=True, timeout=PATIENCE_S, **options
+        command, check=False, capture_output=True, text=True, timeout=TIMEOUT_S, **options
     )
     assert done.returncode == 0, f"{command} exited {done.returncode}\n{done.stdout}{done.stderr}"
     return done.stdout
@@ -78,7 +78,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def client(cluster):
-    with keelhaul.Client(timeout=PATIENCE_S) as client:
+    with keelhaul.Client(timeout=TIMEOUT_S) as client:
         yield client
 
 

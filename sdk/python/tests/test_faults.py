@@ -12,7 +12,7 @@ from pathlib import Path
 import fsspec
 import keelhaul
 import pytest
-from conftest import MIB, PATIENCE_S, noise
+from conftest import MIB, TIMEOUT_S, noise
 
 
 def peak_bytes() -> int:
@@ -22,7 +22,7 @@ def peak_bytes() -> int:
 def work_beside_127_stalled_streams(bucket: str, uploads: int) -> int:
     """Returns how much the process grew."""
     piece = noise(MIB)
-    client = keelhaul.Client(connections=1, memory=16 * MIB, timeout=PATIENCE_S)
+    client = keelhaul.Client(connections=1, memory=16 * MIB, timeout=TIMEOUT_S)
     before = peak_bytes()
     writers = [client.writer(bucket, f"stalled-{number}") for number in range(uploads)]
     readers = [client.reader(bucket, "large") for _ in range(127 - uploads)]
@@ -56,7 +56,7 @@ def test_p5_d_stalled_streams_hold_back_nothing_in_bounded_memory(client, bucket
 def test_p3_h_streams_outlive_their_gateways(cluster, bucket):
     """Each gateway is killed in turn, so the one that carries the streams is among them."""
     third = noise(12 * MIB)
-    client = keelhaul.Client(connections=1, timeout=PATIENCE_S)
+    client = keelhaul.Client(connections=1, timeout=TIMEOUT_S)
     client.put(bucket, "down", third * 3)
     with client.writer(bucket, "up") as writer, client.reader(bucket, "down") as reader:
         writer.write(reader.read(len(third)))
@@ -116,7 +116,7 @@ def test_clients_survive_a_fork_and_streams_stay_with_the_parent(client, bucket)
     for _ in range(2):
         process = multiprocessing.get_context("fork").Process(target=child, daemon=True)
         process.start()
-        process.join(PATIENCE_S)
+        process.join(TIMEOUT_S)
         assert process.exitcode == 0
         assert not fs.exists(f"{bucket}/shared")
     assert writer.commit().size == MIB

@@ -9,7 +9,7 @@ import sys
 
 import keelhaul
 import pytest
-from conftest import MIB, PATIENCE_S, noise
+from conftest import MIB, TIMEOUT_S, noise
 
 
 @pytest.fixture
@@ -89,7 +89,7 @@ with keelhaul.Client().writer(*{old}) as writer:
     with subprocess.Popen([sys.executable, "-c", listen + script], **pipes) as child:
         assert child.stdout.read(4) == b"\n" * 4
         child.send_signal(signal.SIGINT)
-        assert b"KeyboardInterrupt" in child.communicate(timeout=PATIENCE_S)[1]
+        assert b"KeyboardInterrupt" in child.communicate(timeout=TIMEOUT_S)[1]
 
 
 def test_p2_c_cancelling_a_task_aborts(old):
@@ -138,7 +138,7 @@ def test_a_thousand_tasks_share_a_client(bucket):
         assert await client.get(bucket, name) == name.encode()
 
     async def main():
-        async with keelhaul.AsyncClient(timeout=PATIENCE_S) as client:
+        async with keelhaul.AsyncClient(timeout=TIMEOUT_S) as client:
             await asyncio.gather(*(round_trip(client, str(number)) for number in range(1000)))
 
     asyncio.run(main())

@@ -13,9 +13,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::permit::Permit;
 use crate::programs::stdout_of;
-use crate::seat::Seat;
-use crate::{Builder, PATIENCE, comes_true, keelhaul, wait_until};
+use crate::{Builder, TIMEOUT, comes_true, keelhaul, wait_until};
 
 /// Waits for its input to close, which happens however the test ends, even by SIGKILL.
 const JANITOR: &str = r#"read _; "$0" cluster down --force "$1" 2>/dev/null
@@ -31,7 +31,7 @@ pub struct Cluster {
     launches: Mutex<BTreeMap<String, Launch>>,
     janitor: Child,
     server: Option<Child>,
-    _seat: Seat,
+    _permit: Permit,
 }
 
 /// What sets one node's process apart from the others.
@@ -89,7 +89,7 @@ impl NodeStatus {
 /// The body of a page at `address`, if it answers 200.
 pub fn http_get(address: &str, path: &str) -> Option<String> {
     let mut socket = TcpStream::connect(address).ok()?;
-    socket.set_read_timeout(Some(PATIENCE)).ok()?;
+    socket.set_read_timeout(Some(TIMEOUT)).ok()?;
     socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
     let mut response = String::new();
     socket.read_to_string(&mut response).ok()?;
@@ -130,7 +130,7 @@ impl Cluster {
     }
 
     fn empty(builder: &Builder) -> Self {
-        let seat = Seat::take(builder.is_busy);
+        let permit = Permit::take(builder.is_busy);
         let environment = builder.environment.clone();
         let dir = tempfile::Builder::new().prefix("keelhaul-test-").tempdir();
         let dir = dir.expect("a temporary folder").keep();
@@ -139,7 +139,14 @@ impl Cluster {
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         // In a group of its own, so that it survives whatever ends the test's.
         let janitor = janitor.process_group(0).spawn().expect("sh");
-        Self { dir, environment, launches: Mutex::default(), janitor, server: None, _seat: seat }
+        Self {
+            dir,
+            environment,
+            launches: Mutex::default(),
+            janitor,
+            server: None,
+            _permit: permit,
+        }
     }
 
     /// The cluster's folder. Tests may keep their own files in it.

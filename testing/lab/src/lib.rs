@@ -16,8 +16,8 @@ mod builder;
 mod cluster;
 pub mod faults;
 mod lab;
+mod permit;
 mod programs;
-mod seat;
 
 use std::time::{Duration, Instant};
 
@@ -27,16 +27,16 @@ pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network};
 pub use programs::{checker, keelhaul};
 
 /// Long enough for a busy machine. It bounds a hang; it is not a speed target.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Polls `condition` until it holds, and panics if it has not within [`PATIENCE`].
+/// Polls `condition` until it holds, and panics if it has not within [`TIMEOUT`].
 #[track_caller]
 pub fn wait_until(what: &str, condition: impl FnMut() -> bool) {
     assert!(comes_true(condition), "gave up waiting until {what}");
 }
 
 fn comes_true(mut condition: impl FnMut() -> bool) -> bool {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     let mut pause = Duration::from_millis(10);
     while !condition() {
         if Instant::now() > deadline {

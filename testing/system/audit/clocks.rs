@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_client::{DeleteOptions, Key};
-use keelhaul_lab::{Lab, PATIENCE, wait_until};
+use keelhaul_lab::{Lab, TIMEOUT, wait_until};
 
 use crate::cases::User;
 use crate::trial::{BUCKET, small};
@@ -36,7 +36,7 @@ fn p3_g_no_wall_clock_shortens_the_retention() {
         skew_all(lab, &["gateway", "catalog", "keeper"], TWO_HOURS_MS);
         run_pass(lab, "purge");
 
-        user.put("name", &body, PATIENCE).unwrap();
+        user.put("name", &body, TIMEOUT).unwrap();
         assert_eq!(delete(), first);
         assert!(user.holds("name", &body));
     });
@@ -46,7 +46,7 @@ fn p3_g_no_wall_clock_shortens_the_retention() {
 fn no_wall_clock_makes_an_expiry_rule_delete_early() {
     Lab::run(small(1), |lab| {
         let (user, body) = (User::of(lab), Bytes::from("young"));
-        user.put("name", &body, PATIENCE).unwrap();
+        user.put("name", &body, TIMEOUT).unwrap();
         lab.run(&["admin", "expire", &format!("kh://{BUCKET}"), "--after=1h"]);
         skew_all(lab, &["gateway", "catalog", "keeper"], TWO_HOURS_MS);
         run_pass(lab, "expiry_rules");

@@ -9,7 +9,7 @@ use keelhaul_client::{
     BLOCK_SIZE, CompleteOptions, Condition, CopyOptions, ErrorKind, GetOptions, Key, Multipart,
     Pages, PartInfo, PutOptions, Source, Tag,
 };
-use keelhaul_lab::{Cluster, PATIENCE};
+use keelhaul_lab::{Cluster, TIMEOUT};
 
 use crate::support::{BUCKET, Farm, Gated, MIB, keyed, random_bytes};
 
@@ -125,7 +125,7 @@ async fn p2_f_parts_outlast_the_sweep_until_they_are_dropped_aborted_or_expire()
     farm.client.put_parallel(BUCKET, "abandoned", dying, PutOptions::default()).await.unwrap_err();
     let started = Instant::now();
     while farm.client.list_multiparts(BUCKET, "", ("", None)).await.unwrap().uploads.len() > 1 {
-        assert!(started.elapsed() < PATIENCE, "the abandoned upload never expired");
+        assert!(started.elapsed() < TIMEOUT, "the abandoned upload never expired");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     wait_for_chunks(3);

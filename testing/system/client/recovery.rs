@@ -283,8 +283,8 @@ async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
         delay.send_replace(Duration::from_secs(3600));
         let lose_the_answer = async {
             let committed = async { while farm.read(name).await.is_err() {} };
-            let patience = Duration::from_secs(60);
-            tokio::time::timeout(patience, committed).await.expect("the put is never committed");
+            let timeout = Duration::from_secs(60);
+            tokio::time::timeout(timeout, committed).await.expect("the put is never committed");
             delay.send_replace(Duration::ZERO);
             client.drop_connections();
         };

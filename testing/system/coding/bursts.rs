@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use keelhaul_lab::{PATIENCE, wait_until};
+use keelhaul_lab::{TIMEOUT, wait_until};
 use keelhaul_mux::Block;
 use tokio::time::{sleep, timeout};
 
@@ -29,7 +29,7 @@ impl Harness {
             script(&upload, &raw.blocks(&body)).await;
             upload.end(&body).await;
         };
-        self.runtime.block_on(async { timeout(PATIENCE, upload).await }).unwrap();
+        self.runtime.block_on(async { timeout(TIMEOUT, upload).await }).unwrap();
         self.record(&name, 1, size);
         self.verify();
         self.coded_bytes() - before

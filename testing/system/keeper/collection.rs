@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
-use keelhaul_lab::{Builder, Cluster, PATIENCE, wait_until};
+use keelhaul_lab::{Builder, Cluster, TIMEOUT, wait_until};
 
 use crate::harness::{BUCKET, Harness, MIB, body, held_bytes};
 
@@ -212,7 +212,7 @@ fn p2_f_chunks_that_a_retry_inherited_are_kept_although_their_upload_is_fenced()
 }
 
 #[test]
-fn p1_d_an_upload_that_outlives_the_collectors_patience_fails_or_is_whole() {
+fn p1_d_an_upload_that_outlives_the_collectors_timeout_fails_or_is_whole() {
     let cluster = Harness::start(Cluster::builder().set("keeper.abandon_after=2s"));
     let ending = cluster.runtime.block_on(async {
         let bytes = body(1, LONG + MIB);
@@ -312,7 +312,7 @@ fn p1_d_an_idle_upload_that_a_purged_fence_refuses_is_sent_again() {
         aborted.abort(None).await.unwrap();
         let started = Instant::now();
         while cluster.keeper_metric("purged_records_total") < 10.0 {
-            assert!(started.elapsed() < PATIENCE, "nothing is purged");
+            assert!(started.elapsed() < TIMEOUT, "nothing is purged");
             client.delete(BUCKET, "other", Default::default()).await.ok();
             tokio::time::sleep(Duration::from_millis(300)).await;
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_client::{Config, DeleteOptions, GetOptions, ListOptions, PutOptions};
-use keelhaul_lab::{Cluster, PATIENCE};
+use keelhaul_lab::{Cluster, TIMEOUT};
 use tokio::task::JoinSet;
 
 use crate::support::{BUCKET, Farm, Gated, KIB, MIB, eventually, random_bytes};
@@ -23,7 +23,7 @@ async fn small_operations_pass(gateway_budget: &str, connections: usize, slow_st
 
     let (downloading, mut slow) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
     for number in 0..slow_streams {
-        let (client, downloading) = (farm.client.with_timeout(PATIENCE), downloading.clone());
+        let (client, downloading) = (farm.client.with_timeout(TIMEOUT), downloading.clone());
         let (source, gate) = Gated::new(&master, true, 20 * KIB);
         slow.spawn(async move {
             let _shut = gate;

@@ -6,7 +6,7 @@ use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Command;
 
-use keelhaul_lab::{Cluster, PATIENCE, keelhaul};
+use keelhaul_lab::{Cluster, TIMEOUT, keelhaul};
 use keelhaul_node::config;
 use keelhaul_node::pki::Authority;
 use serde::de::DeserializeOwned;
@@ -115,7 +115,7 @@ fn every_kind_of_node_tells_systemd_when_it_serves_and_when_it_drains() {
     for (_, name) in NODES {
         let path = cluster.dir().join(format!("{name}.notify"));
         let systemd = UnixDatagram::bind(&path).unwrap();
-        systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+        systemd.set_read_timeout(Some(TIMEOUT)).unwrap();
         let expect = |state: &str| {
             let mut message = [0; 64];
             let length = systemd.recv(&mut message).expect(state);

@@ -37,7 +37,7 @@ async fn until(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
         }
     };
-    let waited = tokio::time::timeout(keelhaul_lab::PATIENCE, poll).await;
+    let waited = tokio::time::timeout(keelhaul_lab::TIMEOUT, poll).await;
     assert!(waited.is_ok(), "gave up waiting until {what}");
 }
 

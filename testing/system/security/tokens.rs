@@ -82,7 +82,7 @@ async fn a_tenant_is_held_to_its_limit_and_others_are_not() {
             |it: &mut Config| (it.token, it.connections, it.timeout) = (token.clone(), 1, timeout);
         connect(&farm.cluster, tune).0
     };
-    let first = guest(keelhaul_lab::PATIENCE);
+    let first = guest(keelhaul_lab::TIMEOUT);
     first.create_bucket(BUCKET).await.unwrap();
     farm.admin(&["limit", "guest", "--connections=1", "--memory=8MiB"]);
     let is_busy = async || {
@@ -93,5 +93,5 @@ async fn a_tenant_is_held_to_its_limit_and_others_are_not() {
     connect(&farm.cluster, |_| {}).0.ready().await.unwrap();
 
     farm.admin(&["limit", "guest"]);
-    guest(keelhaul_lab::PATIENCE).ready().await.unwrap();
+    guest(keelhaul_lab::TIMEOUT).ready().await.unwrap();
 }

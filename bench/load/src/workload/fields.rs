@@ -11,7 +11,7 @@ use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
 use super::WorkloadError;
-use crate::dice::Dice;
+use crate::rng::SplitMix;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -61,20 +61,20 @@ impl Sizes {
         }
     }
 
-    pub(crate) fn draw(self, dice: &mut Dice) -> u64 {
+    pub(crate) fn draw(self, rng: &mut SplitMix) -> u64 {
         let (min, max) = self.bounds();
         let Self::Lognormal { median, sigma, .. } = self else {
-            return dice.random_range(min..=max);
+            return rng.random_range(min..=max);
         };
-        let spread = (sigma * dice.sample::<f64, _>(StandardNormal)).exp();
+        let spread = (sigma * rng.sample::<f64, _>(StandardNormal)).exp();
         ((median.0 as f64 * spread) as u64).clamp(min, max)
     }
 
     pub(crate) fn mean(self) -> f64 {
         // A lognormal that is clamped at both ends has no handy formula.
         const SAMPLES: u32 = 4096;
-        let mut dice = Dice::new(0);
-        (0..SAMPLES).map(|_| self.draw(&mut dice) as f64).sum::<f64>() / f64::from(SAMPLES)
+        let mut rng = SplitMix::new(0);
+        (0..SAMPLES).map(|_| self.draw(&mut rng) as f64).sum::<f64>() / f64::from(SAMPLES)
     }
 }
 
@@ -173,8 +173,8 @@ mod tests {
     fn lognormal_sizes_have_their_median_and_keep_their_bounds() {
         let (min, max) = (Some(Size(5_000)), Some(Size(30_000)));
         let sizes = Sizes::Lognormal { median: Size(10_000), sigma: 0.9, min, max };
-        let mut dice = Dice::new(1);
-        let mut drawn: Vec<_> = (0..10_001).map(|_| sizes.draw(&mut dice)).collect();
+        let mut rng = SplitMix::new(1);
+        let mut drawn: Vec<_> = (0..10_001).map(|_| sizes.draw(&mut rng)).collect();
         drawn.sort_unstable();
         assert_eq!((drawn[0], drawn[10_000]), (5_000, 30_000));
         assert!(drawn[5_000].abs_diff(10_000) < 400, "{}", drawn[5_000]);

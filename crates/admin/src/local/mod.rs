@@ -237,12 +237,12 @@ impl Cluster {
 /// Returns once the processes are gone, killing those that `signal` does not end.
 fn stop(processes: &[&PidFile], signal: Signal) -> anyhow::Result<()> {
     let all_gone = || processes.iter().all(|process| process.state() == State::Gone);
-    for (signal, patience) in [(signal, DRAIN_TIMEOUT), (Signal::KILL, KILL_TIMEOUT)] {
+    for (signal, timeout) in [(signal, DRAIN_TIMEOUT), (Signal::KILL, KILL_TIMEOUT)] {
         for process in processes {
             process.signal(signal);
             process.signal(Signal::CONT);
         }
-        if wait(patience, all_gone) {
+        if wait(timeout, all_gone) {
             return Ok(());
         }
     }
@@ -250,8 +250,8 @@ fn stop(processes: &[&PidFile], signal: Signal) -> anyhow::Result<()> {
 }
 
 /// Says whether `condition` came true in time.
-fn wait(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
-    let deadline = Instant::now() + patience;
+fn wait(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + timeout;
     while !condition() {
         if Instant::now() >= deadline {
             return false;

@@ -26,7 +26,7 @@ use self::picture::Report;
 /// A keeper's report asks something of every node, so it is fetched less often than the views.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 const REPORT_LIFETIME: Duration = Duration::from_secs(60);
-const FIRST_REPORT_PATIENCE: Duration = Duration::from_millis(500);
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A gateway that is silent for this long is shown as such, and holds up the others no longer.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 const PARALLEL_VIEWS: usize = 64;
@@ -53,14 +53,14 @@ impl Watcher {
 
     /// Gives the keeper's next report so long to come. It may take many seconds when a node is in
     /// trouble, which is just when the gateways' views are wanted.
-    pub async fn await_report(&mut self, patience: Duration) {
+    pub async fn await_report(&mut self, limit: Duration) {
         let client = self.any_gateway.clone();
         let fetch = async move {
             (fetch_report(&client).await.unwrap_or_else(Report::missing), Instant::now())
         };
         let next =
             self.next_report.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(fetch)));
-        if let Ok(fetched) = timeout(patience, next).await {
+        if let Ok(fetched) = timeout(limit, next).await {
             (self.report, self.next_report) = (fetched.ok(), None);
         }
     }
@@ -86,7 +86,7 @@ impl Watcher {
         // The page asks nothing while nobody looks, and must not greet the next with old news.
         self.report.take_if(|(_, at)| at.elapsed() >= REPORT_LIFETIME);
         if self.report.is_none() {
-            self.await_report(FIRST_REPORT_PATIENCE).await;
+            self.await_report(FIRST_REPORT_TIMEOUT).await;
         }
     }
 

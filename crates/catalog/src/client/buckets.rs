@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 
 use super::list;
 use super::retry::Retry;
-use super::router::{Bounds, Place, Router};
+use super::router::{Bounds, Destination, Router};
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
 use crate::format::keys::{self, Position, Space};
 use crate::format::records::{Bucket, CREATE_BUCKET, DELETE_BUCKET};
@@ -71,7 +71,7 @@ impl Buckets<'_> {
         let name = bucket.tuple();
         let create = Action::CreateBucket(BucketRequest { name: name.clone(), key });
         let receipt =
-            match self.router.execute(Place::Root, create, &mut self.router.retry()).await? {
+            match self.router.execute(Destination::Root, create, &mut self.router.retry()).await? {
                 Reply::Decided(receipt) => receipt,
                 other => return Err(other.unexpected()),
             };
@@ -90,7 +90,7 @@ impl Buckets<'_> {
         let mut begin = BeginBucketDelete { request, examined: None, was_empty: false };
         loop {
             let action = Action::BeginBucketDelete(begin.clone());
-            let step = match self.router.execute(Place::Root, action, retry).await? {
+            let step = match self.router.execute(Destination::Root, action, retry).await? {
                 Reply::Decided(receipt) => {
                     self.cache.0.write().remove(&name);
                     return receipt.answer(DELETE_BUCKET).map(drop);
@@ -184,7 +184,8 @@ impl Buckets<'_> {
         retry: &mut Retry,
     ) -> Result<Reply> {
         loop {
-            match self.router.execute(Place::At(position.as_bytes()), action(), retry).await? {
+            match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await?
+            {
                 Reply::Closed(()) => Box::pin(self.settle(bucket, position, retry)).await?,
                 reply => return Ok(reply),
             }
@@ -228,7 +229,8 @@ impl Buckets<'_> {
         let was_empty = self.is_empty(marked.id).await?;
         let decide = DecideBucketDelete { name: name.clone(), marked, was_empty };
         let (decide, retry) = (Action::DecideBucketDelete(decide), &mut self.router.retry());
-        if let Reply::Bucket(record) = self.router.execute(Place::Root, decide, retry).await? {
+        if let Reply::Bucket(record) = self.router.execute(Destination::Root, decide, retry).await?
+        {
             self.reopen_everywhere(record).await;
         }
         Ok(())
@@ -265,7 +267,7 @@ impl Buckets<'_> {
 
     async fn in_range(self, position: &[u8], action: Action) -> Result<()> {
         let retry = &mut self.router.retry();
-        self.router.execute(Place::At(position), action, retry).await?.is_done().map(drop)
+        self.router.execute(Destination::At(position), action, retry).await?.is_done().map(drop)
     }
 
     async fn is_empty(self, bucket_id: u64) -> Result<bool> {

@@ -16,14 +16,14 @@ use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner, UploadId};
 use prost::Message;
 
 use super::multipart::parts_after;
-use super::router::{Bounds, Place, Router};
+use super::router::{Bounds, Destination, Router};
 use crate::engine::Query;
 use crate::format::commands::{
     Action, ClearParts, Collect, ExpireCheckpoint, ExpireMultipart, Suspect,
 };
 use crate::format::keys::{self, Note, Position, Space};
-use crate::format::records::{Discard, Progress, Record, StoredPart};
-use crate::{Error, Garbage, Result, Standing, Unfinished, format};
+use crate::format::records::{GarbageRecord, Progress, Record, StoredPart};
+use crate::{Error, Garbage, MultipartState, Result, Unfinished, format};
 
 /// The most rows in one read, or keys in one command, that are all of one name.
 const BATCH_ROWS: usize = 256;
@@ -77,8 +77,8 @@ impl Collector<'_> {
     /// removes it and its parts, and notes as garbage those that are in no object.
     ///
     /// Says whether it had ended.
-    pub async fn clear_multipart(self, seen: &Standing) -> Result<bool> {
-        let (at, &Standing { id, stamp_ms, .. }) = (self.position(&seen.owner).await?, seen);
+    pub async fn clear_multipart(self, seen: &MultipartState) -> Result<bool> {
+        let (at, &MultipartState { id, stamp_ms, .. }) = (self.position(&seen.owner).await?, seen);
         let expire =
             Action::ExpireMultipart(ExpireMultipart { position: at.clone(), id, stamp_ms });
         if !seen.has_ended && !self.execute(&at, expire).await? {
@@ -119,7 +119,7 @@ impl Collector<'_> {
     /// answer show which of its chunks are garbage.
     pub async fn is_fenced(self, owner: &Owner, upload: &UploadId) -> Result<bool> {
         let (position, retry) = (self.position(owner).await?, &mut self.0.retry());
-        let place = Place::At(position.as_bytes());
+        let place = Destination::At(position.as_bytes());
         let (_, guard, answer) =
             self.0.read(place, retry, |_| Query::keys([position.fence(*upload)])).await?;
         Ok(guard.expired_uploads.contains(upload.started_ms) || answer.values[0].is_some())
@@ -186,12 +186,14 @@ impl Collector<'_> {
         let mut layouts = self.pick(Space::Checkpoint, all_of(position), of_checkpoint).await?;
         let of_part = |it: StoredPart| relevant(it.layout);
         layouts.extend(self.pick(Space::Part, all_of(position), of_part).await?);
-        let (place, retry) = (Place::At(position.as_bytes()), &mut self.0.retry());
+        let (place, retry) = (Destination::At(position.as_bytes()), &mut self.0.retry());
         let (.., answer) = self.0.read(place, retry, |_| Query::keys([position.object()])).await?;
         layouts.extend(format::decode_value::<Record>(&answer.values[0])?.map(|it| it.layout));
         let note_of = |version: &u64| position.garbage(Note::Version(*version))[1..].to_vec();
         let notes = (note_of(versions.start()), Some(keys::just_after(&note_of(versions.end()))));
-        layouts.extend(self.pick(Space::Garbage, notes, |it: Discard| relevant(it.layout)).await?);
+        layouts.extend(
+            self.pick(Space::Garbage, notes, |it: GarbageRecord| relevant(it.layout)).await?,
+        );
         Ok(layouts)
     }
 
@@ -216,7 +218,7 @@ impl Collector<'_> {
 
     /// Says whether the command was done, or declined.
     async fn execute(self, at: &Position, action: Action) -> Result<bool> {
-        self.0.execute(Place::At(at.as_bytes()), action, &mut self.0.retry()).await?.is_done()
+        self.0.execute(Destination::At(at.as_bytes()), action, &mut self.0.retry()).await?.is_done()
     }
 
     async fn position(self, owner: &Owner) -> Result<Position> {

@@ -16,22 +16,22 @@ use super::shard::Shard;
 use crate::Result;
 use crate::format::commands::{Entry, Swap};
 use crate::format::keys::Space;
-use crate::format::records::Tenure;
+use crate::format::records::LeaderRecord;
 
 /// How many times in a term the holder renews, and a standby looks.
 const BEATS: u32 = 5;
 
-/// An office that this process holds. Dropping it lets the term run out.
+/// An election that this process has won. Dropping it lets the term run out.
 #[derive(Debug)]
 pub struct Leadership {
-    office: Office,
+    election: Election,
     /// Closed when renewing stops.
     held: watch::Receiver<()>,
     renewing: JoinHandle<()>,
 }
 
 #[derive(Clone, Debug)]
-struct Office {
+struct Election {
     root: Shard,
     key: Bytes,
     holder: String,
@@ -40,24 +40,25 @@ struct Office {
 }
 
 impl Leadership {
-    pub(super) async fn win(root: Shard, office: &str, holder: &str, term: Duration) -> Self {
-        let key = Space::Office.key(office.as_bytes());
-        let office = Office { root, key, holder: holder.to_owned(), token: rand::random(), term };
-        let expiry = office.win().await;
+    pub(super) async fn win(root: Shard, election: &str, holder: &str, term: Duration) -> Self {
+        let key = Space::Election.key(election.as_bytes());
+        let election =
+            Election { root, key, holder: holder.to_owned(), token: rand::random(), term };
+        let expiry = election.win().await;
         let (alive, held) = watch::channel(());
-        let renewing = tokio::spawn(office.clone().renew(expiry, alive));
-        Self { office, held, renewing }
+        let renewing = tokio::spawn(election.clone().renew(expiry, alive));
+        Self { election, held, renewing }
     }
 
-    /// Resolves when another holds the office, or a term has passed without a renewal.
+    /// Resolves when another process leads, or a term has passed without a renewal.
     pub async fn lost(&self) {
         let _ = self.held.clone().changed().await;
     }
 
-    /// Hands the office over at once, if the catalog can be reached.
+    /// Resigns at once, if the catalog can be reached.
     pub async fn resign(self) {
         self.renewing.abort();
-        let _ = self.office.vacate().await;
+        let _ = self.election.vacate().await;
     }
 }
 
@@ -67,21 +68,21 @@ impl Drop for Leadership {
     }
 }
 
-impl Office {
+impl Election {
     /// Returns when the first term ends.
     async fn win(&self) -> Instant {
-        let mut watched: Option<(Tenure, Instant)> = None;
+        let mut watched: Option<(LeaderRecord, Instant)> = None;
         loop {
             let expiry = Instant::now() + self.term;
             let lapsed = watched.as_ref().filter(|(_, since)| since.elapsed() >= self.term);
-            let lapsed = lapsed.map(|(tenure, _)| tenure);
-            match self.claim(expiry, |tenure| tenure.is_none() || tenure == lapsed).await {
+            let lapsed = lapsed.map(|(leader, _)| leader);
+            match self.claim(expiry, |leader| leader.is_none() || leader == lapsed).await {
                 Ok(None) => return expiry,
-                Ok(Some(tenure)) if watched.as_ref().is_none_or(|(old, _)| *old != tenure) => {
-                    watched = Some((tenure, Instant::now()));
+                Ok(Some(leader)) if watched.as_ref().is_none_or(|(old, _)| *old != leader) => {
+                    watched = Some((leader, Instant::now()));
                 }
                 Ok(Some(_)) => {}
-                Err(error) => tracing::debug!(%error, "cannot stand for office"),
+                Err(error) => tracing::debug!(%error, "cannot stand for election"),
             }
             sleep(self.term / BEATS).await;
         }
@@ -98,21 +99,21 @@ impl Office {
         }
     }
 
-    /// Takes or renews the office if it is ours or `free`. Otherwise returns the other's tenure.
+    /// Becomes or stays the leader if the record is ours or `free`. Otherwise returns the other leader's.
     async fn claim(
         &self,
         deadline: Instant,
-        free: impl Fn(Option<&Tenure>) -> bool,
-    ) -> Result<Option<Tenure>> {
+        free: impl Fn(Option<&LeaderRecord>) -> bool,
+    ) -> Result<Option<LeaderRecord>> {
         let retry = &mut Retry::until(deadline);
         loop {
-            let old = self.root.get::<Tenure>(self.key.clone(), retry).await?;
+            let old = self.root.get::<LeaderRecord>(self.key.clone(), retry).await?;
             if !free(old.as_ref()) && old.as_ref().is_none_or(|old| old.token != self.token) {
                 return Ok(Some(old.unwrap_or_default()));
             }
             let beat = old.as_ref().map_or(0, |old| old.beat + 1);
-            let tenure = Tenure { holder: self.holder.clone(), token: self.token, beat };
-            if self.replace(old.as_ref(), Some(&tenure), retry).await? {
+            let leader = LeaderRecord { holder: self.holder.clone(), token: self.token, beat };
+            if self.replace(old.as_ref(), Some(&leader), retry).await? {
                 return Ok(None);
             }
         }
@@ -120,20 +121,20 @@ impl Office {
 
     async fn vacate(&self) -> Result<()> {
         let retry = &mut Retry::until(Instant::now() + self.term / BEATS);
-        while let Some(tenure) = self.root.get::<Tenure>(self.key.clone(), retry).await?
-            && tenure.token == self.token
-            && !self.replace(Some(&tenure), None, retry).await?
+        while let Some(leader) = self.root.get::<LeaderRecord>(self.key.clone(), retry).await?
+            && leader.token == self.token
+            && !self.replace(Some(&leader), None, retry).await?
         {}
         Ok(())
     }
 
     async fn replace(
         &self,
-        old: Option<&Tenure>,
-        new: Option<&Tenure>,
+        old: Option<&LeaderRecord>,
+        new: Option<&LeaderRecord>,
         retry: &mut Retry,
     ) -> Result<bool> {
-        let [checks, writes] = [old, new].map(|tenure| vec![Entry::new(self.key.clone(), tenure)]);
+        let [checks, writes] = [old, new].map(|leader| vec![Entry::new(self.key.clone(), leader)]);
         self.root.swap(Swap { checks, writes, ..Swap::default() }, retry).await
     }
 }

@@ -122,9 +122,9 @@ impl Catalog {
         purge::purge(&self.router, retention).await
     }
 
-    /// Waits until this process holds `office`, and then keeps renewing it.
-    pub async fn lead(&self, office: &str, holder: &str, term: Duration) -> Leadership {
-        Leadership::win(self.router.maps.root.shard.clone(), office, holder, term).await
+    /// Waits until this process has won `election`, and then keeps renewing its term.
+    pub async fn lead(&self, election: &str, holder: &str, term: Duration) -> Leadership {
+        Leadership::win(self.router.maps.root.shard.clone(), election, holder, term).await
     }
 
     /// Writes a backup, and says how many objects it holds.
@@ -162,9 +162,9 @@ impl Catalog {
     }
 
     /// Whether the root shard's leader answers this process, however slowly. It costs one small
-    /// read, which is given `patience`.
-    pub async fn reaches_root(&self, patience: Duration) -> bool {
-        let read = tokio::time::timeout(patience, self.has_map()).await;
+    /// read, which is given `timeout`.
+    pub async fn reaches_root(&self, timeout: Duration) -> bool {
+        let read = tokio::time::timeout(timeout, self.has_map()).await;
         matches!(read, Ok(Ok(_))) || self.router.maps.root.shard.0.reaches_leader()
     }
 

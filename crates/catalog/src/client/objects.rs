@@ -11,12 +11,12 @@ use prost::Message;
 
 use super::list::{self, AgedPage};
 use super::request::request_digest;
-use super::router::Place;
+use super::router::Destination;
 use super::routes::Range;
 use crate::engine::{Query, Work};
 use crate::format::commands::{self, Action, Intent, WriteStep};
 use crate::format::keys::{self, Note};
-use crate::format::records::{Discard, Record};
+use crate::format::records::{GarbageRecord, Record};
 use crate::format::replies::Reply;
 use crate::{BucketName, Catalog, Error, Result, Write, WriteKey, WriteRequest, format};
 
@@ -126,7 +126,7 @@ impl Objects<'_> {
             Query { keys, span: None }
         };
         let (.., answer) =
-            buckets.router.read(Place::At(position.as_bytes()), retry, query).await?;
+            buckets.router.read(Destination::At(position.as_bytes()), retry, query).await?;
         let (closure, record) = (&answer.values[0], &answer.values[1]);
         if closure.is_some() {
             buckets.current_record(&bucket, retry).await?;
@@ -135,7 +135,7 @@ impl Objects<'_> {
         if version.is_none() || current.as_ref().map(|object| object.info.version) == version {
             return Ok(current);
         }
-        let note: Option<Discard> = format::decode_value(&answer.values[2])?;
+        let note: Option<GarbageRecord> = format::decode_value(&answer.values[2])?;
         Ok(note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })))
     }
 }

@@ -29,7 +29,7 @@ const LONGEST_FREEZE: Duration = Duration::from_secs(4);
 
 /// Where a read or a command is to go.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Place<'a> {
+pub(crate) enum Destination<'a> {
     /// The root shard's own records, which never move.
     Root,
     /// The range that holds this position.
@@ -89,7 +89,7 @@ impl Router {
 
     /// Refuses a request that is about to begin, if the shard that it needs is overloaded (P6.d).
     pub(crate) async fn admit(&self, work: Work, at: &Position, retry: &mut Retry) -> Result<()> {
-        let range = self.locate(Place::At(at.as_bytes()), retry).await?;
+        let range = self.locate(Destination::At(at.as_bytes()), retry).await?;
         if range.shard.0.is_overloaded(work, &self.context) { Err(Error::Busy) } else { Ok(()) }
     }
 
@@ -100,7 +100,7 @@ impl Router {
         if !(retry.is_spent() && has_more_time) {
             return false;
         }
-        let range = self.locate(Place::At(at.as_bytes()), &mut self.retry()).await;
+        let range = self.locate(Destination::At(at.as_bytes()), &mut self.retry()).await;
         range.is_ok_and(|range| range.shard.0.reaches_leader())
     }
 
@@ -116,7 +116,7 @@ impl Router {
     /// Has the owner of `place` run a command.
     pub(crate) async fn execute(
         &self,
-        place: Place<'_>,
+        place: Destination<'_>,
         action: Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
@@ -151,7 +151,7 @@ impl Router {
     /// Reads from the owner of `place`, and also gives the range's guard as of that read.
     pub(crate) async fn read(
         &self,
-        place: Place<'_>,
+        place: Destination<'_>,
         retry: &mut Retry,
         query: impl Fn(&Range) -> Query,
     ) -> Result<(Arc<Range>, Guard, Answer)> {
@@ -186,7 +186,11 @@ impl Router {
                 span: Some(Span { start: space.key(from), end, limit: Some(limit as u32) }),
             }
         };
-        let place = if Space::BY_POSITION.contains(&space) { Place::At(from) } else { Place::Root };
+        let place = if Space::BY_POSITION.contains(&space) {
+            Destination::At(from)
+        } else {
+            Destination::Root
+        };
         let (range, guard, answer) = self.read(place, retry, query).await?;
         let Answer { values, rows, next, clock, .. } = answer;
         let rows = rows.into_iter().map(|(key, value)| (key.slice(1..), value)).collect();
@@ -206,10 +210,10 @@ impl Router {
         Ok(rows)
     }
 
-    async fn locate(&self, place: Place<'_>, retry: &mut Retry) -> Result<Arc<Range>> {
+    async fn locate(&self, place: Destination<'_>, retry: &mut Retry) -> Result<Arc<Range>> {
         Ok(match place {
-            Place::Root => self.maps.root.clone(),
-            Place::At(position) => self.maps.routes(retry).await?.range_at(position).clone(),
+            Destination::Root => self.maps.root.clone(),
+            Destination::At(position) => self.maps.routes(retry).await?.range_at(position).clone(),
         })
     }
 

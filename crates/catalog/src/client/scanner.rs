@@ -13,7 +13,7 @@ use super::router::{Bounds, Router, Scan};
 use super::routes::Range;
 use crate::format::decode;
 use crate::format::keys::{self, Space};
-use crate::format::records::{Discard, Multipart, Progress};
+use crate::format::records::{GarbageRecord, Multipart, Progress};
 use crate::{Object, Part, Result};
 
 /// A pass waits a round trip for each page. The shard bounds a page's bytes.
@@ -72,7 +72,7 @@ pub struct Unfinished {
 
 /// Where a multipart upload stands.
 #[derive(Clone, Debug)]
-pub struct Standing {
+pub struct MultipartState {
     /// The name that it is for.
     pub owner: Owner,
     /// Its id.
@@ -112,7 +112,7 @@ impl Scanner<'_> {
     /// The garbage notes.
     pub async fn garbage(self, cursor: &Cursor) -> Result<Page<Garbage>> {
         let parse = |scan: &Scan, owner, position: &Bytes, value: &Bytes| {
-            let Discard { stamp_ms, layout, info, result, brief, suspect } = decode(value)?;
+            let GarbageRecord { stamp_ms, layout, info, result, brief, suspect } = decode(value)?;
             Ok(Garbage {
                 owner,
                 age: scan.age(stamp_ms),
@@ -139,11 +139,11 @@ impl Scanner<'_> {
     }
 
     /// The multipart uploads.
-    pub async fn multiparts(self, cursor: &Cursor) -> Result<Page<Standing>> {
+    pub async fn multiparts(self, cursor: &Cursor) -> Result<Page<MultipartState>> {
         let parse = |scan: &Scan, owner, _: &Bytes, value: &Bytes| {
             let Multipart { id, stamp_ms, for_put, used, .. } = decode(value)?;
             let (age, has_ended) = (scan.age(stamp_ms), used.is_some());
-            Ok(Standing { owner, id, age, for_put, has_ended, stamp_ms })
+            Ok(MultipartState { owner, id, age, for_put, has_ended, stamp_ms })
         };
         self.page(Space::Multipart, cursor, parse).await
     }

@@ -224,8 +224,8 @@ impl Write {
     async fn finish(&self, step: WriteStep) -> Result<Receipt> {
         // The chunks are durable, and would have to be written again if this gave up (P6.d).
         let mut router = self.0.catalog.router.clone();
-        let patience = COMMIT_TIMEOUTS * router.maps.options.timeout;
-        let limit = || self.0.catalog.router.context.step_deadline(patience);
+        let timeout = COMMIT_TIMEOUTS * router.maps.options.timeout;
+        let limit = || self.0.catalog.router.context.step_deadline(timeout);
         router.context.deadline = Some(limit());
         let (retry, mut successor) = (&mut router.retry(), None);
         // Set while we wait, in case this call is dropped.

@@ -78,7 +78,7 @@ pub(crate) enum Space {
     /// By tenant, name and the digest of the idempotency key.
     BucketReceipt = b'R',
     /// By name.
-    Office = b'L',
+    Election = b'L',
     /// The latest changes to the cluster map.
     MapDelta = b'D',
 }

@@ -269,7 +269,7 @@ pub(crate) struct StoredPart {
 
 /// Chunks that are probably no longer needed.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Discard {
+pub(crate) struct GarbageRecord {
     #[prost(uint64, tag = "1")]
     pub(crate) stamp_ms: u64,
     #[prost(message, required, tag = "2")]
@@ -313,9 +313,9 @@ pub(crate) struct Counter {
     pub(crate) value: u64,
 }
 
-/// Who holds an office.
+/// Who has won an election.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Tenure {
+pub(crate) struct LeaderRecord {
     /// For people.
     #[prost(string, tag = "1")]
     pub(crate) holder: String,

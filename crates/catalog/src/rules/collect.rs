@@ -6,7 +6,7 @@ use keelhaul_model::defect::Defect;
 use super::view::View;
 use crate::format::commands::{Collect, Suspect};
 use crate::format::keys::{Note, Position};
-use crate::format::records::{Discard, Fence};
+use crate::format::records::{Fence, GarbageRecord};
 use crate::format::replies::Reply;
 
 pub(super) fn is_fenced(view: &mut View<'_>, at: &Position, upload: UploadId) -> bool {
@@ -29,7 +29,7 @@ fn put_fence(view: &mut View<'_>, at: &Position, upload: UploadId, brief: bool) 
 pub(super) fn discard(view: &mut View<'_>, at: &Position, note: Note, layout: Layout) {
     if !layout.extents.is_empty() {
         let stamp_ms = view.stamp_ms();
-        view.put(at.garbage(note), &Discard { stamp_ms, layout, ..Discard::default() });
+        view.put(at.garbage(note), &GarbageRecord { stamp_ms, layout, ..GarbageRecord::default() });
     }
 }
 
@@ -38,7 +38,10 @@ pub(super) fn suspect(view: &mut View<'_>, Suspect { position, chunk }: &Suspect
     if !view.has(&key) {
         let extents = vec![Extent { chunk: Some(*chunk), ..Extent::default() }];
         let (layout, stamp_ms) = (Layout { extents, ..Layout::default() }, view.stamp_ms());
-        view.put(key, &Discard { stamp_ms, layout, suspect: true, ..Discard::default() });
+        view.put(
+            key,
+            &GarbageRecord { stamp_ms, layout, suspect: true, ..GarbageRecord::default() },
+        );
     }
     Reply::DONE
 }

@@ -13,7 +13,7 @@ use super::view::View;
 use super::{checkpoints, collect, multipart};
 use crate::format::commands::{Content, Intent, Write, WriteStep};
 use crate::format::keys::{Note, Position};
-use crate::format::records::{Discard, Outcome, Progress, Receipt, Record, Tombstone};
+use crate::format::records::{GarbageRecord, Outcome, Progress, Receipt, Record, Tombstone};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
 
@@ -207,7 +207,7 @@ fn retire(view: &mut View<'_>, position: &Position, old: Record) -> u64 {
         view.put(position.receipt(&old.key), &receipt);
     }
     let (layout, info, stamp_ms) = (old.layout, Some(old.info), view.stamp_ms());
-    let note = Discard { stamp_ms, layout, info, ..Discard::default() };
+    let note = GarbageRecord { stamp_ms, layout, info, ..GarbageRecord::default() };
     view.put(position.garbage(Note::Version(receipt.version)), &note);
     receipt.version
 }
@@ -219,12 +219,12 @@ fn note_loser(view: &mut View<'_>, intent: &Intent, content: Content, receipt: &
     // Parts' chunks go on to belong to a write with another key.
     let is_put = intent.part.is_none() && content.completes.is_none();
     let is_known = is_put && receipt.request == intent.request;
-    let note = Discard {
+    let note = GarbageRecord {
         stamp_ms: view.stamp_ms(),
         layout: content.layout,
         result: is_known.then_some(receipt.version),
         brief: is_known && intent.key.is_dated(),
-        ..Discard::default()
+        ..GarbageRecord::default()
     };
     view.put(intent.position.garbage(Note::Attempt(upload)), &note);
 }

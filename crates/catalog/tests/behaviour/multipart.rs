@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use keelhaul_catalog::{Cursor, Error, MultipartName, Standing, WriteKey};
+use keelhaul_catalog::{Cursor, Error, MultipartName, MultipartState, WriteKey};
 use keelhaul_model::PartSet;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
@@ -85,7 +85,7 @@ async fn completion(
     async move { write.complete(assembly, used, (sum, layout), None).await }
 }
 
-async fn standings(keeper: &Gateway) -> Vec<Standing> {
+async fn standings(keeper: &Gateway) -> Vec<MultipartState> {
     let (mut all, mut next) = (Vec::new(), Some(Cursor::default()));
     while let Some(cursor) = next {
         let page = keeper.scanner().multiparts(&cursor).await.unwrap();

@@ -33,7 +33,7 @@ const BUDGET_DIVISOR: u64 = 4;
 const OVERDRAFT_DIVISOR: u32 = 4;
 
 /// How long an upload waits for its tenant's other stripes to make room for its own.
-const TENANT_PATIENCE: Duration = Duration::from_secs(1);
+const TENANT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long uploads wait for a pool in which no stripe at all is freed.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -125,7 +125,7 @@ impl StripePool {
                 tenants.get(&tenant)?.freed.clone().notified_owned()
             };
             drop(permit);
-            let deadline = *deadline.get_or_insert_with(|| Instant::now() + TENANT_PATIENCE);
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + TENANT_TIMEOUT);
             timeout_at(deadline, freed).await.ok()?;
         }
     }

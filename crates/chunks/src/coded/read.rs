@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{Either, select};
-use keelhaul_coding::{CodedChunk, Place};
+use keelhaul_coding::{BlockLocation, CodedChunk};
 use keelhaul_model::checksum::Position;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
@@ -23,7 +23,7 @@ struct CellRead<'a> {
     caller: &'a Caller,
     account: &'a Account,
     coded: &'a CodedChunk,
-    place: Place,
+    place: BlockLocation,
 }
 
 impl Replicas {
@@ -110,7 +110,8 @@ impl CellRead<'_> {
 
     /// At least one block, and at most `count`.
     async fn decode(self, count: u32) -> Result<Vec<Block>, Error> {
-        let Self { replicas, caller, account, coded, place: Place { index, row, .. } } = self;
+        let Self { replicas, caller, account, coded, place: BlockLocation { index, row, .. } } =
+            self;
         let sources = self.sources()?;
         let sources: Vec<_> = sources.iter().map(|(index, node)| (*index, &**node)).collect();
         let read = async |index, node, lease| {
@@ -118,8 +119,8 @@ impl CellRead<'_> {
             let rows = wanted.read(node, lease).await;
             rows.inspect_err(|_| _ = replicas.shared.metrics.failed_reads.inc())
         };
-        let patience = replicas.hedging(caller.context.priority).delay();
-        let recovery = Recovery { coded, index, rows: row..row + count, patience };
+        let hedge_delay = replicas.hedging(caller.context.priority).delay();
+        let recovery = Recovery { coded, index, rows: row..row + count, hedge_delay };
         let deadline = caller.context.step_deadline(REQUEST_TIMEOUT);
         let rows = timeout_at(deadline, recovery.run(&sources, account, read)).await;
         let rows =

@@ -52,7 +52,7 @@ pub struct Recovery<'a> {
     /// Some that the piece has, and at least one.
     pub rows: Range<u32>,
     /// How long the sources that have been asked may all be silent before one more is.
-    pub patience: Duration,
+    pub hedge_delay: Duration,
 }
 
 impl Recovery<'_> {
@@ -91,7 +91,7 @@ impl Recovery<'_> {
             }
             let next = match untried.len() {
                 0 => Ok(reads.next().await),
-                _ => timeout(self.patience, reads.next()).await,
+                _ => timeout(self.hedge_delay, reads.next()).await,
             };
             let error = match next {
                 Ok(Some((index, Ok(_)))) if !is_new(&known, index) => continue,
@@ -279,8 +279,8 @@ mod tests {
                 Wrong => Ok(cut(&self.random_piece(index))),
             };
             let others: Vec<_> = (0..).zip(sources).filter(|(other, _)| *other != index).collect();
-            let patience = Duration::from_secs(1);
-            let recovery = Recovery { coded: &self.coded, index, rows, patience };
+            let hedge_delay = Duration::from_secs(1);
+            let recovery = Recovery { coded: &self.coded, index, rows, hedge_delay };
             let Ok(got) = recovery.run(&others, &self.account, read).await else { return false };
             let content = |rows: Rows| {
                 (

@@ -11,7 +11,7 @@ use keelhaul_admin::watch::{Watcher, terminal};
 
 /// How many lines `--once` prints at most.
 const ONCE_LINES: usize = 100;
-const REPORT_PATIENCE: Duration = Duration::from_secs(30);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -37,7 +37,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     if !args.once && !args.json && io::stdout().is_terminal() {
         return terminal::run(watcher, &text, args.interval.0).await;
     }
-    watcher.await_report(REPORT_PATIENCE).await;
+    watcher.await_report(REPORT_TIMEOUT).await;
     let picture = watcher.look(&text).await?;
     if args.json {
         return Ok(output::line(serde_json::to_string(&picture)?)?);

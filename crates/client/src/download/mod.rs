@@ -21,7 +21,7 @@ use tokio_util::io::StreamReader;
 
 use self::cursor::Cursor;
 pub(crate) use self::relief::Downloads;
-use self::relief::{Berth, Moored};
+use self::relief::{SharedStream, StreamSlot};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
@@ -40,11 +40,14 @@ impl Client {
         let mut fetcher = Fetcher { operation: Operation::read(self), bucket, name };
         let accept = |start| Cursor::new(start, &options);
         let (exchange, cursor) = fetcher.open(&options, accept).await?;
-        let berth = Arc::new(Berth::new(Moored { exchange: Some(exchange), unread_since: None }));
+        let stream_slot = Arc::new(StreamSlot::new(SharedStream {
+            exchange: Some(exchange),
+            unread_since: None,
+        }));
         if self.read_ahead.is_none() {
-            self.shared.downloads.watch(&berth);
+            self.shared.downloads.watch(&stream_slot);
         }
-        let mut download = Download { fetcher, cursor, berth, error: None };
+        let mut download = Download { fetcher, cursor, stream_slot, error: None };
         download.close_if_done();
         Ok(download)
     }
@@ -58,7 +61,7 @@ impl Client {
 pub struct Download {
     fetcher: Fetcher,
     cursor: Cursor,
-    berth: Arc<Berth>,
+    stream_slot: Arc<StreamSlot>,
     /// Once there has been an error, there is never anything else.
     error: Option<Error>,
 }
@@ -135,7 +138,7 @@ impl Download {
 
     /// The next bytes, if they have arrived already. Errors are left for [`next`](Self::next).
     pub fn try_next(&mut self) -> Option<Chunk> {
-        let has_arrived = self.berth.lock().exchange.as_ref()?.stream.unread() > 0;
+        let has_arrived = self.stream_slot.lock().exchange.as_ref()?.stream.unread() > 0;
         has_arrived.then(|| self.next().now_or_never()?.ok()?)?
     }
 
@@ -149,7 +152,7 @@ impl Download {
         // The lock is held only during each poll, so the sweep can take the stream even from a
         // reader that has walked away from this future.
         let block = poll_fn(|cx| {
-            let mut moored = self.berth.lock();
+            let mut moored = self.stream_slot.lock();
             moored.unread_since = None;
             let Some(exchange) = &moored.exchange else { return Poll::Ready(Ok(None)) };
             exchange.stream.poll_recv(cx).map(|block| {
@@ -165,7 +168,7 @@ impl Download {
 
     /// Opens a new stream for the rest, after a `fault` or after the sweep has taken the old one.
     async fn resume(&mut self, fault: Option<Fault>) -> Result<()> {
-        let exchange = self.berth.lock().exchange.take();
+        let exchange = self.stream_slot.lock().exchange.take();
         match (exchange, fault) {
             (Some(exchange), Some(fault)) => {
                 self.fetcher.operation.recover(exchange, fault).await?
@@ -180,14 +183,14 @@ impl Download {
         };
         let (exchange, ()) =
             self.fetcher.open(&options, |start| self.cursor.resume(&start)).await?;
-        self.berth.lock().exchange = Some(exchange);
+        self.stream_slot.lock().exchange = Some(exchange);
         Ok(())
     }
 
     /// Once every byte is verified, the gateway's last word could add nothing.
     fn close_if_done(&mut self) {
         if self.cursor.rest().is_empty() {
-            let exchange = self.berth.lock().exchange.take();
+            let exchange = self.stream_slot.lock().exchange.take();
             exchange.into_iter().for_each(|exchange| self.fetcher.operation.succeed(exchange));
         }
     }

@@ -23,10 +23,10 @@ const MANY_BLOCKS: u32 = 80;
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// A download's stream, kept where both its reader and the sweep can reach it.
-pub(super) type Berth = Mutex<Moored>;
+pub(super) type StreamSlot = Mutex<SharedStream>;
 
 #[derive(Default)]
-pub(super) struct Moored {
+pub(super) struct SharedStream {
     pub(super) exchange: Option<Exchange>,
     /// Set by the sweep and cleared by each read, so that reading needs no clock.
     pub(super) unread_since: Option<Instant>,
@@ -34,18 +34,18 @@ pub(super) struct Moored {
 
 /// A client's downloads.
 #[derive(Default)]
-pub(crate) struct Downloads(Mutex<Vec<Weak<Berth>>>);
+pub(crate) struct Downloads(Mutex<Vec<Weak<StreamSlot>>>);
 
 impl Downloads {
-    pub(super) fn watch(&self, berth: &Arc<Berth>) {
-        let mut berths = self.0.lock();
-        if berths.len() == berths.capacity() {
-            berths.retain(|berth| berth.strong_count() > 0);
+    pub(super) fn watch(&self, stream_slot: &Arc<StreamSlot>) {
+        let mut stream_slots = self.0.lock();
+        if stream_slots.len() == stream_slots.capacity() {
+            stream_slots.retain(|stream_slot| stream_slot.strong_count() > 0);
             // As much room again, so that this is rare.
-            let live = berths.len();
-            berths.reserve(live);
+            let live = stream_slots.len();
+            stream_slots.reserve(live);
         }
-        berths.push(Arc::downgrade(berth));
+        stream_slots.push(Arc::downgrade(stream_slot));
     }
 
     /// Runs for as long as the client does.
@@ -58,24 +58,24 @@ impl Downloads {
     }
 
     fn sweep(&self) {
-        let berths: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
+        let stream_slots: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
         let now = Instant::now();
-        for berth in berths {
+        for stream_slot in stream_slots {
             // Dropped outside the lock, since that calls the observer.
-            let stalled = berth.lock().take_if_stalled(now);
+            let stalled = stream_slot.lock().take_if_stalled(now);
             drop(stalled);
         }
     }
 }
 
-impl Moored {
+impl SharedStream {
     fn take_if_stalled(&mut self, now: Instant) -> Option<Exchange> {
         let unread = self.exchange.as_ref()?.stream.unread();
         if unread == 0 {
             return None;
         }
         let idle = now - *self.unread_since.get_or_insert(now);
-        let patience = if unread >= MANY_BLOCKS { LOOK_EVERY } else { STALLED_AFTER };
-        self.exchange.take_if(|_| idle >= patience)
+        let timeout = if unread >= MANY_BLOCKS { LOOK_EVERY } else { STALLED_AFTER };
+        self.exchange.take_if(|_| idle >= timeout)
     }
 }

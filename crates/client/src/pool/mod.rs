@@ -27,7 +27,7 @@ use crate::{Config, Error, Observer, Result};
 
 /// How long a pinned retry waits for a slot elsewhere, before it goes back to the gateway that failed
 /// it. Slots follow demand, so a burst of retries finds none free until it has asked for more.
-const SLOT_PATIENCE: Duration = Duration::from_millis(500);
+const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pool {
     places: Box<[Place]>,
@@ -271,7 +271,7 @@ impl Pool {
                 let open = open(&link)?;
                 opens.push(async move {
                     if can_be_choosy && route.avoids(&link) {
-                        sleep(SLOT_PATIENCE).await;
+                        sleep(SLOT_TIMEOUT).await;
                     }
                     (link.open(open, route.is_small).await, link)
                 });

@@ -43,7 +43,7 @@ const MAX_RETIRING: usize = 3;
 const RENEW_AFTER: Duration = Duration::from_secs(600);
 
 /// How long a new client waits to learn its homes, before it makes do.
-const DEAL_PATIENCE: Duration = Duration::from_millis(500);
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A connection that ends sooner than this counts as a failed dial.
 const SHORT_LIVED: Duration = Duration::from_millis(500);
@@ -114,7 +114,7 @@ impl Connector<'_> {
         let Pool { directory, dealt, .. } = self.pool;
         if directory.discover && self.index > 0 {
             // With one gateway to ask, there is nowhere better to be than behind the first place.
-            while timeout(DEAL_PATIENCE, dealt.wait()).await.is_err()
+            while timeout(ASSIGNMENT_TIMEOUT, dealt.wait()).await.is_err()
                 && directory.gateways.lock().count() == 1
             {}
         }
@@ -193,9 +193,9 @@ impl Connector<'_> {
                 }
                 None => true,
             };
-            let patience = if is_exhausted { HEDGE_AFTER } else { hedge_after };
+            let hedge_delay = if is_exhausted { HEDGE_AFTER } else { hedge_after };
             hedge_after = HEDGE_AFTER.min(2 * hedge_after);
-            match timeout(at_least(patience), dials.next()).await {
+            match timeout(at_least(hedge_delay), dials.next()).await {
                 Ok(Some(Ok(link))) => return Ok(link),
                 Ok(Some(Err(refusal))) => {
                     refused = refused.into_iter().chain([refusal]).reduce(Refusal::and)

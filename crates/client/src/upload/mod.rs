@@ -24,7 +24,7 @@ pub(crate) use self::burst::StripeSize;
 pub use self::handle::Upload;
 use self::reader::Reader;
 use self::send::Sender;
-use self::tally::{Differs, Tally};
+use self::tally::{RunningChecksum, SourceChanged};
 use crate::error::Fault;
 use crate::operation::{Opening, Operation};
 use crate::{Client, Condition, Error, PutOptions, Result, Source, Written, memory};
@@ -100,7 +100,7 @@ impl Client {
                     operation.succeed(exchange);
                     return Ok(written);
                 }
-                Err(Stop::Differs) if resume && body.backlog.is_none() => {
+                Err(Stop::SourceChanged) if resume && body.backlog.is_none() => {
                     body.checkpoint = Checkpoint::Useless;
                     continue;
                 }
@@ -122,7 +122,7 @@ impl Client {
 enum Stop {
     Fault(Fault),
     /// The source does not match the checkpoint, or what it gave an earlier attempt.
-    Differs,
+    SourceChanged,
 }
 
 impl Stop {
@@ -130,7 +130,7 @@ impl Stop {
         let reason = "the source differs from what was sent with it before";
         match self {
             Self::Fault(fault) => fault,
-            Self::Differs => Error::new(ErrorKind::KeyReused, reason).into(),
+            Self::SourceChanged => Error::new(ErrorKind::KeyReused, reason).into(),
         }
     }
 }
@@ -141,16 +141,16 @@ impl<F: Into<Fault>> From<F> for Stop {
     }
 }
 
-impl From<Differs> for Stop {
-    fn from(_: Differs) -> Self {
-        Self::Differs
+impl From<SourceChanged> for Stop {
+    fn from(_: SourceChanged) -> Self {
+        Self::SourceChanged
     }
 }
 
 /// An upload's bytes, as blocks that can be produced again from any checkpoint.
 struct Body<S> {
     reader: Reader<S>,
-    tally: Tally,
+    tally: RunningChecksum,
     /// There is one if the source cannot be read again.
     backlog: Option<Backlog>,
     account: Account,
@@ -177,7 +177,7 @@ impl<S: Source> Body<S> {
         Self {
             backlog: (!source.is_replayable()).then(Backlog::new),
             reader: Reader::new(source),
-            tally: Tally::default(),
+            tally: RunningChecksum::default(),
             account,
             slow_account: None,
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
@@ -213,9 +213,9 @@ impl<S: Source> Body<S> {
             return Ok(opening);
         }
         opening.body = self.replay(OPENING_BLOCKS)?;
-        let patience = Instant::now() + LINGER;
+        let linger_until = Instant::now() + LINGER;
         while !self.has_replay()
-            && let Ok(ready) = timeout_at(patience, self.reader.ready()).await
+            && let Ok(ready) = timeout_at(linger_until, self.reader.ready()).await
         {
             let ready = ready?;
             // Only surplus memory: the request may yet have to wait for a slot, and must not
@@ -241,7 +241,7 @@ impl<S: Source> Body<S> {
     }
 
     /// The next blocks, as far as the backlog has them.
-    fn replay(&mut self, max_blocks: u32) -> Result<Vec<Block>, Differs> {
+    fn replay(&mut self, max_blocks: u32) -> Result<Vec<Block>, SourceChanged> {
         let mut blocks = Vec::new();
         while blocks.len() < max_blocks as usize
             && let Some(block) = self.backlog.as_ref().and_then(|b| b.get(self.tally.sent.size))
@@ -277,7 +277,7 @@ impl<S: Source> Body<S> {
     }
 
     /// The end mark, once the source has ended.
-    fn trailer(&self) -> Result<Bytes, Differs> {
+    fn trailer(&self) -> Result<Bytes, SourceChanged> {
         let BodySum { size, checksum } = self.tally.finish()?;
         Ok(PutEnd { size, checksum, tag: self.reader.tag() }.encode_to_vec().into())
     }

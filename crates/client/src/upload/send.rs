@@ -110,7 +110,7 @@ impl<'a, S: Source> Sender<'a, S> {
                 break;
             }
         }
-        if self.body.tally.sent == saved { Ok(()) } else { Err(Stop::Differs) }
+        if self.body.tally.sent == saved { Ok(()) } else { Err(Stop::SourceChanged) }
     }
 
     async fn send_body(&mut self) -> Result<(), Stop> {
@@ -195,7 +195,8 @@ impl<'a, S: Source> Sender<'a, S> {
                 }
             };
             let mut listener = Listener::new(client, self.exchange, backlog, checkpoint);
-            let wake = self.operation.wait_patiently("the source", listener.during(ready)).await;
+            let wake =
+                self.operation.wait_without_timeout("the source", listener.during(ready)).await;
             self.operation.retry.restart_clock();
             match wake? {
                 Wake::Ready(ready) => return Ok(ready),

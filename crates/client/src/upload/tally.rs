@@ -4,7 +4,7 @@ use keelhaul_model::checksum::{BodySum, Position};
 
 /// The bytes now being sent are not those that were sent, or saved, before.
 #[derive(Debug, PartialEq)]
-pub(super) struct Differs;
+pub(super) struct SourceChanged;
 
 /// Sums a body over all of its attempts.
 ///
@@ -13,7 +13,7 @@ pub(super) struct Differs;
 /// furthest point of any earlier attempt, the sum must be what it was then. That fails if the
 /// checkpoint is of other bytes, and also if the source has changed.
 #[derive(Default)]
-pub(super) struct Tally {
+pub(super) struct RunningChecksum {
     salt: u64,
     /// Up to where this attempt is.
     pub(super) sent: BodySum,
@@ -21,29 +21,33 @@ pub(super) struct Tally {
     pub(super) furthest: BodySum,
 }
 
-impl Tally {
+impl RunningChecksum {
     /// Starts an attempt that goes on from `from`, which is no further than `furthest`.
-    pub(super) fn restart(&mut self, salt: u64, from: BodySum) -> Result<(), Differs> {
+    pub(super) fn restart(&mut self, salt: u64, from: BodySum) -> Result<(), SourceChanged> {
         self.salt = salt;
         self.sent = from;
-        if from.size == self.furthest.size && from != self.furthest { Err(Differs) } else { Ok(()) }
+        if from.size == self.furthest.size && from != self.furthest {
+            Err(SourceChanged)
+        } else {
+            Ok(())
+        }
     }
 
     /// Adds the next block, and returns its checksum.
-    pub(super) fn add(&mut self, block: &[u8]) -> Result<u32, Differs> {
+    pub(super) fn add(&mut self, block: &[u8]) -> Result<u32, SourceChanged> {
         let position = Position { salt: self.salt, offset: self.sent.size };
         self.sent.update(block);
         if position.offset == self.furthest.size {
             self.furthest = self.sent;
         } else if self.sent.size >= self.furthest.size && self.sent != self.furthest {
-            return Err(Differs);
+            return Err(SourceChanged);
         }
         Ok(position.checksum(block))
     }
 
     /// The sum of the whole body, which has ended.
-    pub(super) fn finish(&self) -> Result<BodySum, Differs> {
-        if self.sent == self.furthest { Ok(self.sent) } else { Err(Differs) }
+    pub(super) fn finish(&self) -> Result<BodySum, SourceChanged> {
+        if self.sent == self.furthest { Ok(self.sent) } else { Err(SourceChanged) }
     }
 }
 
@@ -51,14 +55,14 @@ impl Tally {
 mod tests {
     use super::*;
 
-    fn tally(blocks: &[&str]) -> Tally {
-        let mut tally = Tally::default();
+    fn tally(blocks: &[&str]) -> RunningChecksum {
+        let mut tally = RunningChecksum::default();
         blocks.iter().for_each(|block| _ = tally.add(block.as_bytes()).unwrap());
         tally
     }
 
     /// Resumes "aa bb cc" from a checkpoint of `saved`, with `rest` coming from the source.
-    fn resume(saved: &[&str], rest: &[&str]) -> Result<BodySum, Differs> {
+    fn resume(saved: &[&str], rest: &[&str]) -> Result<BodySum, SourceChanged> {
         let mut resumed = tally(&["aa", "bb", "cc"]);
         resumed.restart(7, tally(saved).sent)?;
         rest.iter().try_for_each(|block| resumed.add(block.as_bytes()).map(drop))?;
@@ -74,14 +78,14 @@ mod tests {
 
     #[test]
     fn p2_d_a_checkpoint_of_other_bytes_is_never_built_on() {
-        assert_eq!(resume(&["ax"], &["bb", "cc", "d"]), Err(Differs));
-        assert_eq!(resume(&["aa", "bb", "cx"], &["d"]), Err(Differs));
+        assert_eq!(resume(&["ax"], &["bb", "cc", "d"]), Err(SourceChanged));
+        assert_eq!(resume(&["aa", "bb", "cx"], &["d"]), Err(SourceChanged));
     }
 
     #[test]
     fn p2_d_a_source_that_changes_between_attempts_is_caught() {
-        assert_eq!(resume(&["aa"], &["bx", "cc", "d"]), Err(Differs));
-        assert_eq!(resume(&["aa"], &["bb"]), Err(Differs));
-        assert_eq!(resume(&["aa"], &["bb", "ccc"]), Err(Differs));
+        assert_eq!(resume(&["aa"], &["bx", "cc", "d"]), Err(SourceChanged));
+        assert_eq!(resume(&["aa"], &["bb"]), Err(SourceChanged));
+        assert_eq!(resume(&["aa"], &["bb", "ccc"]), Err(SourceChanged));
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_chunks::Waits;
 use keelhaul_model::object::request::Operation;
-use keelhaul_mux::{Account, StreamLook};
+use keelhaul_mux::{Account, StreamSnapshot};
 
 use crate::metrics::Kind;
 use crate::view::Wait;
@@ -99,7 +99,7 @@ impl Activity {
     }
 
     /// What the stream is waiting for, given that it is not a storage node.
-    pub(super) fn wait(&self, stream: &StreamLook, memory_is_short: bool) -> Wait {
+    pub(super) fn wait(&self, stream: &StreamSnapshot, memory_is_short: bool) -> Wait {
         let is_download = self.account.get().is_some();
         let takes_blocks =
             matches!(self.kind, Kind::Put) && !stream.peer_has_ended && stream.unread == 0;
@@ -130,8 +130,8 @@ mod tests {
 
     use super::*;
 
-    fn wait(activity: &Activity, change: fn(&mut StreamLook)) -> Wait {
-        let mut stream = StreamLook {
+    fn wait(activity: &Activity, change: fn(&mut StreamSnapshot)) -> Wait {
+        let mut stream = StreamSnapshot {
             label: Arc::new(()),
             receiving_pages: 0,
             unread: 0,

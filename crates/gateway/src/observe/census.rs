@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelhaul_model::BLOCK_SIZE;
-use keelhaul_mux::StreamLook;
+use keelhaul_mux::StreamSnapshot;
 
 use super::Activity;
 use crate::metrics::Kind;
@@ -133,7 +133,7 @@ impl Census {
 impl Sighting {
     fn of(
         client: &Arc<Client>,
-        stream: &StreamLook,
+        stream: &StreamSnapshot,
         (now, stall_after, memory_is_short): (Instant, Duration, bool),
     ) -> Option<Self> {
         let activity = stream.label.clone().downcast::<Activity>().ok();

@@ -29,7 +29,7 @@ pub(crate) const TENANT: &str = "farm";
 pub(crate) const HOUR: Duration = Duration::from_secs(3600);
 
 /// Long enough for a busy machine, and only ever reached by a test that is failing.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Plan {
     /// Every three of them make a group.
@@ -91,7 +91,7 @@ impl Drop for CatalogMember {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
-        keelhaul_shard::wait_until_closed(&self.config, PATIENCE);
+        keelhaul_shard::wait_until_closed(&self.config, TIMEOUT);
     }
 }
 
@@ -246,7 +246,7 @@ pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool)
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, poll).await.unwrap_or_else(|_| panic!("never true: {what}"));
+    tokio::time::timeout(TIMEOUT, poll).await.unwrap_or_else(|_| panic!("never true: {what}"));
 }
 
 fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {

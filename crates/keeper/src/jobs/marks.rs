@@ -6,13 +6,13 @@ use std::hash::{BuildHasher, Hash, RandomState};
 const BITS_PER_MEMBER: u64 = 16;
 const BITS_SET: u32 = 6;
 
-pub(super) struct Marks {
+pub(super) struct BloomFilter {
     words: Vec<u64>,
     /// Fresh for each set, so that no two make the same mistakes.
     hasher: RandomState,
 }
 
-impl Marks {
+impl BloomFilter {
     /// With less than the room that `members` need, it errs more often.
     pub(super) fn new(members: u64, max_bytes: u64) -> Self {
         let words = (members.saturating_mul(BITS_PER_MEMBER) / 64).min(max_bytes / 8).max(1024);
@@ -45,7 +45,7 @@ mod tests {
     #[test]
     fn no_member_is_missed_and_strangers_seldom_pass_twice() {
         let [first, second] = [(); 2].map(|()| {
-            let mut marks = Marks::new(100_000, u64::MAX);
+            let mut marks = BloomFilter::new(100_000, u64::MAX);
             (0..100_000).for_each(|member| marks.insert(member));
             marks
         });

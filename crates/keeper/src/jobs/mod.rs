@@ -35,7 +35,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
     let (watch, observations) = watch::Watch::new();
     tokio::join!(
         run(keeper, watch),
-        run(keeper, place::Place::new(observations.clone())),
+        run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),

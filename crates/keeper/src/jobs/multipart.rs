@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_catalog::Standing;
+use keelhaul_catalog::MultipartState;
 
 use super::{Job, Scan, rest_for};
 use crate::{Config, Error, Keeper};
@@ -34,7 +34,7 @@ impl Job for Multiparts {
     }
 }
 
-fn is_abandoned(config: &Config, upload: &Standing) -> bool {
+fn is_abandoned(config: &Config, upload: &MultipartState) -> bool {
     let wait = if upload.for_put { config.abandon_after } else { config.multipart_expiry };
     upload.age >= wait.0
 }

@@ -16,7 +16,7 @@ use crate::{Config, Error, Keeper, roster};
 /// More than one round can add, so that a single late answer changes nothing.
 const DOWN_AFTER: Duration = Duration::from_millis(2500);
 
-pub(super) struct Place {
+pub(super) struct Placement {
     observations: Observations,
     /// The nodes whose disks are failing, or did so for too long: which run of the process, and
     /// since when. An idle disk has nothing to fail at, so only a restart clears a node's name.
@@ -25,7 +25,7 @@ pub(super) struct Place {
     settled: Option<u64>,
 }
 
-impl Place {
+impl Placement {
     pub(super) fn new(observations: Observations) -> Self {
         Self { observations, failing: HashMap::new(), settled: None }
     }
@@ -54,14 +54,14 @@ impl Place {
         seen: &Observation,
         config: &Config,
     ) -> Standing {
-        let patience = config.dead_after.0;
+        let dead_after = config.dead_after.0;
         let Some(status) = seen.survey.status(node.id) else {
-            let is_dead = node.down && seen.silences.get(&node.id) >= Some(&patience);
+            let is_dead = node.down && seen.silences.get(&node.id) >= Some(&dead_after);
             return if is_dead { Standing::Dead } else { Standing::Silent };
         };
         let known = self.failing.remove(&node.id).filter(|(run, _)| *run == status.incarnation);
         let since = known.map_or_else(Instant::now, |(_, since)| since);
-        node.broken = known.is_some() && since.elapsed() >= patience;
+        node.broken = known.is_some() && since.elapsed() >= dead_after;
         if node.broken || status.health() == Health::Failing {
             self.failing.insert(node.id, (status.incarnation, since));
         }
@@ -75,7 +75,7 @@ impl Place {
     }
 }
 
-impl Job for Place {
+impl Job for Placement {
     const NAME: &str = "place";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::Job;
 use super::restore::Restore;
 use super::watch::{Observation, Observations};
-use crate::survey::{Sighting, agree};
+use crate::survey::{GroupSurvey, agree};
 use crate::walk::distinct;
 use crate::{Error, Keeper};
 
@@ -23,7 +23,7 @@ const SETBACK: Duration = Duration::from_secs(3);
 pub(super) struct Repair {
     observations: Observations,
     /// Groups that need work and have none under way, the worst last.
-    waiting: Vec<Sighting>,
+    waiting: Vec<GroupSurvey>,
     /// Each says whether it made its group whole.
     tasks: JoinSet<bool>,
     running: HashMap<task::Id, u32>,
@@ -85,14 +85,14 @@ impl Job for Repair {
     }
 }
 
-fn needs_work(sighting: &Sighting) -> bool {
+fn needs_work(sighting: &GroupSurvey) -> bool {
     let holders: Vec<_> = sighting.holders().copied().collect();
     !agree(&holders) || sighting.is_moving() && sighting.can_finish_move()
 }
 
 /// How many more copies or pieces the group seems to have than it needs to be read. Only nodes that
 /// hold as many chunks as the fullest count.
-fn spares(sighting: &Sighting) -> usize {
+fn spares(sighting: &GroupSurvey) -> usize {
     let full = sighting.holders().filter(|(_, digest)| digest.chunks == sighting.chunks());
     distinct(full.map(|(holder, _)| *holder)).saturating_sub(sighting.group.scheme().data())
 }
@@ -106,7 +106,7 @@ mod tests {
     use crate::walk::tests::copies_on;
 
     /// Members 1 to 3 and then leavers, each with its count of chunks, or `None` if it is silent.
-    fn sighting(nodes: &[Option<u64>]) -> Sighting {
+    fn sighting(nodes: &[Option<u64>]) -> GroupSurvey {
         let ids: Vec<_> = (1..).take(nodes.len()).collect();
         let digest = |chunks| GroupDigest { chunks, digest: chunks, ..GroupDigest::default() };
         let seen = ids
@@ -120,7 +120,7 @@ mod tests {
             leavers: ids[3..].into(),
             ..Group::default()
         };
-        Sighting { number: 0, group, members, leavers, strays: Vec::new() }
+        GroupSurvey { number: 0, group, members, leavers, strays: Vec::new() }
     }
 
     #[test]

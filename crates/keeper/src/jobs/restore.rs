@@ -18,7 +18,7 @@ use prost::Message;
 
 use super::crash_point;
 use crate::compare::Comparison;
-use crate::survey::{Sighting, ids};
+use crate::survey::{GroupSurvey, ids};
 use crate::walk::{Copies, Key};
 use crate::{Error, Keeper, millis, now_ms};
 
@@ -31,7 +31,7 @@ const MAX_FETCH_BYTES: u64 = 16 << 20;
 
 pub(super) struct Restore {
     pub(super) keeper: Arc<Keeper>,
-    pub(super) sighting: Sighting,
+    pub(super) sighting: GroupSurvey,
 }
 
 impl Restore {
@@ -69,8 +69,8 @@ impl Restore {
 
     /// Gives the sighting of just the nodes that are now fenced. A node whose disk is too sick to
     /// record a fence is still worth copying from, but proves nothing.
-    async fn fence(&self) -> Sighting {
-        let Sighting { number, group, .. } = &self.sighting;
+    async fn fence(&self) -> GroupSurvey {
+        let GroupSurvey { number, group, .. } = &self.sighting;
         let fence = async |holder: Holder| {
             let fenced = self.keeper.fleet.fence(holder.node, *number, group.epoch).await;
             fenced
@@ -170,7 +170,7 @@ impl Restore {
 
     /// Takes the leavers off the map, unless the group has moved again since it was sighted.
     async fn retire_leavers(&self) -> Result<(), Error> {
-        let Sighting { number, group: sighted, .. } = &self.sighting;
+        let GroupSurvey { number, group: sighted, .. } = &self.sighting;
         self.keeper.moved.lock().insert(*number, sighted.epoch);
         // Whoever has the turn retires all that wait, so many moves end in few changes of the map.
         let retire = self.keeper.edit_map(|map| {

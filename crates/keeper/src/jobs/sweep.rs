@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use keelhaul_model::chunk::{Layout, Status};
 
-use super::marks::Marks;
+use super::marks::BloomFilter;
 use super::{Job, Scan, rest_after_scan, rest_for};
-use crate::survey::{Sighting, Survey, ids};
+use crate::survey::{GroupSurvey, Survey, ids};
 use crate::walk::{Copies, Detail, Key, Walk};
 use crate::{Error, Keeper, now_ms};
 
@@ -41,7 +41,7 @@ impl Job for Sweep {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let digests = Status { digests: true, ..Status::default() };
         let sightings = Survey::take(&keeper.fleet, keeper.map(), &digests).await.sightings();
-        let chunks = sightings.iter().map(Sighting::chunks).sum();
+        let chunks = sightings.iter().map(GroupSurvey::chunks).sum();
 
         // A busy cluster has many chunks that are unmarked just because they are new. If a clock
         // is wrong, that hides an orphan for a while or makes a needless suspect, and no more.
@@ -67,7 +67,7 @@ impl Job for Sweep {
 /// `room` is how many more notes may be made.
 async fn sweep_group(
     keeper: &Keeper,
-    sighting: &Sighting,
+    sighting: &GroupSurvey,
     is_suspect: impl Fn(&Copies) -> bool,
     room: &mut usize,
 ) -> Result<(), Error> {
@@ -86,9 +86,9 @@ async fn sweep_group(
 
 /// Scans in the order in which a chunk can move, so that one which moves meanwhile is still seen.
 /// Nothing's safety depends on that: a chunk that is missed is merely looked into.
-async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
+async fn mark(keeper: &Keeper, chunks: u64) -> Result<BloomFilter, Error> {
     let catalog = &keeper.catalog;
-    let mut marks = Marks::new(chunks, keeper.node.budget().usage().limit / 2);
+    let mut marks = BloomFilter::new(chunks, keeper.node.budget().usage().limit / 2);
     let mut scan = Scan::start();
     while let Some(page) =
         scan.next(|at| async move { catalog.scanner().checkpoints(&at).await }).await?

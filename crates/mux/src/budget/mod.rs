@@ -150,12 +150,12 @@ impl keelhaul_queue::Waiter for Waiter {
 
 /// A place in line. Dropping it leaves the line.
 #[derive(Debug)]
-pub(crate) struct Ticket {
+pub(crate) struct QueueEntry {
     budget: Budget,
     reply: oneshot::Receiver<Charge>,
 }
 
-impl Future for Ticket {
+impl Future for QueueEntry {
     type Output = Charge;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Charge> {
@@ -164,7 +164,7 @@ impl Future for Ticket {
     }
 }
 
-impl Drop for Ticket {
+impl Drop for QueueEntry {
     /// Whoever was behind may need less, and be able to go on now.
     fn drop(&mut self) {
         self.reply.close();
@@ -296,7 +296,7 @@ impl Budget {
         purpose: Purpose,
         tenant: Option<Arc<Tenant>>,
         bytes: u64,
-    ) -> Ticket {
+    ) -> QueueEntry {
         let (reply, ticket) = oneshot::channel();
         {
             let mut queues = self.0.queues.lock();
@@ -307,7 +307,7 @@ impl Budget {
         self.note_refusal();
         // Memory may have been freed after the caller looked and before `waiting` was raised.
         self.serve_waiters();
-        Ticket { budget: self.clone(), reply: ticket }
+        QueueEntry { budget: self.clone(), reply: ticket }
     }
 
     fn take(&self, purpose: Purpose, bytes: u64) -> Option<Charge> {

@@ -20,7 +20,7 @@ thread_local! {
 
 /// How much is read before the other direction, and other tasks, get a turn.
 #[derive(Clone, Copy)]
-pub(super) struct Turn {
+pub(super) struct ReadQuota {
     bytes: usize,
     /// Every block takes a whole page, so tiny ones must be counted too.
     frames: usize,
@@ -28,7 +28,7 @@ pub(super) struct Turn {
     records: usize,
 }
 
-impl Turn {
+impl ReadQuota {
     const FULL: Self = Self { bytes: 272 * 1024, frames: 64, records: 128 };
     /// So short that a stranger cannot make us keep much more than a record.
     pub(super) const ONE_FRAME: Self = Self { bytes: 4096, frames: 1, records: 16 };
@@ -66,7 +66,7 @@ impl Inbox {
         tcp: &mut TcpStream,
         records: &mut Records,
         frames: &mut Vec<Frame<Buffer>>,
-        turn: Turn,
+        turn: ReadQuota,
     ) -> Poll<Result<(), Loss>> {
         let Self { kept, cursor, decoder } = self;
         if cursor.decode(kept, records, decoder, frames, turn)?.is_ready() {
@@ -107,7 +107,7 @@ impl Cursor {
         records: &mut Records,
         decoder: &mut Decoder<Buffer>,
         frames: &mut Vec<Frame<Buffer>>,
-        mut turn: Turn,
+        mut turn: ReadQuota,
     ) -> Result<Poll<()>, Loss> {
         while frames.len() < turn.frames && turn.records > 0 {
             if self.plaintext.is_empty() {
@@ -148,7 +148,7 @@ mod tests {
     fn p5_i_a_frame_in_tiny_records_takes_many_turns() {
         let [mut us, mut peer] = pair();
         let (mut plaintext, mut bytes) = (Vec::new(), Vec::new());
-        let hello = vec![7; 4 * Turn::FULL.records];
+        let hello = vec![7; 4 * ReadQuota::FULL.records];
         let _ =
             Frame::<Block>::connection(Content::Hello(hello.clone().into())).encode(&mut plaintext);
         for byte in plaintext {
@@ -160,8 +160,9 @@ mod tests {
         let Inbox { mut cursor, mut decoder, .. } = Inbox::default();
         let (mut frames, mut turns) = (Vec::new(), 0);
         while frames.is_empty() {
-            let _ =
-                cursor.decode(&mut bytes, &mut us, &mut decoder, &mut frames, Turn::FULL).unwrap();
+            let _ = cursor
+                .decode(&mut bytes, &mut us, &mut decoder, &mut frames, ReadQuota::FULL)
+                .unwrap();
             (bytes, turns) = (cursor.keep(&bytes), turns + 1);
         }
         assert_eq!(turns, 5);

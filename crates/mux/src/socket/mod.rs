@@ -15,12 +15,12 @@ use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use self::inbox::{Inbox, Turn};
+use self::inbox::{Inbox, ReadQuota};
 pub(crate) use self::outbox::Batch;
 use self::outbox::Outbox;
 use crate::budget::{Block, Buffer};
 use crate::pace::SMALL_BATCH;
-use crate::tls::handshake::{self, Agreed};
+use crate::tls::handshake::{self, Negotiated};
 use crate::tls::records::{Records, invalid};
 use crate::{Config, Loss};
 
@@ -69,7 +69,7 @@ impl Socket {
         Ok((Self::new(tcp, agreed)?, certificate))
     }
 
-    fn new(tcp: TcpStream, Agreed { records, protocol, .. }: Agreed) -> Result<Self, Loss> {
+    fn new(tcp: TcpStream, Negotiated { records, protocol, .. }: Negotiated) -> Result<Self, Loss> {
         if protocol.as_deref() != Some(ALPN) {
             return Err(Loss::WrongProtocol);
         }
@@ -89,7 +89,7 @@ impl Socket {
             &mut self.tcp,
             &mut self.records,
             frames,
-            Turn::with_credit(credit),
+            ReadQuota::with_credit(credit),
         )
     }
 
@@ -98,7 +98,7 @@ impl Socket {
         let Self { tcp, records, inbox, .. } = self;
         let mut frames = Vec::new();
         poll_fn(|cx| {
-            let read = inbox.poll_read(cx, tcp, records, &mut frames, Turn::ONE_FRAME)?;
+            let read = inbox.poll_read(cx, tcp, records, &mut frames, ReadQuota::ONE_FRAME)?;
             if read.is_ready() && frames.is_empty() {
                 // All handshakes share one task, which a stranger must not keep.
                 cx.waker().wake_by_ref();

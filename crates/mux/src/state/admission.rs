@@ -10,7 +10,7 @@ use keelhaul_wire::StreamId;
 use super::window::Idle;
 use super::{Shortage, Wire};
 use crate::Config;
-use crate::budget::{Account, Budget, Charge, Lease, Purpose, Tenant, Ticket};
+use crate::budget::{Account, Budget, Charge, Lease, Purpose, QueueEntry, Tenant};
 
 /// A server's stream slots on one connection.
 #[derive(Debug)]
@@ -22,7 +22,7 @@ pub(super) struct Slots {
     /// One for each slot but the first, which is part of the connection's own charge so that no
     /// connection can be shut out.
     charges: Vec<Charge>,
-    ticket: Option<Ticket>,
+    ticket: Option<QueueEntry>,
     /// Streams whose work has not ended (T-14).
     busy: u32,
     /// The most that `busy` has been lately.
@@ -163,7 +163,7 @@ impl Slots {
 /// Takes memory, or waits in line for it. A connection has one place in line, however many of its
 /// streams are waiting, so connections take turns.
 pub(super) fn poll_line(
-    ticket: &mut Option<Ticket>,
+    ticket: &mut Option<QueueEntry>,
     (budget, tenant): (&Budget, &Arc<Tenant>),
     purpose: Purpose,
     bytes: u64,
@@ -238,7 +238,9 @@ impl Allowance {
             Shortage::Surplus => Self::TIGHT,
             Shortage::Reserve => 0,
         };
-        if self.idle.sweep(self.credit.pages()) >= shortage.patience() && self.size > keep {
+        if self.idle.sweep(self.credit.pages()) >= shortage.idle_sweeps_allowed()
+            && self.size > keep
+        {
             self.size = keep;
             wire.reclaim(StreamId::CONNECTION);
         }

@@ -25,7 +25,7 @@ pub(super) struct Entry {
     /// Made when first needed: half of all streams never receive a block.
     pub(super) window: Option<Window>,
     /// Tells the driver that pages of `window` have been freed.
-    pub(super) doorbell: Option<Waker>,
+    pub(super) stream_waker: Option<Waker>,
     pub(super) is_starving: bool,
 
     /// These three are boxed, since a stream that is parked has none of them.
@@ -52,7 +52,7 @@ impl Entry {
     pub(super) fn new(window: Option<Window>, holders: u8, charge: Option<Charge>) -> Box<Self> {
         Box::new(Self {
             window,
-            doorbell: None,
+            stream_waker: None,
             is_starving: false,
             head: None,
             note: None,

@@ -4,7 +4,7 @@ use keelhaul_wire::StreamId;
 
 use super::State;
 use super::entry::Entry;
-use crate::probe::{Label, StreamLook};
+use crate::probe::{Label, StreamSnapshot};
 
 impl State {
     pub(crate) fn set_label(&mut self, id: StreamId, label: Label) {
@@ -13,10 +13,10 @@ impl State {
         }
     }
 
-    pub(crate) fn look(&self) -> Option<Vec<StreamLook>> {
+    pub(crate) fn look(&self) -> Option<Vec<StreamSnapshot>> {
         let look = |id: StreamId, entry: &Entry| {
             let window = entry.window.as_ref();
-            Some(StreamLook {
+            Some(StreamSnapshot {
                 label: entry.label.clone()?,
                 receiving_pages: window.map_or(0, |window| window.account().held()),
                 unread: entry.unread(),

@@ -28,7 +28,7 @@ use self::admission::{Allowance, Slots};
 use self::entry::Entry;
 use self::liveness::Liveness;
 use self::window::Bounds;
-use crate::budget::{Account, Block, Budget, Class, PAGE_BYTES, Ticket};
+use crate::budget::{Account, Block, Budget, Class, PAGE_BYTES, QueueEntry};
 use crate::{Config, Error, Loss, Repeatable};
 
 type Wire = keelhaul_wire::Connection<Block>;
@@ -67,8 +67,8 @@ pub(crate) struct State {
 
     /// Streams waiting for a page from the reserve, each at most once, and their place in line.
     starving: VecDeque<StreamId>,
-    ticket: Option<Ticket>,
-    mailbox: Arc<Mailbox>,
+    ticket: Option<QueueEntry>,
+    wake_list: Arc<WakeList>,
     swept_at: Instant,
     /// The budget's count of refusals at the last sweep.
     refusals: u64,
@@ -109,7 +109,7 @@ enum Shortage {
 impl Shortage {
     /// For how many sweeps credit may lie idle. The first sweep may come at once, so two is the
     /// least that gives a sender any time.
-    fn patience(self) -> u8 {
+    fn idle_sweeps_allowed(self) -> u8 {
         if self == Self::None { 8 } else { 2 }
     }
 }
@@ -143,7 +143,7 @@ impl Shared {
             liveness: Liveness::new(now),
             starving: VecDeque::new(),
             ticket: None,
-            mailbox: Arc::default(),
+            wake_list: Arc::default(),
             swept_at: now,
             refusals: budget.refusals(),
             farewell: None,
@@ -311,10 +311,11 @@ impl State {
         let Some(window) = &mut entry.window else { return };
         let mut granted = window.renew(bounds);
         while let Some(alarm) = window.alarm() {
-            let mailbox = &self.mailbox;
-            let doorbell = (entry.doorbell)
-                .get_or_insert_with(|| Arc::new(Doorbell { id, mailbox: mailbox.clone() }).into());
-            if window.account().watch(alarm, doorbell) {
+            let wake_list = &self.wake_list;
+            let stream_waker = (entry.stream_waker).get_or_insert_with(|| {
+                Arc::new(StreamWaker { id, wake_list: wake_list.clone() }).into()
+            });
+            if window.account().watch(alarm, stream_waker) {
                 break;
             }
             granted += window.renew(bounds);
@@ -365,9 +366,9 @@ impl State {
 /// The streams whose pages have been freed. Blocks are dropped anywhere, under other connections'
 /// locks too, so this has a lock of its own, under which no other is taken.
 #[derive(Debug, Default)]
-struct Mailbox(Mutex<(Vec<StreamId>, Option<Waker>)>);
+struct WakeList(Mutex<(Vec<StreamId>, Option<Waker>)>);
 
-impl Mailbox {
+impl WakeList {
     fn collect(&self, driver: &Waker) -> Vec<StreamId> {
         let (ids, waker) = &mut *self.0.lock();
         waker.get_or_insert_with(|| driver.clone());
@@ -375,16 +376,16 @@ impl Mailbox {
     }
 }
 
-/// Rings once each time it is set, so a mailbox holds a stream at most once for each renewal.
-struct Doorbell {
+/// Wakes once each time it is set, so the list holds a stream at most once for each renewal.
+struct StreamWaker {
     id: StreamId,
-    mailbox: Arc<Mailbox>,
+    wake_list: Arc<WakeList>,
 }
 
-impl Wake for Doorbell {
+impl Wake for StreamWaker {
     fn wake(self: Arc<Self>) {
         let driver = {
-            let (ids, waker) = &mut *self.mailbox.0.lock();
+            let (ids, waker) = &mut *self.wake_list.0.lock();
             ids.push(self.id);
             waker.take()
         };

@@ -173,7 +173,11 @@ impl State {
         };
         let was_pinging = self.wire.is_pinging();
         for (&id, entry) in &mut self.streams {
-            if entry.window.as_mut().is_some_and(|window| window.sweep(shortage.patience())) {
+            if entry
+                .window
+                .as_mut()
+                .is_some_and(|window| window.sweep(shortage.idle_sweeps_allowed()))
+            {
                 self.wire.reclaim(id);
             }
         }
@@ -189,7 +193,7 @@ impl State {
     /// Renews credit and slots, and fills `batch`, if there is one, with what is due.
     pub(crate) fn transmit(&mut self, mut batch: Option<&mut Batch>, cx: &mut Context<'_>) {
         self.driver = None;
-        for id in self.mailbox.collect(cx.waker()) {
+        for id in self.wake_list.collect(cx.waker()) {
             self.renew(id);
         }
         self.feed_starving(cx);

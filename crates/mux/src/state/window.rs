@@ -237,15 +237,17 @@ impl Window {
         self.renews && self.wanted > 0 && self.account().held() == 0
     }
 
-    /// Returns whether to take the credit back, after it has been idle for `patience` sweeps.
-    pub(super) fn sweep(&mut self, patience: u8) -> bool {
+    /// Returns whether to take the credit back, after it has been idle for `idle_sweeps_allowed` sweeps.
+    pub(super) fn sweep(&mut self, idle_sweeps_allowed: u8) -> bool {
         if !self.unread.is_empty() {
             self.unhurried_sweeps = self.unhurried_sweeps.saturating_add(1);
         } else if self.idle.spent_since_sweep == 0 {
             // A stream that was fast once does not keep the room that it needed then.
             self.unread = VecDeque::new();
         }
-        let idle = self.renews && !self.is_kept && self.idle.sweep(self.credit.pages()) >= patience;
+        let idle = self.renews
+            && !self.is_kept
+            && self.idle.sweep(self.credit.pages()) >= idle_sweeps_allowed;
         if idle {
             (self.size, self.idle, self.round) = Default::default();
             (self.unhurried_sweeps, self.is_slow) = (0, false);

@@ -22,7 +22,7 @@ use super::records::{HEADER_SIZE, Records, invalid};
 const MOST_BUFFERED: usize = 68 * 1024;
 
 /// What a handshake has settled.
-pub(crate) struct Agreed {
+pub(crate) struct Negotiated {
     pub(crate) records: Records,
     pub(crate) protocol: Option<Vec<u8>>,
     /// The peer's own, verified.
@@ -33,24 +33,27 @@ pub(crate) async fn connect(
     tcp: &mut TcpStream,
     config: Arc<ClientConfig>,
     name: ServerName<'static>,
-) -> io::Result<Agreed> {
+) -> io::Result<Negotiated> {
     let mut tls = UnbufferedClientConnection::new(config, name).map_err(invalid)?;
     run(tcp, &mut tls, UnbufferedConnectionCommon::<ClientConnectionData>::process_tls_records)
         .await?;
     let (protocol, certificate) = learnt(&tls);
     let (secrets, schedule) = tls.dangerous_into_kernel_connection().map_err(invalid)?;
     let records = Records::new(Side::Client, secrets, Box::new(schedule)).map_err(invalid)?;
-    Ok(Agreed { records, protocol, certificate })
+    Ok(Negotiated { records, protocol, certificate })
 }
 
-pub(crate) async fn accept(tcp: &mut TcpStream, config: Arc<ServerConfig>) -> io::Result<Agreed> {
+pub(crate) async fn accept(
+    tcp: &mut TcpStream,
+    config: Arc<ServerConfig>,
+) -> io::Result<Negotiated> {
     let mut tls = UnbufferedServerConnection::new(config).map_err(invalid)?;
     run(tcp, &mut tls, UnbufferedConnectionCommon::<ServerConnectionData>::process_tls_records)
         .await?;
     let (protocol, certificate) = learnt(&tls);
     let (secrets, schedule) = tls.dangerous_into_kernel_connection().map_err(invalid)?;
     let records = Records::new(Side::Server, secrets, Box::new(schedule)).map_err(invalid)?;
-    Ok(Agreed { records, protocol, certificate })
+    Ok(Negotiated { records, protocol, certificate })
 }
 
 fn learnt(tls: &CommonState) -> (Option<Vec<u8>>, Option<CertificateDer<'static>>) {

@@ -93,8 +93,8 @@ async fn run_under(server_limit: u64, client_limit: u64) {
         let (connection, mut random) = (connection.clone(), StdRng::seed_from_u64(seed));
         tokio::spawn(async move {
             for _ in 0..6 {
-                let patience = Duration::from_millis(random.random_range(0..20));
-                let _ = timeout(patience, request(&connection, &mut random)).await;
+                let limit = Duration::from_millis(random.random_range(0..20));
+                let _ = timeout(limit, request(&connection, &mut random)).await;
                 request(&connection, &mut random).await;
             }
         })

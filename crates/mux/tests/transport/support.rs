@@ -20,7 +20,7 @@ pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const PAGE: u64 = keelhaul_mux::BLOCK_SIZE as u64;
 
 /// Long enough for a loaded machine; only a test that has hung gets there.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A server that hands its streams to the test.
 pub(crate) struct Peer {
@@ -131,7 +131,7 @@ pub(crate) fn pattern(len: usize) -> Vec<u8> {
 }
 
 pub(crate) async fn within<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(PATIENCE, work).await.expect("the test has hung")
+    tokio::time::timeout(TIMEOUT, work).await.expect("the test has hung")
 }
 
 pub(crate) async fn eventually(mut condition: impl FnMut() -> bool) {

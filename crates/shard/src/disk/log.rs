@@ -12,7 +12,7 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::Folder;
 use super::log_files::LogFiles;
-use super::tally::Tally;
+use super::tally::SyncCount;
 use crate::replica::{DiskError, LogReader, LogState, LogWrite, Position, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
@@ -36,7 +36,7 @@ pub(crate) struct DiskLog(Arc<Shared>);
 struct Shared {
     engine: Engine<LogFiles>,
     files: Arc<LogFiles>,
-    tally: Mutex<Tally>,
+    tally: Mutex<SyncCount>,
     /// Held while files are recycled.
     recycling: Mutex<()>,
     /// Last, so that the folder counts as in use until the engine has closed.
@@ -74,7 +74,7 @@ impl DiskLog {
         let open = || Engine::open_with_file_system(config, files.clone());
         let engine = guarded(DiskError::Damaged, open)?;
         let count = engine.get(GROUP, COUNT_KEY).and_then(|count| count.try_into().ok());
-        let tally = Tally::open(path, count.map_or(0, u64::from_be_bytes))?.into();
+        let tally = SyncCount::open(path, count.map_or(0, u64::from_be_bytes))?.into();
         let shared =
             Shared { engine, files, tally, recycling: Mutex::new(()), _folder: folder.clone() };
         let log = Self(Arc::new(shared));

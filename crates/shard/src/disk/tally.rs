@@ -13,12 +13,12 @@ use std::path::Path;
 use crate::replica::DiskError;
 
 /// How many writes to the log have been synced.
-pub(super) struct Tally {
+pub(super) struct SyncCount {
     file: File,
     count: u64,
 }
 
-impl Tally {
+impl SyncCount {
     /// `count` is the number of the last write that the log in `folder` still has.
     pub(super) fn open(folder: &Path, count: u64) -> Result<Self, DiskError> {
         let (path, mut bytes) = (folder.join("tally"), Vec::new());

@@ -22,7 +22,7 @@ use prost::Message;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::pace::Terms;
+use super::pace::FetchLimits;
 use super::{StorageService, from_peer};
 use crate::store::{self, Draft, Label, Store, block_count};
 
@@ -67,7 +67,7 @@ impl StorageService {
     pub(super) async fn fetch(&self, mut fetch: Fetch) -> Fetched {
         let holdings = std::mem::take(&mut fetch.holdings);
         let sources: Vec<_> = fetch.sources.iter().copied().map(Source::new).collect();
-        let terms = Terms { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
+        let terms = FetchLimits { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
         let fetch_one = async |holding: Holding| {
             let chunk = holding.chunk;
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
@@ -92,7 +92,7 @@ impl StorageService {
         owner: Option<Owner>,
         epoch: u64,
         sources: &[Source],
-        terms: Terms,
+        terms: FetchLimits,
     ) -> Result<(), Error> {
         let (label, chunk) = (Label::new(chunk, owner, None)?, chunk.unwrap_or_default());
         let draft = Draft::by_repair(label.key);

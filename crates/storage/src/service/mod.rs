@@ -27,8 +27,8 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use self::metrics::Metrics;
-use self::pace::Pace;
-use self::threads::{Seat, Threads};
+use self::pace::RateLimiter;
+use self::threads::{ThreadHandle, Threads};
 use crate::store::{Blocks, Buffer, Draft, Store};
 
 /// The settings of a storage node's end of a link.
@@ -50,7 +50,7 @@ pub(crate) fn link_config() -> keelhaul_mux::Config {
 pub(crate) struct Caller {
     role: Role,
     is_bulk: bool,
-    seat: Option<Seat>,
+    thread_handle: Option<ThreadHandle>,
 }
 
 impl Caller {
@@ -72,7 +72,7 @@ pub(crate) struct StorageService {
     map: Mutex<Arc<ClusterMap>>,
     dialer: Dialer,
     fetches: FairQueue,
-    pace: Pace,
+    pace: RateLimiter,
     neighbours: neighbours::Links,
     metrics: Metrics,
 }
@@ -90,7 +90,7 @@ impl StorageService {
             neighbours: neighbours::Links::default(),
             dialer: node.dialer(link_config()),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
-            pace: Pace::default(),
+            pace: RateLimiter::default(),
         }
     }
 
@@ -156,11 +156,12 @@ impl Service for StorageService {
                 name,
             })) => {
                 let threads = if is_bulk { &self.bulk_threads } else { &self.small_threads };
-                let seat = (role == Role::Gateway).then(|| threads.seat()).flatten();
+                let thread_handle =
+                    (role == Role::Gateway).then(|| threads.thread_handle()).flatten();
                 // Each node has its own share of the memory, however many links it opens.
                 Ok(Admitted {
                     tenant: format!("{name}.{role}"),
-                    session: Caller { role, is_bulk, seat },
+                    session: Caller { role, is_bulk, thread_handle },
                     welcome: Bytes::new(),
                 })
             }
@@ -172,7 +173,7 @@ impl Service for StorageService {
     }
 
     fn runtime(caller: &Caller) -> Option<&Handle> {
-        caller.seat.as_deref()
+        caller.thread_handle.as_deref()
     }
 
     async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: Stream) {

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::StorageService;
 
 const MAX_NEIGHBOURS: usize = 64;
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_STATUS_BYTES: usize = 128 << 10;
 
 /// A link, or its dial. That is a task of its own, as it may take longer than a question waits.
@@ -42,7 +42,7 @@ impl StorageService {
                 .encode_to_vec(),
         );
         let ask = async |&id: &u32| {
-            Some((id, timeout(PATIENCE, self.ask_neighbour(id, request.clone())).await.ok()??))
+            Some((id, timeout(TIMEOUT, self.ask_neighbour(id, request.clone())).await.ok()??))
         };
         join_all(ids.iter().map(ask)).await.into_iter().flatten().collect()
     }

@@ -18,7 +18,7 @@ const LEAST_SHARE: f64 = 0.25;
 
 /// What one fetch is allowed.
 #[derive(Clone, Copy)]
-pub(super) struct Terms {
+pub(super) struct FetchLimits {
     /// Zero is no limit.
     pub(super) bytes_a_second: u64,
     pub(super) gives_way: bool,
@@ -26,20 +26,20 @@ pub(super) struct Terms {
 
 /// One for the node, whatever number of fetches it has.
 #[derive(Default)]
-pub(super) struct Pace {
+pub(super) struct RateLimiter {
     /// Bytes moved for clients in this beat.
     served: AtomicU64,
     /// Bytes that repair has been let copy ahead of time. Steps queue for the lock in order.
     debt: Mutex<f64>,
 }
 
-impl Pace {
+impl RateLimiter {
     pub(super) fn note_served(&self, bytes: u64) {
         self.served.fetch_add(bytes, Relaxed);
     }
 
     /// Waits until repair may copy so many bytes. Time in which it asks for none is not saved up.
-    pub(super) async fn admit(&self, bytes: u64, terms: Terms) {
+    pub(super) async fn admit(&self, bytes: u64, terms: FetchLimits) {
         if terms.bytes_a_second == 0 {
             return;
         }
@@ -65,7 +65,8 @@ mod tests {
     /// Copies a second's worth while clients move `load` bytes a second. Returns when each
     /// hundredth of it was admitted, in ms.
     async fn admissions(load: u64, gives_way: bool) -> Vec<u128> {
-        let (pace, terms) = (Pace::default(), Terms { bytes_a_second: RATE, gives_way });
+        let (pace, terms) =
+            (RateLimiter::default(), FetchLimits { bytes_a_second: RATE, gives_way });
         pace.admit(1, terms).await;
         sleep(Duration::from_secs(60)).await;
         let (started, mut times) = (Instant::now(), Vec::new());

@@ -14,11 +14,11 @@ use keelhaul_mux::{Account, Block, Lease};
 
 use super::StorageService;
 use super::fetch::{CONTEXT, STEP_OVERHEAD_BYTES, Source, Unfinished};
-use super::pace::Terms;
+use super::pace::FetchLimits;
 use crate::store::{Draft, Error as StoreError, Label};
 
 /// How long the sources of some rows may all be silent before one more is asked.
-const PATIENCE: Duration = Duration::from_secs(1);
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// The piece that is being made, and where others are.
 struct Rebuild<'a> {
@@ -39,7 +39,7 @@ impl StorageService {
         Holding { owner, damaged, .. }: Holding,
         fetch: &Fetch,
         sources: &[Source],
-        terms: Terms,
+        terms: FetchLimits,
     ) -> Result<(), Error> {
         let (geometry, index) = (coded.geometry(), index_at(&coded, fetch.position)?);
         let label = |checksum, row_sums| {
@@ -115,7 +115,7 @@ impl<'a> Rebuild<'a> {
     }
 
     /// At least the first of `rows`. It is paced by the bytes that it reads.
-    async fn step(&mut self, rows: Range<u32>, terms: Terms) -> Result<Rows, Error> {
+    async fn step(&mut self, rows: Range<u32>, terms: FetchLimits) -> Result<Rows, Error> {
         let cost = (rows.len() * BLOCK_SIZE) as u64 + STEP_OVERHEAD_BYTES;
         let pace = &self.service.pace;
         if Defect::AnyPosition.is_planted()
@@ -167,7 +167,7 @@ impl<'a> Rebuild<'a> {
     async fn recover(&self, rows: Range<u32>) -> Result<Rows, Error> {
         let read = |index, source, lease| self.read(index, source, rows.start, lease);
         let (coded, index) = (&self.coded, self.index);
-        let recovery = Recovery { coded, index, rows: rows.clone(), patience: PATIENCE };
+        let recovery = Recovery { coded, index, rows: rows.clone(), hedge_delay: HEDGE_DELAY };
         recovery.run(&self.others, &self.account, read).await
     }
 

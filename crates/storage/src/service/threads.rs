@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A link's place on a thread. The clones that exist are the thread's load.
-pub(super) type Seat = Arc<Handle>;
+pub(super) type ThreadHandle = Arc<Handle>;
 
 pub(super) struct Threads {
     name: &'static str,
     most: usize,
-    started: Mutex<Vec<Seat>>,
+    started: Mutex<Vec<ThreadHandle>>,
     stop: Shutdown,
 }
 
@@ -31,16 +31,18 @@ impl Threads {
         Self { name, most, started: Mutex::default(), stop }
     }
 
-    /// A seat on the thread with the fewest links. `None` if no thread can be started.
-    pub(super) fn seat(&self) -> Option<Seat> {
+    /// A thread handle on the thread with the fewest links. `None` if no thread can be started.
+    pub(super) fn thread_handle(&self) -> Option<ThreadHandle> {
         let mut started = self.started.lock();
-        if started.len() < self.most && started.iter().all(|seat| Arc::strong_count(seat) > 1) {
+        if started.len() < self.most
+            && started.iter().all(|thread_handle| Arc::strong_count(thread_handle) > 1)
+        {
             match self.start() {
                 Ok(handle) => started.push(Arc::new(handle)),
                 Err(error) => tracing::warn!(%error, "cannot start a thread"),
             }
         }
-        started.iter().min_by_key(|seat| Arc::strong_count(seat)).cloned()
+        started.iter().min_by_key(|thread_handle| Arc::strong_count(thread_handle)).cloned()
     }
 
     fn start(&self) -> io::Result<Handle> {

@@ -11,7 +11,7 @@ use super::files::{FileId, Kind};
 use super::piece::Role;
 use super::record;
 use super::segment::ENTRY_BYTES;
-use super::shelf::Shelf;
+use super::sorted_index::SortedIndex;
 
 /// A sealed chunk, and the place of its record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -88,21 +88,21 @@ pub(super) struct Index {
 
 #[derive(Default)]
 struct Group {
-    chunks: Shelf,
+    chunks: SortedIndex,
     damaged: BTreeSet<Key>,
     /// Of the chunks that are not damaged.
-    good: Tally,
+    good: Totals,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct Totals {
     chunks: u64,
     bytes: u64,
     stored_bytes: u64,
     fingerprints: u64,
 }
 
-impl Tally {
+impl Totals {
     fn add(&mut self, sealed: &Sealed) {
         self.chunks += 1;
         self.bytes += u64::from(sealed.size);

@@ -29,7 +29,7 @@ const MAX_BATCH_RECORDS: usize = 512;
 
 /// What a record needs until it is in the index or has failed. It travels with the record, so a
 /// caller that gives up releases nothing early.
-pub(super) struct Escort {
+pub(super) struct HeldResources {
     pub(super) _claim: Claim,
     /// For a small chunk's data.
     pub(super) _memory: Option<Permit>,
@@ -39,7 +39,7 @@ pub(super) struct Escort {
 
 struct Commit {
     record: Record,
-    escort: Escort,
+    held_resources: HeldResources,
     done: oneshot::Sender<Result<(), Error>>,
 }
 
@@ -69,14 +69,18 @@ impl Lane {
     }
 
     /// Makes a record durable, and then adds it to the index.
-    pub(super) async fn commit(&self, record: Record, escort: Escort) -> Result<(), Error> {
+    pub(super) async fn commit(
+        &self,
+        record: Record,
+        held_resources: HeldResources,
+    ) -> Result<(), Error> {
         let (done, outcome) = oneshot::channel();
         {
             let mut queue = self.queue.lock();
             if queue.closed {
                 return Err(Error::Closed);
             }
-            queue.commits.push_back(Commit { record, escort, done });
+            queue.commits.push_back(Commit { record, held_resources, done });
         }
         self.arrived.notify_one();
         outcome.await.unwrap_or(Err(Error::Closed))
@@ -133,8 +137,8 @@ impl Committer {
                 }
                 Err(error) => {
                     self.core.note_failure(&error);
-                    for Commit { escort, done, .. } in lane.take(MAX_BATCH_BYTES) {
-                        drop(escort);
+                    for Commit { held_resources, done, .. } in lane.take(MAX_BATCH_BYTES) {
+                        drop(held_resources);
                         let _ = done.send(Err(error.clone()));
                     }
                 }
@@ -145,8 +149,10 @@ impl Committer {
 
     /// Returns what tells the callers.
     fn commit(&self, segment: &mut SegmentWriter, batch: Vec<Commit>) -> impl FnOnce() + use<> {
-        let (mut records, waiters): (Vec<_>, Vec<_>) =
-            batch.into_iter().map(|commit| (commit.record, (commit.escort, commit.done))).unzip();
+        let (mut records, waiters): (Vec<_>, Vec<_>) = batch
+            .into_iter()
+            .map(|commit| (commit.record, (commit.held_resources, commit.done)))
+            .unzip();
         if self.kind == Kind::Small {
             self.core.small_traffic.note();
         }
@@ -162,12 +168,12 @@ impl Committer {
             Err(error) => self.core.note_failure(error),
         }
         move || {
-            for (mut escort, done) in waiters {
+            for (mut held_resources, done) in waiters {
                 // A record that failed may still be found by a restart, so its blocks stay too.
-                if let Some(slots) = escort.slots.take() {
+                if let Some(slots) = held_resources.slots.take() {
                     slots.keep();
                 }
-                drop(escort);
+                drop(held_resources);
                 let _ = done.send(outcome.clone());
             }
         }

@@ -19,8 +19,8 @@
 //! dirty in the page cache.
 
 mod appender;
+mod blocking_pool;
 mod chunk;
-mod crew;
 mod epochs;
 mod error;
 mod files;
@@ -39,8 +39,8 @@ mod run;
 mod salvage;
 mod scrub;
 mod segment;
-mod shelf;
 mod small_traffic;
+mod sorted_index;
 mod space;
 mod superblock;
 #[cfg(test)]
@@ -61,8 +61,8 @@ use keelhaul_queue::FairQueue;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use self::appender::Appender;
+use self::blocking_pool::BlockingPool;
 pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
-use self::crew::Crew;
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;
@@ -129,9 +129,9 @@ pub(crate) struct Store {
     /// Bytes of small chunks that are being copied from the heap. This one is waited for, so it is
     /// kept apart from `staging`, whose holders wait for the network.
     gathering: FairQueue,
-    upkeep_crew: Crew,
+    upkeep_blocking_pool: BlockingPool,
     /// For the keeper's questions, which need no disk. Behind upkeep, a busy node would seem dead.
-    status_crew: Crew,
+    status_blocking_pool: BlockingPool,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -190,8 +190,8 @@ impl Store {
             appender,
             staging: FairQueue::new([STAGING_BYTES]),
             gathering: FairQueue::new([GATHERING_BYTES]),
-            upkeep_crew: Crew::new(UPKEEP_THREADS),
-            status_crew: Crew::new(STATUS_THREADS),
+            upkeep_blocking_pool: BlockingPool::new(UPKEEP_THREADS),
+            status_blocking_pool: BlockingPool::new(STATUS_THREADS),
             threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),
         })
     }
@@ -229,7 +229,7 @@ impl Store {
         work: impl FnOnce(&Arc<Core>) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let core = Arc::clone(&self.core);
-        self.upkeep_crew.run(move || work(&core)).await.unwrap_or(Err(Error::Closed))
+        self.upkeep_blocking_pool.run(move || work(&core)).await.unwrap_or(Err(Error::Closed))
     }
 }
 

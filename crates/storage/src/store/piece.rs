@@ -143,13 +143,13 @@ impl Core {
     }
 
     fn draw_parity(&self) -> Option<(u32, Sealed)> {
-        let (index, dice) = (self.index.read(), &mut rand::rng());
+        let (index, rng) = (self.index.read(), &mut rand::rng());
         let is_coded = |group: &u32| Column::from_number(*group).position.is_some();
-        let group = index.groups().into_iter().filter(is_coded).choose(dice)?;
+        let group = index.groups().into_iter().filter(is_coded).choose(rng)?;
         let (oldest, newest) = index.times(group)?;
         let from_ms = rand::random_range(oldest..=newest);
         let run = index.page(group, from_ms.checked_sub(1).map(Key::last_at), SAMPLE_RUN);
-        let sealed = run.into_iter().filter(|it| it.role.row_sums(it.size) > 0).choose(dice)?;
+        let sealed = run.into_iter().filter(|it| it.role.row_sums(it.size) > 0).choose(rng)?;
         Some((group, sealed))
     }
 }

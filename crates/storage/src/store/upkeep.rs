@@ -42,7 +42,7 @@ impl Store {
             (digests.collect(), damage.collect(), index.live_bytes())
         };
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
-        let health = if has_failed || self.upkeep_crew.is_stuck() {
+        let health = if has_failed || self.upkeep_blocking_pool.is_stuck() {
             Health::Failing
         } else if core.space.is_full() {
             Health::Full
@@ -75,7 +75,7 @@ impl Store {
         skipped_ms: Range<u64>,
     ) -> Result<Vec<GroupDigest>, Error> {
         let core = Arc::clone(&self.core);
-        let digests = self.status_crew.run(move || {
+        let digests = self.status_blocking_pool.run(move || {
             let fences = core.superblock.lock().fences.clone();
             let mut numbers = BTreeSet::from_iter(core.index.read().groups());
             numbers.extend(fences.keys());

@@ -11,7 +11,7 @@ use keelhaul_queue::{Permit, RequestContext};
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
 use super::epochs::Claim;
 use super::heap::{self, HeldSlots, Slot};
-use super::lane::Escort;
+use super::lane::HeldResources;
 use super::open::{self, Draft, HeapBlock};
 use super::record::{Record, Row};
 use super::{Error, Store};
@@ -112,8 +112,9 @@ impl Store {
             return Ok(());
         }
         let rows = staged.checksums.iter().map(|&checksum| Row { checksum, slot: Slot::default() });
-        let escort = Escort { _claim: claim, _memory: Some(staged.memory), slots: None };
-        self.commit(Record::new(label, rows, staged.data), escort).await
+        let held_resources =
+            HeldResources { _claim: claim, _memory: Some(staged.memory), slots: None };
+        self.commit(Record::new(label, rows, staged.data), held_resources).await
     }
 
     /// Makes an open chunk durable and readable, if it is exactly what `label` describes. A good
@@ -137,13 +138,14 @@ impl Store {
         if label.sealed().is_small() {
             // Copying it into its record is quicker than waiting for the heap to be synced.
             let (data, memory) = self.gather(label, &in_heap, held, &as_small(context)).await?;
-            let escort = Escort { _claim: claim, _memory: Some(memory), slots: None };
-            self.commit(Record::new(label, rows, data), escort).await
+            let held_resources =
+                HeldResources { _claim: claim, _memory: Some(memory), slots: None };
+            self.commit(Record::new(label, rows, data), held_resources).await
         } else {
             // The blocks are durable before the record is written, so a record vouches for them.
             self.appender.sync(&held.slots).await?;
-            let escort = Escort { _claim: claim, _memory: None, slots: Some(held) };
-            self.commit(Record::new(label, rows, Vec::new()), escort).await
+            let held_resources = HeldResources { _claim: claim, _memory: None, slots: Some(held) };
+            self.commit(Record::new(label, rows, Vec::new()), held_resources).await
         }
     }
 
@@ -203,18 +205,18 @@ impl Store {
         Ok((data, memory))
     }
 
-    async fn commit(&self, record: Record, escort: Escort) -> Result<(), Error> {
+    async fn commit(&self, record: Record, held_resources: HeldResources) -> Result<(), Error> {
         let (group, key) = (record.group, record.sealed.key);
         let has_damaged_copy = self.core.index.read().get(group, key).is_some();
-        let escort = if has_damaged_copy {
+        let held_resources = if has_damaged_copy {
             // The old copy goes first, so that a restart never has to choose between the two. The
             // claim goes along, so that if this is cancelled it cannot remove a later seal's copy.
-            self.blocking(move |core| core.remove(group, key).map(|()| escort)).await?
+            self.blocking(move |core| core.remove(group, key).map(|()| held_resources)).await?
         } else {
-            escort
+            held_resources
         };
         let lane = if record.sealed.is_small() { &self.small_lane } else { &self.large_lane };
-        lane.commit(record, escort).await
+        lane.commit(record, held_resources).await
     }
 }
 

@@ -11,16 +11,16 @@ use bytes::Bytes;
 
 pub use self::receive::Event;
 use crate::credit::Reclaim;
-use crate::schedule::Turns;
+use crate::schedule::Scheduler;
 use crate::stream::{Last, Stream};
 use crate::{Balance, Code, MAX_MESSAGE, MAX_NOTE, StreamId};
 
 /// How many frames that make no progress a peer may send between two ticks (T-62). An honest
 /// peer sends a few for each stream, and earns more with every block, so it never comes close.
-const PATIENCE: u32 = 16 * 1024;
+const MAX_UNPRODUCTIVE_FRAMES: u32 = 16 * 1024;
 
 /// What each block or new stream adds to that.
-const PATIENCE_EARNED: u32 = 8;
+const UNPRODUCTIVE_FRAMES_EARNED: u32 = 8;
 
 /// Which end of a connection this is. Only the client opens streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,14 +47,14 @@ pub struct Connection<B> {
     cut_off: CutOff,
     /// Streams that may have a control frame due, each at most once.
     control: VecDeque<StreamId>,
-    turns: Turns,
+    turns: Scheduler,
     /// Streams that have been sent a take-back which no PONG has judged yet.
     reclaiming: BTreeSet<StreamId>,
     /// A GOAWAY that is still to be written.
     goaway: Option<(Code, Bytes)>,
     /// Set when either side goes away: no later stream is processed.
     last_stream: Option<StreamId>,
-    patience: u32,
+    frame_allowance: u32,
 }
 
 /// Stream slots are credit too, counted by stream number, less the streams in reserved slots.
@@ -112,10 +112,10 @@ impl<B> Connection<B> {
             cut_off: CutOff::default(),
             control: VecDeque::new(),
             reclaiming: BTreeSet::new(),
-            turns: Turns::default(),
+            turns: Scheduler::default(),
             goaway: None,
             last_stream: None,
-            patience: PATIENCE,
+            frame_allowance: MAX_UNPRODUCTIVE_FRAMES,
         }
     }
 
@@ -302,7 +302,7 @@ impl<B> Connection<B> {
 
     /// Notes that time has passed, which renews the peer's right to send idle frames.
     pub fn tick(&mut self) {
-        self.patience = PATIENCE;
+        self.frame_allowance = MAX_UNPRODUCTIVE_FRAMES;
     }
 
     /// Whether the stream's last frame is still to be written or read.
@@ -398,6 +398,7 @@ impl<B> Connection<B> {
     }
 
     fn note_progress(&mut self) {
-        self.patience = (self.patience + PATIENCE_EARNED).min(PATIENCE);
+        self.frame_allowance =
+            (self.frame_allowance + UNPRODUCTIVE_FRAMES_EARNED).min(MAX_UNPRODUCTIVE_FRAMES);
     }
 }

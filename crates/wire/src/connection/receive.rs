@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Connection, CutOff, Side};
 use crate::credit::{Outflow, Reclaim};
-use crate::stream::{Heard, Stream};
+use crate::stream::{ReceiveState, Stream};
 use crate::{Code, Content, Frame, StreamId, Violation};
 
 /// What a frame from the peer means to the application. `R` is a received block.
@@ -134,7 +134,10 @@ impl<B> Connection<B> {
         // T-62. Blocks and streams have been paid for with credit; everything else is rationed.
         match content {
             Content::Open { .. } | Content::Data { .. } => self.note_progress(),
-            _ => self.patience = self.patience.checked_sub(1).ok_or(Violation::Flood)?,
+            _ => {
+                self.frame_allowance =
+                    self.frame_allowance.checked_sub(1).ok_or(Violation::Flood)?
+            }
         }
         Ok(())
     }
@@ -184,14 +187,14 @@ impl<B> Connection<B> {
 
     fn on_head<R>(&mut self, id: StreamId, head: Bytes) -> Handled<R> {
         // T-15.
-        if self.hear(id, Heard::Body)? == Some(Heard::Body) {
+        if self.hear(id, ReceiveState::Body)? == Some(ReceiveState::Body) {
             return Err(Violation::UnexpectedFrame);
         }
         Ok(self.is_wanted(id).then_some(Event::Head { id, head }))
     }
 
     fn on_block<R>(&mut self, id: StreamId, checksum: u32, block: R) -> Handled<R> {
-        self.hear(id, Heard::Body)?;
+        self.hear(id, ReceiveState::Body)?;
         let flow = self.streams.get_mut(&id).and_then(|stream| stream.inflow.as_mut());
         let wanted = flow.is_some();
         self.balance.receive(flow)?;
@@ -199,7 +202,7 @@ impl<B> Connection<B> {
     }
 
     fn on_end<R>(&mut self, id: StreamId, trailer: Bytes) -> Handled<R> {
-        self.hear(id, Heard::End)?;
+        self.hear(id, ReceiveState::End)?;
         let flow = self.streams.get_mut(&id).and_then(|stream| stream.inflow.take());
         let wanted = flow.is_some();
         self.balance.close_inflow(flow);
@@ -245,9 +248,9 @@ impl<B> Connection<B> {
     }
 
     /// Records how far the peer has got, and returns how far it had. Nothing follows END (T-16).
-    fn hear(&mut self, id: StreamId, now: Heard) -> Result<Option<Heard>, Violation> {
+    fn hear(&mut self, id: StreamId, now: ReceiveState) -> Result<Option<ReceiveState>, Violation> {
         match self.streams.get_mut(&id).map(|stream| std::mem::replace(&mut stream.heard, now)) {
-            Some(Heard::End) => Err(Violation::UnexpectedFrame),
+            Some(ReceiveState::End) => Err(Violation::UnexpectedFrame),
             before => Ok(before),
         }
     }

@@ -33,7 +33,7 @@ struct Scenario {
     allowance: bool,
     client: Fuel,
     server: Fuel,
-    /// Turns each frame that is written into what the peer gets.
+    /// Scheduler each frame that is written into what the peer gets.
     tamper: Option<fn(Frame) -> Vec<Frame>>,
 }
 

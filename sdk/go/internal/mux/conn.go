@@ -36,7 +36,7 @@ const (
 	deadTicks     = 16
 )
 
-// ErrStalled means that a stream waited for longer than its patience.
+// ErrStalled means that a stream waited for longer than its timeout.
 var ErrStalled = errors.New("the gateway made no progress")
 
 // ErrNoSlot means that it waited so long to be opened.

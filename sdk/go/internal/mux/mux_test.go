@@ -57,7 +57,7 @@ func (p peer) expect(kind frame.Type, stream uint32, a, b uint64) {
 }
 
 func (p peer) open(o Opening) *Stream {
-	o.Patience = time.Minute
+	o.Timeout = time.Minute
 	return p.client.Open(p.Context(), o)
 }
 

@@ -49,18 +49,18 @@ type Opening struct {
 	// Small means that the stream is expected to end soon whatever the application does, so it may
 	// take a reserved slot (O-57).
 	Small bool
-	// Patience bounds each wait for the gateway. Any sign of life on the stream starts it anew.
-	Patience time.Duration
+	// Timeout bounds each wait for the gateway. Any sign of life on the stream starts it anew.
+	Timeout time.Duration
 }
 
 // Stream is one request. Only one goroutine at a time may wait on it, and it must be closed.
 type Stream struct {
-	conn     *Conn
-	request  []byte
-	patience time.Duration
-	unwatch  func() bool
-	changed  chan struct{}
-	done     chan struct{}
+	conn    *Conn
+	request []byte
+	timeout time.Duration
+	unwatch func() bool
+	changed chan struct{}
+	done    chan struct{}
 
 	// The rest is guarded by conn.mu.
 	id            uint32 // 0 until OPEN is written
@@ -98,7 +98,7 @@ type Stream struct {
 // come from the stream's methods.
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
-		conn: c, request: o.Request, patience: o.Patience, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
+		conn: c, request: o.Request, timeout: o.Timeout, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
 		small: o.Small, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
@@ -307,7 +307,7 @@ func (s *Stream) release(pages int) {
 func (s *Stream) await(ready func() bool) {
 	for !s.ended && !ready() {
 		spent := s.send.spent
-		timer := time.NewTimer(s.patience)
+		timer := time.NewTimer(s.timeout)
 		s.conn.mu.Unlock()
 		select {
 		case <-s.changed:

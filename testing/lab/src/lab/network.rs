@@ -18,11 +18,11 @@ const FIRST_GROUP: u32 = 61_000;
 
 /// Faults add up, and last until [`heal`](Self::heal).
 pub struct Network {
-    parties: BTreeMap<String, Party>,
+    parties: BTreeMap<String, Host>,
 }
 
 #[derive(Clone, Copy)]
-struct Party {
+struct Host {
     /// Of the connections that it opens.
     mark: u32,
     port: Option<u16>,
@@ -30,7 +30,7 @@ struct Party {
 
 impl Network {
     pub(super) fn new(cluster: &Cluster) -> Self {
-        let mut parties = BTreeMap::from([(CLIENTS.to_owned(), Party { mark: 0, port: None })]);
+        let mut parties = BTreeMap::from([(CLIENTS.to_owned(), Host { mark: 0, port: None })]);
         // Packets are dropped as they arrive. If they were as they leave, the sender would be told.
         let mut rules = String::from(
             "add table ip lab
@@ -43,7 +43,7 @@ impl Network {
             rules +=
                 &format!("add rule ip lab marks ct state new skgid {mark} ct mark set {mark}\n");
             let address: SocketAddr = node.address.parse().expect("a node's address");
-            parties.insert(node.name, Party { mark, port: Some(address.port()) });
+            parties.insert(node.name, Host { mark, port: Some(address.port()) });
         }
         nft(&rules);
         // Packets that are given no class bypass it.
@@ -74,7 +74,7 @@ impl Network {
 
     /// Makes all that a node sends and receives queue for one link of this speed.
     pub fn throttle(&self, name: &str, bytes_per_second: u64) {
-        let class = format!("1:{:x}", self.party(name).mark + 1);
+        let class = format!("1:{:x}", self.host(name).mark + 1);
         let limits = format!("rate {bytes_per_second}bps burst 128k cburst 128k quantum 65536");
         tc(&format!("class replace dev lo parent 1: classid {class} htb {limits}"));
         self.apply_around("leaving", name, &format!("meta priority set {class}"));
@@ -99,8 +99,8 @@ impl Network {
     fn apply(&self, chain: &str, from: &[&str], to: &[&str], action: &str) {
         let mut rules = String::new();
         for (diallers, listeners, side) in [(from, to, "dport"), (to, from, "sport")] {
-            let marks: Vec<_> = diallers.iter().map(|d| self.party(d).mark.to_string()).collect();
-            let ports = listeners.iter().filter_map(|listener| self.party(listener).port);
+            let marks: Vec<_> = diallers.iter().map(|d| self.host(d).mark.to_string()).collect();
+            let ports = listeners.iter().filter_map(|listener| self.host(listener).port);
             let ports: Vec<_> = ports.map(|port| port.to_string()).collect();
             if !marks.is_empty() && !ports.is_empty() {
                 let (marks, ports) = (marks.join(","), ports.join(","));
@@ -112,7 +112,7 @@ impl Network {
     }
 
     #[track_caller]
-    fn party(&self, name: &str) -> Party {
+    fn host(&self, name: &str) -> Host {
         *self.parties.get(name).unwrap_or_else(|| panic!("there is no node {name}"))
     }
 }

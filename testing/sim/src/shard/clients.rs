@@ -136,10 +136,10 @@ impl World {
         };
         let attempt = Attempt { client, seat, seen: self.clients.seen, work };
         self.clients.attempts.insert(call, attempt);
-        let (travel, patience) = (self.travel_time(), self.rng.up_to(self.plan.timeout));
+        let (travel, timeout) = (self.travel_time(), self.rng.up_to(self.plan.timeout));
         self.schedule(travel, Event::Client(ClientEvent::Arrival(call)));
-        let patience = self.plan.timeout / 8 + patience;
-        self.schedule(patience, Event::Client(ClientEvent::Begin(client, call)));
+        let timeout = self.plan.timeout / 8 + timeout;
+        self.schedule(timeout, Event::Client(ClientEvent::Begin(client, call)));
     }
 
     fn commands(&mut self, client: usize, call: CallId) -> Vec<Bytes> {

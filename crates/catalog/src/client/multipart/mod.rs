@@ -11,7 +11,7 @@ use keelhaul_model::object::{
 use prost::Message;
 
 use super::request::request_digest;
-use super::router::{Bounds, Place, Router};
+use super::router::{Bounds, Destination, Router};
 use super::routes::Range;
 use crate::engine::Query;
 use crate::format::commands::{self, AbortMultipart, Action, PartNumber};
@@ -191,7 +191,8 @@ impl Multiparts<'_> {
             Query::keys([closure(start, bucket.id), generation(start, bucket.id), key.clone()])
         };
         loop {
-            let (.., answer) = buckets.router.read(Place::At(at.as_bytes()), retry, query).await?;
+            let (.., answer) =
+                buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
             if let [None, generation, record] = &answer.values[..] {
                 let generation = format::decode_value::<Counter>(generation)?.unwrap_or_default();
                 let record = format::decode_value::<Multipart>(record)?;

@@ -22,11 +22,11 @@ const MAX_BODY_BYTES: usize = 64 << 20;
 pub fn transport() -> keelhaul_mux::Config {
     // Shorter would end connections that are only slow. Longer would keep a dead one in use, or
     // leave one to TCP's long pauses after a partition has healed.
-    let patience = Duration::from_millis(2500);
+    let timeout = Duration::from_millis(2500);
     keelhaul_mux::Config {
         ping_after: Duration::from_millis(500),
-        dead_after: patience,
-        handshake_timeout: patience,
+        dead_after: timeout,
+        handshake_timeout: timeout,
         drain_timeout: Duration::from_millis(200),
         ..keelhaul_mux::Config::default()
     }

@@ -79,7 +79,7 @@ impl Reader {
             }
         };
 
-        for (more, patience) in [(&[][..], ASK_OTHERS_AFTER), (others, SUSPECT_AFTER)] {
+        for (more, limit) in [(&[][..], ASK_OTHERS_AFTER), (others, SUSPECT_AFTER)] {
             asked.extend(more.iter().map(ask));
             let confirmed = async {
                 while !is_confirmed(&response.status, &heard) {
@@ -88,7 +88,7 @@ impl Reader {
                 }
                 Some(())
             };
-            if let Ok(Some(())) = timeout(patience, confirmed).await {
+            if let Ok(Some(())) = timeout(limit, confirmed).await {
                 for index in usual {
                     let health = &members.all[*index].health;
                     match heard

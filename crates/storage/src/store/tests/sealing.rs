@@ -10,7 +10,7 @@ use keelhaul_model::cluster::Group;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 
 use super::*;
-use crate::store::crew::STUCK_AFTER;
+use crate::store::blocking_pool::STUCK_AFTER;
 
 #[tokio::test]
 async fn p1_g_sizes_around_every_boundary_survive_a_power_cut() {

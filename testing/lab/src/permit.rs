@@ -7,22 +7,23 @@ use std::time::Duration;
 use crate::keelhaul;
 
 const CORES_PER_CLUSTER: usize = 4;
-/// A cluster that is not busy takes about a third of a core, so even two cores can seat this many.
-const LEAST_LIGHT_SEATS: usize = 4;
+/// A cluster that is not busy takes about a third of a core, so even two cores can run this many.
+const LEAST_LIGHT_PERMITS: usize = 4;
 
 /// The right to run a cluster. It is a file lock, so it holds across test processes, and ends
 /// with its holder.
-pub(crate) struct Seat {
+pub(crate) struct Permit {
     _lock: File,
 }
 
-impl Seat {
+impl Permit {
     pub(crate) fn take(is_busy: bool) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let seats = (cores / CORES_PER_CLUSTER).max(if is_busy { 1 } else { LEAST_LIGHT_SEATS });
+        let permits =
+            (cores / CORES_PER_CLUSTER).max(if is_busy { 1 } else { LEAST_LIGHT_PERMITS });
         loop {
-            for seat in 0..seats {
-                let path = keelhaul().with_file_name(format!(".cluster-seat-{seat}"));
+            for permit in 0..permits {
+                let path = keelhaul().with_file_name(format!(".cluster-permit-{permit}"));
                 let file = File::create(path).expect("a lock file in the build folder");
                 if file.try_lock().is_ok() {
                     return Self { _lock: file };

@@ -14,7 +14,7 @@ const MAX_RUN: usize = 256;
 const GROWTH: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Shelf {
+pub(super) struct SortedIndex {
     /// The key at which each run but the first starts. They are kept apart from the runs so that
     /// a search does not chase a pointer at every step.
     bounds: Vec<Key>,
@@ -22,7 +22,7 @@ pub(super) struct Shelf {
     runs: Vec<Vec<Sealed>>,
 }
 
-impl Shelf {
+impl SortedIndex {
     pub(super) fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }
@@ -115,28 +115,28 @@ mod tests {
         fn behaves_like_a_sorted_set(
             steps in prop::collection::vec((any::<bool>(), 0..2000u32, 1..700u32, 1..4usize), 1..20)
         ) {
-            let (mut shelf, mut model) = (Shelf::default(), BTreeSet::new());
+            let (mut sorted_index, mut model) = (SortedIndex::default(), BTreeSet::new());
             for (add, start, length, stride) in steps {
                 for key in (start..start + length).step_by(stride).map(key) {
-                    prop_assert_eq!(shelf.get(key).is_some(), model.contains(&key));
+                    prop_assert_eq!(sorted_index.get(key).is_some(), model.contains(&key));
                     if !add {
-                        prop_assert_eq!(shelf.remove(key).is_some(), model.remove(&key));
+                        prop_assert_eq!(sorted_index.remove(key).is_some(), model.remove(&key));
                     } else if model.insert(key) {
-                        shelf.insert(Sealed { key, ..Sealed::default() });
+                        sorted_index.insert(Sealed { key, ..Sealed::default() });
                     }
                 }
-                prop_assert!(shelf.after(None).map(|sealed| &sealed.key).eq(&model));
-                let rest = shelf.after(Some(key(start))).map(|sealed| &sealed.key);
+                prop_assert!(sorted_index.after(None).map(|sealed| &sealed.key).eq(&model));
+                let rest = sorted_index.after(Some(key(start))).map(|sealed| &sealed.key);
                 prop_assert!(rest.eq(model.range(key(start + 1)..)));
-                prop_assert_eq!(shelf.is_empty(), model.is_empty());
+                prop_assert_eq!(sorted_index.is_empty(), model.is_empty());
             }
         }
     }
 
     #[test]
     fn keys_that_come_in_order_leave_little_unused() {
-        let mut shelf = Shelf::default();
-        (0..50_000).for_each(|n| shelf.insert(Sealed { key: key(n), ..Sealed::default() }));
-        assert!(shelf.runs.iter().map(Vec::capacity).sum::<usize>() < 50_500);
+        let mut sorted_index = SortedIndex::default();
+        (0..50_000).for_each(|n| sorted_index.insert(Sealed { key: key(n), ..Sealed::default() }));
+        assert!(sorted_index.runs.iter().map(Vec::capacity).sum::<usize>() < 50_500);
     }
 }

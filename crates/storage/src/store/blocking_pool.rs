@@ -6,15 +6,15 @@ use keelhaul_queue::{FairQueue, RequestContext};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A crew that is full, and has started nothing for this long, is stuck and not merely busy.
+/// A blocking pool that is full, and has started nothing for this long, is stuck and not merely busy.
 pub(super) const STUCK_AFTER: Duration = Duration::from_secs(20);
 
-pub(super) struct Crew {
+pub(super) struct BlockingPool {
     threads: FairQueue,
     last_start: Mutex<Instant>,
 }
 
-impl Crew {
+impl BlockingPool {
     pub(super) fn new(threads: u32) -> Self {
         Self { threads: FairQueue::new([threads]), last_start: Mutex::new(Instant::now()) }
     }

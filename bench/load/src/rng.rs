@@ -6,9 +6,9 @@ use rand::rand_core::impls::fill_bytes_via_next;
 /// SplitMix64. Its state is one word, so each operation can have a generator of its own, and
 /// what it draws does not depend on how the others were scheduled.
 #[derive(Clone, Debug)]
-pub(crate) struct Dice(u64);
+pub(crate) struct SplitMix(u64);
 
-impl Dice {
+impl SplitMix {
     pub(crate) fn new(seed: u64) -> Self {
         Self(seed)
     }
@@ -20,13 +20,13 @@ impl Dice {
 
     /// An unrelated generator for each `name`.
     pub(crate) fn named(&self, name: &str) -> Self {
-        name.as_bytes().chunks(8).fold(self.fork(name.len() as u64), |dice, chunk| {
-            dice.fork(chunk.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)))
+        name.as_bytes().chunks(8).fold(self.fork(name.len() as u64), |rng, chunk| {
+            rng.fork(chunk.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)))
         })
     }
 }
 
-impl RngCore for Dice {
+impl RngCore for SplitMix {
     fn next_u64(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let word = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
