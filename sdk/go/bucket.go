@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // BucketInfo describes a bucket.

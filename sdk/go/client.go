@@ -16,9 +16,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"keelhaul/sdk/go/internal/budget"
-	"keelhaul/sdk/go/internal/frame"
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 const blockSize = frame.BlockSize

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelhaul/sdk/go/internal/checksum"
-	"keelhaul/sdk/go/internal/mux"
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // stalledAfter is how long a caller must have left a transfer alone before it has to give up its

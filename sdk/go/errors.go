@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"keelhaul/sdk/go/internal/mux"
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // Every *Error matches exactly one of these two, by errors.Is.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	keelhaul "keelhaul/sdk/go"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
 
 func Example() {

@@ -17,10 +17,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/frame"
-	"keelhaul/sdk/go/internal/pb"
-	"keelhaul/sdk/go/internal/testcluster"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
 // gateway returns the node at the end of the store's one connection.

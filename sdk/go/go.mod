@@ -1,4 +1,4 @@
-module keelhaul/sdk/go
+module github.com/keelhaul/keelhaul/sdk/go
 
 go 1.26.0
 

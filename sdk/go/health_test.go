@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/frame"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // workUntil keeps every connection busy, since the pool dials only when there is work.

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/frame"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 func liveHeap() int64 {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // ListOptions may be nil.

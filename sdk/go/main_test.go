@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/testcluster"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"iter"
 	"time"
 
-	"keelhaul/sdk/go/internal/checksum"
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/frame"
-	"keelhaul/sdk/go/internal/testcluster"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
 const part = keelhaul.PartUnit

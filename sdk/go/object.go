@@ -3,7 +3,7 @@ package keelhaul
 import (
 	"context"
 
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // StatOptions may be nil.

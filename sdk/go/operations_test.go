@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/testcluster"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
 func TestP1gSizesAroundEveryBoundary(t *testing.T) {

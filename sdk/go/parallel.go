@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keelhaul/sdk/go/internal/checksum"
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // partUnit is a whole chunk, so the object is stored as a Put would store it (O-68). Tests lower it.

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keelhaul/sdk/go/internal/mux"
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // 5,000 operations are refused for 20 s, on a simulated clock. Backoff alone would send about

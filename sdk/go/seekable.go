@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"keelhaul/sdk/go/internal/budget"
-	"keelhaul/sdk/go/internal/checksum"
-	"keelhaul/sdk/go/internal/mux"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
 )
 
 // seekable is a source that can be read again, so it holds only the piece that is being sent.

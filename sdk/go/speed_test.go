@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"keelhaul/sdk/go/internal/testcluster"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
 // BenchmarkBulk moves one large object with this client and with the command line, in turns, and

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
 )
 
 // newTestSpool has stripes of four blocks.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/testcluster"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
 func TestAFreshTokenInTheFileNeedsNoRestart(t *testing.T) {

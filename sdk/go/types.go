@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"keelhaul/sdk/go/internal/checksum"
-	"keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // ObjectInfo describes one version of an object.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
 )
 
 // Writer is an upload of unknown length. Close commits it. Abort, or the end of its context,

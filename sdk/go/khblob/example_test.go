@@ -7,8 +7,8 @@ import (
 
 	"gocloud.dev/blob"
 
-	"keelhaul/sdk/go/internal/testcluster"
-	_ "keelhaul/sdk/go/khblob"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
+	_ "github.com/keelhaul/keelhaul/sdk/go/khblob"
 )
 
 func Example() {

@@ -1,10 +1,10 @@
-module keelhaul/sdk/go/khblob
+module github.com/keelhaul/keelhaul/sdk/go/khblob
 
 go 1.26.0
 
 require (
+	github.com/keelhaul/keelhaul/sdk/go v0.0.0
 	gocloud.dev v0.51.0
-	keelhaul/sdk/go v0.0.0
 )
 
 require (
@@ -35,4 +35,4 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 )
 
-replace keelhaul/sdk/go => ../
+replace github.com/keelhaul/keelhaul/sdk/go => ../

@@ -29,7 +29,7 @@ import (
 	"gocloud.dev/blob/driver"
 	"gocloud.dev/gcerrors"
 
-	keelhaul "keelhaul/sdk/go"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
 
 // Scheme is the URL scheme that the package registers.

@@ -12,8 +12,8 @@ import (
 	"gocloud.dev/blob/driver"
 	"gocloud.dev/blob/drivertest"
 
-	keelhaul "keelhaul/sdk/go"
-	"keelhaul/sdk/go/internal/testcluster"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
 func TestMain(m *testing.M) { new(testcluster.Cluster).Main(m) }

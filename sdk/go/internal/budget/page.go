@@ -3,7 +3,7 @@ package budget
 import (
 	"sync"
 
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // Page has room for a block, even with the checksum that precedes it in a frame.

@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
-	"keelhaul/sdk/go/internal/budget"
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // The transport's own codes (T-60).

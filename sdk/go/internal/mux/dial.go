@@ -10,8 +10,8 @@ import (
 	"net"
 	"sync"
 
-	"keelhaul/sdk/go/internal/budget"
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 const (

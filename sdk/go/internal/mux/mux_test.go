@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keelhaul/sdk/go/internal/budget"
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // peer is the far end of a connection, played frame by frame on a fake clock.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"keelhaul/sdk/go/internal/budget"
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // receive reads frames until the connection ends.

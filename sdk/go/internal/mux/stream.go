@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"keelhaul/sdk/go/internal/budget"
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // maxWindow is the most that one download reads ahead, in blocks: 8 MiB.

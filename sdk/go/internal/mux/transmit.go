@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"log"
 	"os"
 
-	keelhaul "keelhaul/sdk/go"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
 
 type request struct {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // Tap sees a frame on its way, and may change it. If it returns false, the connection is cut

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	keelhaul "keelhaul/sdk/go"
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
 
 const bucket, clients = "go-traffic", 4
