@@ -11,7 +11,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 export CGO_ENABLED := 0
 
 .PHONY: bench build debug demo sim sim-mutants soak fuzz licences lint format setup clean
-.PHONY: test test-programs test-python test-s3 test-units
+.PHONY: test test-programs test-python test-rustls test-s3 test-units
 
 ## Leaves target/release/keelhaul. It needs no Go.
 build: setup
@@ -49,7 +49,7 @@ RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/* testing/*/
 # The longest come first, so that none of them is left to run alone at the end.
 LONGEST_PARTS := test-rust/security test-rust/keeper
 TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \
-	$(GO_MODULES:%=test-go/%) test-python test-s3 test-units
+	$(GO_MODULES:%=test-go/%) test-python test-rustls test-s3 test-units
 
 test-programs: setup
 	scripts/setup go observers venv
@@ -60,6 +60,10 @@ test-programs: setup
 
 test-rust/%:
 	$(CARGO_TEST) --test $*
+
+## The transport's tests again, with rustls's record layer at both ends.
+test-rustls:
+	KEELHAUL_TEST_RUSTLS=1 $(CARGO_TEST) --test transport
 
 test-go/%:
 	go -C $* test -count=1 -vet=off ./...

@@ -57,7 +57,7 @@ a nonce or a bound would be serious. So:
 - It is tested against unmodified rustls with all three ciphers, key updates both ways, tickets and 32-byte records, and against Go's TLS by the Go client's tests.
 - Unit tests flip every bit of a record, replay and reorder records, and send what the standard forbids. A fuzz target plays a peer that has the keys.
 
-It does not send an alert when a record fails to decrypt; it closes. The links to the catalog, and the S3 front, still use rustls throughout.
+A record that is refused is answered with the alert that the standard names. The S3 front uses rustls throughout.
 
 ## What a second reader found
 
@@ -73,3 +73,9 @@ encryption and wastes our time. Anyone can be such a peer, since a client shows 
 | A server passed over a session ticket, which only a client may be sent. | It is refused. |
 
 Two things are bounded but outside the budget: what is left of a read after a flood (272 KiB a connection), and each thread's spare pages (1 MiB).
+
+## rustls's record layer as a choice
+
+Whoever would rather not trust this code can now set `tls_records = "rustls"` on a node or a client. The handshake is the same. The rustls
+connection is then kept, in place of being asked for its keys, and is handed one record at a time. `make test` runs the transport's tests with each
+layer, and a cluster on rustls's with clients of both kinds.

@@ -63,6 +63,8 @@ func readConfig(path string) (Config, error) {
 		Memory           size
 		Timeout          duration
 		Discover         bool
+		// The Rust library's choice of record layer. This one always uses crypto/tls.
+		TLSRecords string `toml:"tls_records"`
 	}{Discover: true}
 	meta, err := toml.DecodeFile(path, &file)
 	if err != nil {

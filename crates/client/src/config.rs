@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::ErrorKind;
 use keelhaul_model::units::{Size, Time};
+use keelhaul_mux::tls::RecordLayer;
 use serde::{Deserialize, Deserializer};
 
 use crate::{Error, Result};
@@ -23,6 +24,7 @@ use crate::{Error, Result};
 /// memory = "256MiB"
 /// timeout = "30s"
 /// discover = true
+/// tls_records = "in-place"
 /// ```
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -56,6 +58,9 @@ pub struct Config {
     /// Whether to use the other gateways that these ones tell of. Turn it off behind a proxy.
     #[serde(default = "default_discover")]
     pub discover: bool,
+    /// Which code encrypts and decrypts TLS records.
+    #[serde(default)]
+    pub tls_records: RecordLayer,
 }
 
 impl Config {
@@ -71,6 +76,7 @@ impl Config {
             memory: default_memory(),
             timeout: default_timeout(),
             discover: default_discover(),
+            tls_records: RecordLayer::default(),
         }
     }
 

@@ -69,6 +69,7 @@ pub use keelhaul_model::object::{
 };
 pub use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 pub use keelhaul_mux::Budget;
+pub use keelhaul_mux::tls::RecordLayer;
 pub use key::Key;
 pub use multipart::{CompleteOptions, Multipart, MultipartId, MultipartOptions};
 pub use observer::{Attempt, AttemptOutcome, Observer};

@@ -27,7 +27,6 @@ mod socket;
 mod state;
 mod stream;
 pub mod task;
-pub mod tls;
 
 pub use accept::{Incoming, Permit, accept};
 pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage};
@@ -36,6 +35,7 @@ pub use dial::{Connection, Credit, Dialer, Open, Repeatable};
 pub use error::{Error, Loss};
 pub use few::Few;
 pub use health::{Cooldown, Health, Latency};
+pub use keelhaul_tls as tls;
 pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};
 pub use listen::{Admitted, Hello, Server, Service};
 pub use probe::{ConnectionSnapshot, Label, Probe, StreamSnapshot};

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use keelhaul_model::units::Size;
+use keelhaul_mux::tls::RecordLayer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -36,6 +37,9 @@ pub struct Config {
     pub memory: Option<Size>,
     /// Worker threads. By default, one for each core.
     pub threads: Option<usize>,
+    /// Which code encrypts and decrypts its TLS records.
+    #[serde(default)]
+    pub tls_records: RecordLayer,
 }
 
 /// The `[catalog]` table.

@@ -44,6 +44,8 @@ impl Node {
         let mutual = role != Role::Gateway;
         let server_tls = rotating.server_config(mutual).map_err(Error::credentials)?;
         let client_tls = rotating.client_config().map_err(Error::credentials)?;
+        let server_tls = config.tls_records.for_server(server_tls);
+        let client_tls = config.tls_records.for_client(client_tls);
         let rotation = follow_certificates(pem, config.clone(), role, rotating);
         let rotation = AbortOnDropHandle::new(tokio::spawn(rotation));
 
@@ -64,7 +66,7 @@ impl Node {
             AbortOnDropHandle::new(tokio::spawn(endpoint::serve(listener, endpoint_state.clone())))
         });
 
-        tracing::info!(%role, name = config.name, listen = %config.listen, %memory, version, "starting");
+        tracing::info!(%role, name = config.name, listen = %config.listen, %memory, tls_records = ?config.tls_records, version, "starting");
         let config = config.clone();
         let shared = Shared {
             config,

@@ -141,6 +141,7 @@ impl Authority {
             key: dir.join(format!("{name}.key")).into(),
             memory: None,
             threads: None,
+            tls_records: Default::default(),
         })
     }
 }

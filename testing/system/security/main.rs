@@ -5,6 +5,7 @@
 mod boundaries;
 mod expiry;
 mod guides;
+mod records;
 mod restore;
 mod rotation;
 #[path = "../client/support.rs"]

@@ -54,6 +54,7 @@ fn defaults(
         key: ConfigPath("node.key".into()),
         memory: memory_share(topology, node),
         threads: thread_share(topology, node),
+        tls_records: Default::default(),
     };
     let mut fields = vec![("node", Value::try_from(common)?)];
     if node.role != Role::Catalog {

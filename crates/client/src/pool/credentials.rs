@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use keelhaul_mux::tls::{self, ClientConfig};
+use keelhaul_mux::tls::{self, ClientConfig, RecordLayer};
 use parking_lot::Mutex;
 
 use crate::config::{invalid_file, read_token};
@@ -14,6 +14,7 @@ pub(super) struct Credentials {
     token_file: Option<PathBuf>,
     token: Mutex<Arc<str>>,
     ca: PathBuf,
+    records: RecordLayer,
     /// The file's bytes, and the settings that were made from them.
     tls: Mutex<(Vec<u8>, Arc<ClientConfig>)>,
 }
@@ -21,11 +22,13 @@ pub(super) struct Credentials {
 impl Credentials {
     pub(super) fn new(config: &Config) -> Result<Self> {
         let pem = std::fs::read(&config.ca).map_err(|error| invalid_file(&config.ca, error))?;
-        let tls = trusting(&pem).map_err(|error| invalid_file(&config.ca, error))?;
+        let tls =
+            trusting(&pem, config.tls_records).map_err(|error| invalid_file(&config.ca, error))?;
         Ok(Self {
             token_file: config.token_file.clone(),
             token: Mutex::new(config.token.as_str().into()),
             ca: config.ca.clone(),
+            records: config.tls_records,
             tls: Mutex::new((pem, tls)),
         })
     }
@@ -40,7 +43,7 @@ impl Credentials {
     pub(super) fn tls(&self) -> Arc<ClientConfig> {
         let (found, mut current) = (std::fs::read(&self.ca), self.tls.lock());
         if let Some(pem) = found.ok().filter(|pem| *pem != current.0)
-            && let Ok(tls) = trusting(&pem)
+            && let Ok(tls) = trusting(&pem, self.records)
         {
             *current = (pem, tls);
         }
@@ -48,6 +51,6 @@ impl Credentials {
     }
 }
 
-fn trusting(pem: &[u8]) -> Result<Arc<ClientConfig>, tls::Error> {
-    tls::client_config(&tls::Trust::from_pem(pem)?, None)
+fn trusting(pem: &[u8], records: RecordLayer) -> Result<Arc<ClientConfig>, tls::Error> {
+    Ok(records.for_client(tls::client_config(&tls::Trust::from_pem(pem)?, None)?))
 }

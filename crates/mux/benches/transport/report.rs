@@ -6,7 +6,7 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::stacks::Stack::{self, H2Fast, H2Prompt, Keelhaul, KeelhaulIo, Tls};
+use crate::stacks::Stack::{self, H2Fast, H2Prompt, Keelhaul, KeelhaulIo, KeelhaulRustls, Tls};
 use crate::system::Link;
 
 const MIB: u64 = 1 << 20;
@@ -23,6 +23,7 @@ pub(crate) fn cost() -> Result<()> {
         (Keelhaul, 1024, "cost 1"),
         (Keelhaul, 1024, "cost 128"),
         (KeelhaulIo, 1024, "cost 128"),
+        (KeelhaulRustls, 1024, "cost 128"),
     ];
     table("GB/s | sender CPU s/GB | receiver | both", &cases, 5, None)
 }

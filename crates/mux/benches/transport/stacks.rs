@@ -7,7 +7,7 @@ use std::{fs, future};
 
 use anyhow::{Context, Result, bail};
 use bytes::{Buf, BufMut, Bytes};
-use keelhaul_mux::tls::{self, Identity, Trust};
+use keelhaul_mux::tls::{self, Identity, RecordLayer, Trust};
 use keelhaul_mux::{
     Admitted, BLOCK_SIZE, Budget, Code, Config, Connection, Credit, Dialer, Hello, Open, Server,
     Service, Stream,
@@ -29,13 +29,32 @@ pub(crate) enum Stack {
     Keelhaul,
     /// Through `AsyncRead` and `AsyncWrite`, which copy.
     KeelhaulIo,
+    /// Through its blocks, with rustls's record layer.
+    KeelhaulRustls,
+}
+
+impl Stack {
+    fn is_keelhaul(self) -> bool {
+        matches!(self, Self::Keelhaul | Self::KeelhaulIo | Self::KeelhaulRustls)
+    }
+
+    fn record_layer(self) -> RecordLayer {
+        if self == Self::KeelhaulRustls { RecordLayer::Rustls } else { RecordLayer::InPlace }
+    }
 }
 
 impl FromStr for Stack {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        let all = [Self::Tls, Self::H2Fast, Self::H2Prompt, Self::Keelhaul, Self::KeelhaulIo];
+        let all = [
+            Self::Tls,
+            Self::H2Fast,
+            Self::H2Prompt,
+            Self::Keelhaul,
+            Self::KeelhaulIo,
+            Self::KeelhaulRustls,
+        ];
         all.into_iter().find(|stack| format!("{stack:?}") == name).context("unknown stack")
     }
 }
@@ -73,7 +92,8 @@ pub(crate) async fn serve(stack: Stack, address: &str, keys: &str, budget: u64) 
     let tls = tls::server_config(&identity, None)?;
     let listener = TcpListener::bind(address).await?;
     println!("{}", listener.local_addr()?);
-    if let Stack::Keelhaul | Stack::KeelhaulIo = stack {
+    if stack.is_keelhaul() {
+        let tls = stack.record_layer().for_server(tls);
         let server = Server { tls, budget: Budget::new(budget), config: Config::default() };
         server.serve(listener, Arc::new(stack), future::pending::<()>()).await;
         return Ok(());
@@ -200,7 +220,8 @@ impl Client {
         budget: &Budget,
     ) -> Result<Self> {
         let tls = tls::client_config(&Trust::from_pem(&fs::read(format!("{keys}/cert"))?)?, None)?;
-        if let Stack::Keelhaul | Stack::KeelhaulIo = stack {
+        if stack.is_keelhaul() {
+            let tls = stack.record_layer().for_client(tls);
             let dialer = Dialer { tls, budget: budget.clone(), config: Config::default() };
             return Ok(Self::Keelhaul(stack, dialer.dial(to, "bench", Bytes::new()).await?.0));
         }

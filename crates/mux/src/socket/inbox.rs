@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use keelhaul_tls::Records;
 use keelhaul_wire::{BLOCK_SIZE, Decoder, Frame};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::Loss;
 use crate::budget::Buffer;
-use crate::tls::records::{Records, invalid};
 
 thread_local! {
     /// Every connection of a thread reads into the same memory, which so stays in the cache.
@@ -113,7 +113,7 @@ impl Cursor {
             if self.plaintext.is_empty() {
                 turn.records -= 1;
                 let start = self.next_record;
-                let Some(record) = records.open(&mut bytes[start..]).map_err(invalid)? else {
+                let Some(record) = records.open(&mut bytes[start..])? else {
                     return Ok(Poll::Pending);
                 };
                 self.plaintext = start + record.plaintext.start..start + record.plaintext.end;
@@ -137,22 +137,22 @@ impl Cursor {
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_tls::MAX_OVERHEAD;
     use keelhaul_wire::Content;
 
     use super::*;
     use crate::budget::Block;
-    use crate::tls::records::MOST_OVERHEAD;
-    use crate::tls::records::pair::pair;
+    use crate::socket::tests::pair;
 
-    #[test]
-    fn p5_i_a_frame_in_tiny_records_takes_many_turns() {
-        let [mut us, mut peer] = pair();
+    #[tokio::test]
+    async fn p5_i_a_frame_in_tiny_records_takes_many_turns() {
+        let [mut us, mut peer] = pair().await;
         let (mut plaintext, mut bytes) = (Vec::new(), Vec::new());
         let hello = vec![7; 4 * ReadQuota::FULL.records];
         let _ =
             Frame::<Block>::connection(Content::Hello(hello.clone().into())).encode(&mut plaintext);
         for byte in plaintext {
-            let mut record = [0; 1 + MOST_OVERHEAD];
+            let mut record = [0; 1 + MAX_OVERHEAD];
             let size = peer.seal(&[byte], &mut record).unwrap();
             bytes.extend(&record[..size]);
         }

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use keelhaul_tls::{Negotiated, Records};
 use keelhaul_wire::{ALPN, Frame};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
@@ -20,8 +21,6 @@ pub(crate) use self::outbox::Batch;
 use self::outbox::Outbox;
 use crate::budget::{Block, Buffer};
 use crate::pace::SMALL_BATCH;
-use crate::tls::handshake::{self, Negotiated};
-use crate::tls::records::{Records, invalid};
 use crate::{Config, Loss};
 
 /// What a connection is charged, whatever it is doing:
@@ -53,7 +52,7 @@ impl Socket {
     ) -> Result<Self, Loss> {
         let mut tcp = TcpStream::connect(address).await?;
         tune(&tcp, config)?;
-        let agreed = handshake::connect(&mut tcp, tls, name).await?;
+        let agreed = keelhaul_tls::connect(&mut tcp, tls, name).await?;
         Self::new(tcp, agreed)
     }
 
@@ -64,7 +63,7 @@ impl Socket {
         config: &Config,
     ) -> Result<(Self, Option<CertificateDer<'static>>), Loss> {
         tune(&tcp, config)?;
-        let mut agreed = handshake::accept(&mut tcp, tls).await?;
+        let mut agreed = keelhaul_tls::accept(&mut tcp, tls).await?;
         let certificate = agreed.certificate.take();
         Ok((Self::new(tcp, agreed)?, certificate))
     }
@@ -84,21 +83,31 @@ impl Socket {
         frames: &mut Vec<Frame<Buffer>>,
         credit: u64,
     ) -> Poll<Result<(), Loss>> {
-        self.inbox.poll_read(
-            cx,
-            &mut self.tcp,
-            &mut self.records,
-            frames,
-            ReadQuota::with_credit(credit),
-        )
+        self.poll_frames(cx, frames, ReadQuota::with_credit(credit))
+    }
+
+    fn poll_frames(
+        &mut self,
+        cx: &mut Context<'_>,
+        frames: &mut Vec<Frame<Buffer>>,
+        quota: ReadQuota,
+    ) -> Poll<Result<(), Loss>> {
+        let read = self.inbox.poll_read(cx, &mut self.tcp, &mut self.records, frames, quota);
+        if self.records.has_refused()
+            && let Ok(alert) = self.records.last_alert()
+        {
+            // It is tried once. A peer that sends bad records and does not read is not waited for.
+            self.outbox.append(&alert);
+            let _ = self.poll_flush(cx);
+        }
+        read
     }
 
     /// Reads exactly one frame, outside the driver's turns.
     pub(crate) async fn read_one(&mut self) -> Result<Frame<Buffer>, Loss> {
-        let Self { tcp, records, inbox, .. } = self;
         let mut frames = Vec::new();
         poll_fn(|cx| {
-            let read = inbox.poll_read(cx, tcp, records, &mut frames, ReadQuota::ONE_FRAME)?;
+            let read = self.poll_frames(cx, &mut frames, ReadQuota::ONE_FRAME)?;
             if read.is_ready() && frames.is_empty() {
                 // All handshakes share one task, which a stranger must not keep.
                 cx.waker().wake_by_ref();
@@ -142,7 +151,7 @@ impl Socket {
     /// data would reset the connection, and could lose what was written last.
     pub(crate) async fn close(&mut self) -> io::Result<()> {
         poll_fn(|cx| self.poll_flush(cx)).await?;
-        self.tcp.write_all(&self.records.close_notify().map_err(invalid)?).await?;
+        self.tcp.write_all(&self.records.last_alert()?).await?;
         self.tcp.shutdown().await?;
         let mut unwanted = vec![0; 16 * 1024];
         while self.tcp.read(&mut unwanted).await? > 0 {}
@@ -169,22 +178,39 @@ fn limit_unsent(tcp: &TcpStream, bytes: usize) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_tls::{self as tls, MAX_OVERHEAD};
     use keelhaul_wire::Content;
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::tls::records::MOST_OVERHEAD;
-    use crate::tls::records::pair::pair;
+
+    /// The two ends of a TLS session: a server's, and its client's.
+    pub(super) async fn pair() -> [Records; 2] {
+        let own = rcgen::generate_simple_self_signed(["test".to_owned()]).unwrap();
+        let (pem, key) = (own.cert.pem(), own.signing_key.serialize_pem());
+        let identity = tls::Identity::from_pem(pem.as_bytes(), key.as_bytes()).unwrap();
+        let trust = tls::Trust::from_pem(pem.as_bytes()).unwrap();
+        let (mut near, mut far) = tokio::io::duplex(4096);
+        let (server, client) = tokio::join!(
+            tls::accept(&mut near, tls::server_config(&identity, None).unwrap()),
+            tls::connect(
+                &mut far,
+                tls::client_config(&trust, None).unwrap(),
+                "test".try_into().unwrap()
+            ),
+        );
+        [server, client].map(|end| end.unwrap().records)
+    }
 
     #[tokio::test]
     async fn p5_l_a_flood_of_tiny_frames_is_not_read_ahead_beyond_the_connections_charge() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (tcp, [records, mut theirs]) = (listener.accept().await.unwrap().0, pair());
+        let (tcp, [records, mut theirs]) = (listener.accept().await.unwrap().0, pair().await);
         let (mut ping, mut bytes) = (Vec::new(), Vec::new());
         let _ = Frame::<Block>::connection(Content::Ping(1)).encode(&mut ping);
         while bytes.len() < 48 * 1024 {
-            let mut record = [0; 16 + MOST_OVERHEAD];
+            let mut record = [0; 16 + MAX_OVERHEAD];
             let size = theirs.seal(&ping, &mut record).unwrap();
             bytes.extend(&record[..size]);
         }
@@ -201,12 +227,12 @@ mod tests {
     async fn p6_b_a_hello_in_tiny_records_lets_other_handshakes_run() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut stranger = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (tcp, [records, mut theirs]) = (listener.accept().await.unwrap().0, pair());
+        let (tcp, [records, mut theirs]) = (listener.accept().await.unwrap().0, pair().await);
         let (mut plaintext, mut bytes) = (Vec::new(), Vec::new());
         let hello = Content::Hello(vec![7; 160].into());
         let _ = Frame::<Block>::connection(hello).encode(&mut plaintext);
         for byte in plaintext {
-            let mut record = [0; 1 + MOST_OVERHEAD];
+            let mut record = [0; 1 + MAX_OVERHEAD];
             let size = theirs.seal(&[byte], &mut record).unwrap();
             bytes.extend(&record[..size]);
         }

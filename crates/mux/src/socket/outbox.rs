@@ -5,12 +5,12 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use keelhaul_tls::{MAX_OVERHEAD, MAX_PLAINTEXT, Records};
 use keelhaul_wire::Frame;
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 
 use crate::budget::Block;
-use crate::tls::records::{MOST_OVERHEAD, MOST_PLAINTEXT, Records, invalid};
 
 /// A shorter block is cheaper to copy than to give a TLS record of its own.
 const WORTH_A_RECORD: usize = 6 * 1024;
@@ -51,7 +51,7 @@ impl Batch {
 
     /// Gives its bytes to `seal` in order, at most a record's worth at a time, and empties itself.
     fn drain<E>(&mut self, mut seal: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
-        let mut seal = |bytes: &[u8]| bytes.chunks(MOST_PLAINTEXT).try_for_each(&mut seal);
+        let mut seal = |bytes: &[u8]| bytes.chunks(MAX_PLAINTEXT).try_for_each(&mut seal);
         let short =
             self.blocks.iter().map(|(_, block)| block.len()).filter(|it| *it < WORTH_A_RECORD);
         let (mut start, mut gathered) =
@@ -91,8 +91,8 @@ impl Outbox {
         SCRATCH.with_borrow_mut(|scratch| {
             let mut size = 0;
             batch.drain(|plaintext| {
-                scratch.resize(scratch.len().max(size + plaintext.len() + MOST_OVERHEAD), 0);
-                size += records.seal(plaintext, &mut scratch[size..]).map_err(invalid)?;
+                scratch.resize(scratch.len().max(size + plaintext.len() + MAX_OVERHEAD), 0);
+                size += records.seal(plaintext, &mut scratch[size..])?;
                 Ok::<_, io::Error>(())
             })?;
             let taken = match self.bytes.is_empty().then(|| tcp.try_write(&scratch[..size])) {
@@ -103,6 +103,11 @@ impl Outbox {
             self.bytes.extend_from_slice(&scratch[taken..size]);
             Ok(())
         })
+    }
+
+    /// Adds whole records, behind those that are waiting.
+    pub(super) fn append(&mut self, records: &[u8]) {
+        self.bytes.extend_from_slice(records);
     }
 
     pub(super) fn poll_flush(

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_mux::tls::{self, Identity, Trust};
+use keelhaul_mux::tls::{self, Identity, RecordLayer, Trust};
 use keelhaul_mux::{
     Admitted, Block, Budget, Code, Config, Connection, Dialer, Hello, Server, Service, Stream,
     Usage,
@@ -21,6 +21,14 @@ pub(crate) const PAGE: u64 = keelhaul_mux::BLOCK_SIZE as u64;
 
 /// Long enough for a loaded machine; only a test that has hung gets there.
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// `make test` runs this suite once with each record layer.
+fn record_layer() -> RecordLayer {
+    match std::env::var_os("KEELHAUL_TEST_RUSTLS") {
+        Some(_) => RecordLayer::Rustls,
+        None => RecordLayer::InPlace,
+    }
+}
 
 /// A server that hands its streams to the test.
 pub(crate) struct Peer {
@@ -59,7 +67,7 @@ impl Peer {
         let certificate = params.self_signed(&key).unwrap();
         let (pem, certificate) = (certificate.pem(), certificate.der().clone());
         let identity = Identity::from_pem(pem.as_bytes(), key.serialize_pem().as_bytes());
-        let tls = tls::server_config(&identity.unwrap(), None).unwrap();
+        let tls = record_layer().for_server(tls::server_config(&identity.unwrap(), None).unwrap());
         let trust = Trust::from_pem(pem.as_bytes()).unwrap();
 
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -76,7 +84,7 @@ impl Peer {
     }
 
     pub(crate) fn dialer(&self, budget: &Budget, config: Config) -> Dialer {
-        let tls = tls::client_config(&self.trust, None).unwrap();
+        let tls = record_layer().for_client(tls::client_config(&self.trust, None).unwrap());
         Dialer { tls, budget: budget.clone(), config }
     }
 

@@ -1,11 +1,11 @@
-//! This crate frames TLS records itself. Here the other end is rustls, through and through.
+//! Our use of TLS, with tokio-rustls at the other end.
 
 use std::sync::Arc;
 
 use keelhaul_mux::{Budget, Config, Error, Loss, tls};
 use keelhaul_wire::{ALPN, Content};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::{ClientConfig, SupportedCipherSuite};
+use rustls::{AlertDescription, ClientConfig, SupportedCipherSuite};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -47,6 +47,25 @@ async fn every_cipher_survives_tiny_records_and_key_updates() {
             tls.flush().await.unwrap();
             while within(frames.next()).await.unwrap().content != Content::Pong(number) {}
         }
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_record_is_answered_with_an_alert_before_and_after_hello() {
+    let peer = Peer::start(64 * MIB, Config::default()).await;
+    for says_hello in [false, true] {
+        let tcp = TcpStream::connect(&peer.address).await.unwrap();
+        let connector = TlsConnector::from(tls::client_config(&peer.trust, None).unwrap());
+        let mut tls = within(connector.connect("test".try_into().unwrap(), tcp)).await.unwrap();
+        if says_hello {
+            tls.write_all(&encode([(0, Content::Hello("farm".into()))])).await.unwrap();
+            tls.flush().await.unwrap();
+        }
+        let forged = [&[23, 3, 3, 0, 32][..], &[7; 32]].concat();
+        tls.get_mut().0.write_all(&forged).await.unwrap();
+        let heard = within(tls.read_to_end(&mut Vec::new())).await.unwrap_err();
+        let heard = heard.downcast::<rustls::Error>().unwrap();
+        assert_eq!(heard, rustls::Error::AlertReceived(AlertDescription::BadRecordMac));
     }
 }
 

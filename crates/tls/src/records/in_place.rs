@@ -1,16 +1,8 @@
-//! TLS 1.3 records (RFC 8446, section 5), once the handshake is over.
+//! Our own record layer.
 //!
 //! rustls would copy every byte three more times on its way through a gateway. Here a block is
 //! encrypted straight out of its page, and a record is decrypted where the kernel put it. The
 //! ciphers are aws-lc's, and new keys still come from rustls: this is only the framing.
-
-#[cfg(any(test, fuzzing))]
-pub(crate) mod pair;
-#[cfg(test)]
-mod tests;
-
-use std::io;
-use std::ops::Range;
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use keelhaul_wire::Side;
@@ -20,32 +12,21 @@ use rustls::{
     PeerMisbehaved,
 };
 
-pub(crate) const HEADER_SIZE: usize = 5;
-const TAG_SIZE: usize = 16;
-pub(crate) const MOST_PLAINTEXT: usize = 1 << 14;
-const MOST_CIPHERTEXT: usize = MOST_PLAINTEXT + 256;
+use super::{HEADER_SIZE, Layer, MAX_PLAINTEXT, OVERHEAD, Opened};
 
-/// What a record adds to its plaintext: a header, the content's type and a tag.
-const OVERHEAD: usize = HEADER_SIZE + 1 + TAG_SIZE;
-
-/// The same, if a key update must go before it.
-pub(crate) const MOST_OVERHEAD: usize = 2 * OVERHEAD + 5;
+const MAX_CIPHERTEXT: usize = MAX_PLAINTEXT + 256;
 
 /// AES-GCM is good for 2^24.5 full records under one key (section 5.5).
-const RECORDS_A_KEY: u64 = 1 << 23;
-
-/// How many records in a row may have no application data. The layers above never see them, so
-/// their limits on floods do not apply, and a key update costs us far more than its 27 bytes.
-const MOST_EMPTY_RECORDS: u8 = 32;
+pub(super) const RECORDS_A_KEY: u64 = 1 << 23;
 
 /// Types of content.
-const ALERT: u8 = 21;
-const HANDSHAKE: u8 = 22;
-const APPLICATION_DATA: u8 = 23;
+pub(super) const ALERT: u8 = 21;
+pub(super) const HANDSHAKE: u8 = 22;
+pub(super) const APPLICATION_DATA: u8 = 23;
 
 /// The handshake messages that may come late.
-const NEW_SESSION_TICKET: u8 = 4;
-const KEY_UPDATE: u8 = 24;
+pub(super) const NEW_SESSION_TICKET: u8 = 4;
+pub(super) const KEY_UPDATE: u8 = 24;
 
 /// Derives each direction's next key.
 pub(crate) trait Schedule: Send + Sync {
@@ -63,92 +44,34 @@ impl<Data: Send + Sync> Schedule for KernelConnection<Data> {
     }
 }
 
-/// Both directions of one connection. After an error it is of no further use.
-pub(crate) struct Records {
-    sending: Key,
-    receiving: Key,
+pub(crate) struct InPlace {
+    pub(super) sending: Key,
+    pub(super) receiving: Key,
     schedule: Box<dyn Schedule>,
     /// The peer has asked for a new key. However often it asks, it gets one before the next record.
     owes_key: bool,
     late: LateMessage,
-    /// Since the last that had application data.
-    empty_records: u8,
 }
 
-/// A record that has been taken from the front of some bytes.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Opened {
-    pub(crate) size: usize,
-    /// Where its application data now is. Empty if it was TLS's own.
-    pub(crate) plaintext: Range<usize>,
-}
-
-impl Records {
+impl InPlace {
     pub(crate) fn new(
         side: Side,
         keys: ExtractedSecrets,
-        schedule: Box<dyn Schedule>,
+        schedule: impl Schedule + 'static,
     ) -> Result<Self, Error> {
         let (sending, receiving) = (Key::new(keys.tx)?, Key::new(keys.rx)?);
         let late = LateMessage { side, start: Vec::new(), skipping: 0 };
-        Ok(Self { sending, receiving, schedule, owes_key: false, late, empty_records: 0 })
+        Ok(Self { sending, receiving, schedule: Box::new(schedule), owes_key: false, late })
     }
 
-    /// Writes `plaintext` as one record at the front of `out`, and returns how much it wrote.
-    /// `out` must be longer by [`MOST_OVERHEAD`].
-    pub(crate) fn seal(&mut self, plaintext: &[u8], out: &mut [u8]) -> Result<usize, Error> {
-        let mut size = 0;
-        if self.owes_key || self.sending.sequence >= RECORDS_A_KEY {
-            size = self.sending.seal(HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, 0], out)?;
-            (self.sending, self.owes_key) = (Key::new(self.schedule.next_to_send()?)?, false);
-        }
-        Ok(size + self.sending.seal(APPLICATION_DATA, plaintext, &mut out[size..])?)
-    }
-
-    /// The record that says that nothing will follow.
-    pub(crate) fn close_notify(&mut self) -> Result<Vec<u8>, Error> {
-        let mut record = vec![0; OVERHEAD + 2];
-        self.sending.seal(ALERT, &[1, AlertDescription::CloseNotify.into()], &mut record)?;
-        Ok(record)
-    }
-
-    /// Decrypts the first record of `bytes` in place, if all of it is there.
-    pub(crate) fn open(&mut self, bytes: &mut [u8]) -> Result<Option<Opened>, Error> {
-        let Some((header, rest)) = bytes.split_first_chunk_mut::<HEADER_SIZE>() else {
-            return Ok(None);
-        };
-        let [outer_type, _, _, high, low] = *header;
-        let length = usize::from(u16::from_be_bytes([high, low]));
-        if outer_type != APPLICATION_DATA {
-            return Err(InvalidMessage::InvalidContentType.into());
-        }
-        if length > MOST_CIPHERTEXT {
-            return Err(Error::PeerSentOversizedRecord);
-        }
-        let Some(ciphertext) = rest.get_mut(..length) else { return Ok(None) };
-
-        let (kind, content) = self.receiving.open(*header, ciphertext)?;
-        let mut plaintext = HEADER_SIZE..HEADER_SIZE;
-        match (kind, content) {
-            (HANDSHAKE, [_, ..]) => self.hear(content)?,
-            // No other record may come in the middle of a handshake message (section 5.1).
-            _ if self.late.is_unfinished() => {
-                return Err(PeerMisbehaved::MessageInterleavedWithHandshakeMessage.into());
-            }
-            (APPLICATION_DATA, _) => plaintext.end += content.len(),
-            (ALERT, &[_, alert]) => return Err(Error::AlertReceived(alert.into())),
-            _ => return Err(InvalidMessage::InvalidContentType.into()),
-        }
-        self.empty_records = match self.empty_records {
-            _ if !plaintext.is_empty() => 0,
-            MOST_EMPTY_RECORDS => return Err(PeerMisbehaved::TooManyEmptyFragments.into()),
-            count => count + 1,
-        };
-        Ok(Some(Opened { size: HEADER_SIZE + length, plaintext }))
+    /// Moves to the next key for sending. The peer must have been sent a key update.
+    pub(super) fn update_sending_key(&mut self) -> Result<(), Error> {
+        (self.sending, self.owes_key) = (Key::new(self.schedule.next_to_send()?)?, false);
+        Ok(())
     }
 
     /// Acts on key updates, and passes over tickets, since connections are never resumed.
-    fn hear(&mut self, mut content: &[u8]) -> Result<(), Error> {
+    fn on_handshake(&mut self, mut content: &[u8]) -> Result<(), Error> {
         while !content.is_empty() {
             if let Some(asks_for_ours) = self.late.take(&mut content)? {
                 if !content.is_empty() {
@@ -159,6 +82,73 @@ impl Records {
             }
         }
         Ok(())
+    }
+}
+
+impl Layer for InPlace {
+    fn seal(&mut self, plaintext: &[u8], out: &mut [u8]) -> Result<usize, Error> {
+        let mut size = 0;
+        if self.owes_key || self.sending.sequence >= RECORDS_A_KEY {
+            size = self.sending.seal(HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, 0], out)?;
+            self.update_sending_key()?;
+        }
+        Ok(size + self.sending.seal(APPLICATION_DATA, plaintext, &mut out[size..])?)
+    }
+
+    fn open(&mut self, bytes: &mut [u8]) -> Result<Option<Opened>, Error> {
+        let Some((header, rest)) = bytes.split_first_chunk_mut::<HEADER_SIZE>() else {
+            return Ok(None);
+        };
+        let [outer_type, _, _, high, low] = *header;
+        let length = usize::from(u16::from_be_bytes([high, low]));
+        if outer_type != APPLICATION_DATA {
+            return Err(InvalidMessage::InvalidContentType.into());
+        }
+        if length > MAX_CIPHERTEXT {
+            return Err(Error::PeerSentOversizedRecord);
+        }
+        let Some(ciphertext) = rest.get_mut(..length) else { return Ok(None) };
+
+        let (kind, content) = self.receiving.open(*header, ciphertext)?;
+        let mut plaintext = HEADER_SIZE..HEADER_SIZE;
+        match (kind, content) {
+            (HANDSHAKE, [_, ..]) => self.on_handshake(content)?,
+            // No other record may come in the middle of a handshake message (section 5.1).
+            _ if self.late.is_unfinished() => {
+                return Err(PeerMisbehaved::MessageInterleavedWithHandshakeMessage.into());
+            }
+            (APPLICATION_DATA, _) => plaintext.end += content.len(),
+            (ALERT, &[_, alert]) => return Err(Error::AlertReceived(alert.into())),
+            (ALERT, [_, ..]) => return Err(InvalidMessage::TrailingData("an alert").into()),
+            _ => return Err(InvalidMessage::InvalidContentType.into()),
+        }
+        Ok(Some(Opened { size: HEADER_SIZE + length, plaintext }))
+    }
+
+    fn alert(&mut self, cause: Option<&Error>) -> Result<Vec<u8>, Error> {
+        const WARNING: u8 = 1;
+        const FATAL: u8 = 2;
+        let alert = match cause {
+            Some(cause) => [FATAL, description(cause).into()],
+            None => [WARNING, AlertDescription::CloseNotify.into()],
+        };
+        let mut record = vec![0; OVERHEAD + alert.len()];
+        self.sending.seal(ALERT, &alert, &mut record)?;
+        Ok(record)
+    }
+}
+
+/// The alert that the standard asks for (sections 4.6.3, 5, 5.2, 5.4 and 6.2).
+fn description(cause: &Error) -> AlertDescription {
+    match cause {
+        Error::DecryptError => AlertDescription::BadRecordMac,
+        Error::PeerSentOversizedRecord => AlertDescription::RecordOverflow,
+        Error::InvalidMessage(InvalidMessage::InvalidKeyUpdate) => {
+            AlertDescription::IllegalParameter
+        }
+        Error::InvalidMessage(InvalidMessage::TrailingData(_)) => AlertDescription::DecodeError,
+        Error::InvalidMessage(_) | Error::PeerMisbehaved(_) => AlertDescription::UnexpectedMessage,
+        _ => AlertDescription::InternalError,
     }
 }
 
@@ -177,6 +167,7 @@ impl LateMessage {
         let skipped = self.skipping.min(content.len());
         (self.skipping, *content) = (self.skipping - skipped, &content[skipped..]);
         self.start.extend(content.split_off_first());
+        debug_assert!(self.start.len() <= 5, "every longer start has been taken or refused");
         let update = match *self.start {
             [] | [NEW_SESSION_TICKET | KEY_UPDATE] | [_, _] | [_, _, _] | [KEY_UPDATE, 0, 0, 1] => {
                 return Ok(None);
@@ -186,6 +177,8 @@ impl LateMessage {
                 None
             }
             [KEY_UPDATE, 0, 0, 1, request @ (0 | 1)] => Some(request == 1),
+            [KEY_UPDATE, 0, 0, 1, _] => return Err(InvalidMessage::InvalidKeyUpdate.into()),
+            [KEY_UPDATE, ..] => return Err(InvalidMessage::TrailingData("a key update").into()),
             _ => return Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
         };
         self.start.clear();
@@ -198,10 +191,10 @@ impl LateMessage {
 }
 
 /// One direction's key, and how many records it has been used for.
-struct Key {
+pub(super) struct Key {
     cipher: LessSafeKey,
     iv: [u8; NONCE_LEN],
-    sequence: u64,
+    pub(super) sequence: u64,
 }
 
 impl Key {
@@ -227,8 +220,13 @@ impl Key {
         Some(Nonce::assume_unique_for_key(nonce))
     }
 
-    fn seal(&mut self, kind: u8, content: &[u8], out: &mut [u8]) -> Result<usize, Error> {
-        assert!(content.len() <= MOST_PLAINTEXT);
+    pub(super) fn seal(
+        &mut self,
+        kind: u8,
+        content: &[u8],
+        out: &mut [u8],
+    ) -> Result<usize, Error> {
+        assert!(content.len() <= MAX_PLAINTEXT);
         let record = &mut out[..content.len() + OVERHEAD];
         let [high, low] = ((record.len() - HEADER_SIZE) as u16).to_be_bytes();
         let header = [APPLICATION_DATA, 3, 3, high, low];
@@ -257,19 +255,11 @@ impl Key {
         let nonce = self.next_nonce().ok_or(Error::DecryptError)?;
         let opened = self.cipher.open_in_place(nonce, Aad::from(header), ciphertext);
         let padded = opened.map_err(|_| Error::DecryptError)?;
-        if padded.len() > MOST_PLAINTEXT + 1 {
+        if padded.len() > MAX_PLAINTEXT + 1 {
             return Err(Error::PeerSentOversizedRecord);
         }
         let end = padded.iter().rposition(|&byte| byte != 0);
         let end = end.ok_or(PeerMisbehaved::IllegalTlsInnerPlaintext)?;
         Ok((padded[end], &padded[..end]))
-    }
-}
-
-/// A TLS failure as an I/O error. A peer that says goodbye has hung up, like any other.
-pub(crate) fn invalid(error: Error) -> io::Error {
-    match error {
-        Error::AlertReceived(AlertDescription::CloseNotify) => io::ErrorKind::UnexpectedEof.into(),
-        error => io::Error::new(io::ErrorKind::InvalidData, error),
     }
 }

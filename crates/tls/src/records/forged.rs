@@ -1,6 +1,11 @@
-//! Two ends with made-up keys, one of which will say anything. For tests and fuzzing.
+//! A peer that has the keys, and will say anything. For tests and fuzzing.
 
-use super::*;
+use aws_lc_rs::aead::NONCE_LEN;
+use keelhaul_wire::Side;
+use rustls::{ConnectionTrafficSecrets as Secrets, Error, ExtractedSecrets};
+
+use super::OVERHEAD;
+use super::in_place::{InPlace, Schedule};
 
 /// Counts each direction's keys.
 struct Counting([u8; 2]);
@@ -21,15 +26,15 @@ impl Schedule for Counting {
     }
 }
 
-/// A server and its client.
-pub(crate) fn pair() -> [Records; 2] {
+/// A server and its client, with made-up keys.
+pub(super) fn pair() -> [InPlace; 2] {
     [(Side::Server, 0, 1), (Side::Client, 1, 0)].map(|(side, tx, rx)| {
         let keys = ExtractedSecrets { tx: key(tx), rx: key(rx) };
-        Records::new(side, keys, Box::new(Counting([tx, rx]))).expect("the keys are AES's")
+        InPlace::new(side, keys, Counting([tx, rx])).expect("the keys are AES's")
     })
 }
 
-impl Records {
+impl InPlace {
     /// A record that decrypts, whatever it holds.
     pub(super) fn forge(&mut self, kind: u8, content: &[u8]) -> Vec<u8> {
         let mut record = vec![0; content.len() + OVERHEAD];
@@ -41,17 +46,22 @@ impl Records {
 /// Takes `input` as a record, and then as the contents of many: a type, a length, and bytes.
 #[cfg(fuzzing)]
 pub fn fuzz(mut input: &[u8]) {
+    use super::Layer;
+
     assert!(!matches!(pair()[0].open(&mut input.to_vec()), Ok(Some(_))));
     let [mut peer, mut us] = pair();
     while let [kind, length, rest @ ..] = input
         && let Some((content, rest)) = rest.split_at_checked(usize::from(*length))
     {
         let mut record = peer.forge(*kind, content);
-        let Ok(opened) = us.open(&mut record) else { return };
+        let opened = match us.open(&mut record) {
+            Ok(opened) => opened,
+            Err(cause) => return assert!(us.alert(Some(&cause)).is_ok()),
+        };
         let plaintext = &record[opened.expect("it is whole").plaintext];
-        assert!(content.starts_with(plaintext) && us.late.start.len() < 5);
+        assert!(content.starts_with(plaintext));
         if us.receiving.sequence == 0 {
-            peer.sending = peer.schedule.next_to_send().and_then(Key::new).expect("a key");
+            peer.update_sending_key().expect("a key");
         }
         input = rest;
     }

@@ -1,7 +1,14 @@
-//! TLS settings for Keelhaul connections: version 1.3 only, ALPN, and no early data (T-1, T-2).
+//! TLS for Keelhaul connections: version 1.3 only, ALPN, and no early data (T-1, T-2).
+//!
+//! [`client_config`] and [`server_config`] make the settings, and [`Rotating`] makes settings whose
+//! certificates can be replaced. [`connect`] and [`accept`] run the handshake on a socket, and leave
+//! [`Records`], which encrypts and decrypts in the caller's buffers and does no I/O.
+//!
+//! rustls does the handshake, checks the certificates and derives every key. What happens to each
+//! record afterwards is the work of this crate or of rustls, as [`RecordLayer`] chooses.
 
-pub(crate) mod handshake;
-pub(crate) mod records;
+mod handshake;
+mod records;
 mod rotating;
 
 use std::sync::Arc;
@@ -15,8 +22,10 @@ use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{RootCertStore, ServerConfig};
 
+pub use self::handshake::{Negotiated, accept, connect};
 #[cfg(fuzzing)]
-pub use self::records::pair::fuzz as fuzz_records;
+pub use self::records::forged::fuzz as fuzz_records;
+pub use self::records::{MAX_OVERHEAD, MAX_PLAINTEXT, Opened, RecordLayer, Records};
 pub use self::rotating::Rotating;
 
 /// Why certificates or keys could not be used.
@@ -92,9 +101,8 @@ pub fn client_config(
 
 fn finish_client(mut config: ClientConfig) -> Arc<ClientConfig> {
     config.alpn_protocols = vec![ALPN.to_vec()];
-    config.enable_secret_extraction = true;
     config.resumption = rustls::client::Resumption::disabled();
-    Arc::new(config)
+    RecordLayer::default().for_client(Arc::new(config))
 }
 
 /// Whether a dial failed because the peer's certificate was not to be trusted.
@@ -125,8 +133,7 @@ fn finish_server(mut config: ServerConfig) -> Arc<ServerConfig> {
     // Connections are few and long, and after a failure they go to another server, which could
     // not resume them. Without resumption there is no early data to replay (P6.b).
     config.send_tls13_tickets = 0;
-    config.enable_secret_extraction = true;
-    Arc::new(config)
+    RecordLayer::default().for_server(Arc::new(config))
 }
 
 /// AES-128 first: it is the cheapest for each byte, and every byte is encrypted several times.
