@@ -8,7 +8,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 
-use crate::observe::{Activity, History, HotNames};
+use crate::observe::{Activity, History, HotNames, Usage};
 
 /// The values of the `operation` label.
 #[derive(Clone, Copy)]
@@ -72,6 +72,7 @@ pub(crate) struct Metrics {
     pub(crate) refusals: Counter,
     pub(crate) history: History,
     pub(crate) hot_names: HotNames,
+    pub(crate) usage: Usage,
     requests: Family<Labels<2>, Counter>,
     open: Family<Labels<1>, Gauge>,
     durations: Family<Labels<1>, Histogram, fn() -> Histogram>,
@@ -122,6 +123,7 @@ impl Default for Metrics {
             refusals: Counter::default(),
             history: History::default(),
             hot_names: HotNames::default(),
+            usage: Usage::default(),
             by_kind,
         }
     }
@@ -136,6 +138,7 @@ impl Metrics {
             self.failures.clone(),
         );
         registry.register("request_refusals", "Those refused as Busy", self.refusals.clone());
+        registry.register_collector(Box::new(self.usage.clone()));
         registry.register("open_requests", "Requests being served", self.open.clone());
         registry.register("checkpoints", "Checkpoints of uploads", self.checkpoints.clone());
         let help = "From a request's opening to its success, the client's own pace included";

@@ -165,7 +165,9 @@ impl Service for Gateway {
                 let request_bytes = REQUEST_EXPANSION * request.len() as u64;
                 let (id, time_left_ms, operation) = decode(mem::take(&mut request));
                 context = context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
-                activity = Arc::new(Activity::new(id, operation.as_ref().ok()));
+                let known = operation.as_ref().ok();
+                let meter = self.metrics.usage.begin(&session.pass.claims.tenant, known);
+                activity = Arc::new(Activity::new(id, known, meter));
                 parts = CallParts {
                     gateway: &self,
                     session: &session,
@@ -185,6 +187,7 @@ impl Service for Gateway {
             let answer = Call(&parts).admit().and_then(|()| work).await;
             in_flight
                 .end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
+            self.metrics.usage.end(&session.pass.claims.tenant, &activity, answer.is_ok());
             Call(&parts).finish(answer);
         }
     }

@@ -8,6 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 
 type ByJob<T = Counter> = Family<[(&'static str, &'static str); 1], T>;
+type ByBucket = Family<[(&'static str, String); 2], Gauge>;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -17,6 +18,8 @@ pub(crate) struct Metrics {
     pub(crate) groups_moving: Gauge,
     pub(crate) lost_chunks: Gauge,
     pub(crate) old_records: Gauge,
+    pub(crate) bucket_bytes: ByBucket,
+    pub(crate) bucket_objects: ByBucket,
     pub(crate) passes: ByJob,
     pub(crate) failures: ByJob,
     pub(crate) last_pass_seconds: ByJob<Gauge<f64, AtomicU64>>,
@@ -35,6 +38,9 @@ impl Metrics {
     pub(crate) fn new(node: &Node) -> Self {
         let metrics = Self::default();
         node.register(|registry| {
+            let (bytes, objects) = (metrics.bucket_bytes.clone(), metrics.bucket_objects.clone());
+            registry.register("bucket_objects", "Objects that the latest audit saw", objects);
+            registry.register("bucket_stored_bytes", "The size of those", bytes);
             let registry = registry.sub_registry_with_prefix("keeper");
             for (name, help, gauge) in metrics.gauges() {
                 registry.register(name, help, gauge.clone());
@@ -69,6 +75,12 @@ impl Metrics {
         for (_, _, gauge) in self.gauges() {
             gauge.set(0);
         }
+        self.clear_usage();
+    }
+
+    pub(crate) fn clear_usage(&self) {
+        self.bucket_bytes.clear();
+        self.bucket_objects.clear();
     }
 
     fn gauges(&self) -> [(&str, &str, &Gauge); 6] {

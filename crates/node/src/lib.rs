@@ -6,7 +6,7 @@ mod endpoint;
 mod error;
 pub mod files;
 pub mod machine;
-mod metrics;
+pub mod metrics;
 mod node;
 pub mod pki;
 pub mod process;

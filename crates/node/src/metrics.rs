@@ -1,4 +1,5 @@
-//! The metrics that every node has: its process's, and its memory budget's.
+//! The metrics that every node has: its process's, and its memory budget's. And the rules for
+//! labels whose values come from outside.
 
 use std::fmt;
 use std::fs;
@@ -11,6 +12,18 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Resource, getrlimit};
+
+/// How many buckets a node names in its metrics. Each name costs Prometheus a few series a node.
+pub const NAMED_BUCKETS: usize = 256;
+
+/// The same for tenants.
+pub const NAMED_TENANTS: usize = 64;
+
+/// Whether `value` can be a label's. The encoder does not escape them, and an empty one is kept
+/// for whatever has no name.
+pub fn is_plain_label(value: &str) -> bool {
+    !value.is_empty() && !value.contains(['"', '\\', '\n'])
+}
 
 /// Read when scraped, so that they cost nothing in between.
 pub(crate) struct Basics {

@@ -5,6 +5,7 @@ mod culprits;
 mod deploy;
 mod logs;
 mod prometheus;
+mod usage;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

@@ -9,6 +9,7 @@ use keelhaul_chunks::Waits;
 use keelhaul_model::object::request::Operation;
 use keelhaul_mux::{Account, StreamSnapshot};
 
+use super::Meter;
 use crate::metrics::Kind;
 use crate::view::Wait;
 
@@ -22,6 +23,7 @@ pub(crate) struct Activity {
     pub(super) object: String,
     pub(crate) started: Instant,
     pub(crate) waits: Waits,
+    pub(super) meter: Meter,
     /// A download's, from when the catalog has said where its bytes are.
     account: OnceLock<Account>,
     moved_bytes: AtomicU64,
@@ -31,7 +33,7 @@ pub(crate) struct Activity {
 }
 
 impl Activity {
-    pub(crate) fn new(id: u64, operation: Option<&Operation>) -> Self {
+    pub(crate) fn new(id: u64, operation: Option<&Operation>, meter: Meter) -> Self {
         let object = |bucket: &str, name: &str| [shorten(bucket), "/", shorten(name)].concat();
         Self {
             id,
@@ -45,6 +47,7 @@ impl Activity {
             },
             started: Instant::now(),
             waits: Waits::default(),
+            meter,
             account: OnceLock::new(),
             moved_bytes: AtomicU64::new(0),
             first_moved_us: AtomicU64::new(0),
@@ -74,6 +77,7 @@ impl Activity {
         }
         self.moved_bytes.store(before + bytes, Relaxed);
         self.last_moved_us.store(now, Relaxed);
+        self.meter.count_bytes(self.kind, bytes);
     }
 
     /// Of the time that a transfer `took`, the part that its client's pace has no say in: a
@@ -118,7 +122,7 @@ impl Activity {
     }
 }
 
-fn shorten(text: &str) -> &str {
+pub(super) fn shorten(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_SHOWN_NAME_BYTES)]
 }
 
@@ -129,6 +133,10 @@ mod tests {
     use keelhaul_mux::Budget;
 
     use super::*;
+
+    fn activity(operation: &Operation) -> Activity {
+        Activity::new(1, Some(operation), Meter::Deferred("".into()))
+    }
 
     fn wait(activity: &Activity, change: fn(&mut StreamSnapshot)) -> Wait {
         let mut stream = StreamSnapshot {
@@ -148,7 +156,7 @@ mod tests {
     fn a_slow_client_adds_nothing_to_our_part() {
         let ms = Duration::from_millis;
         let transfer = |operation| {
-            let mut activity = Activity::new(1, Some(&operation));
+            let mut activity = activity(&operation);
             for _ in 0..2 {
                 activity.started -= ms(10_000);
                 activity.moved(1);
@@ -161,7 +169,7 @@ mod tests {
 
     #[test]
     fn an_upload_blames_its_client_only_if_that_could_send() {
-        let put = Activity::new(1, Some(&Operation::Put(Default::default())));
+        let put = activity(&Operation::Put(Default::default()));
         assert_eq!(wait(&put, |_| {}), Wait::Client);
         assert_eq!(wait(&put, |stream| stream.peer_lacks_credit = true), Wait::Credit);
         assert_eq!(wait(&put, |stream| stream.peer_has_ended = true), Wait::Catalog);
@@ -169,7 +177,7 @@ mod tests {
 
     #[test]
     fn a_download_blames_its_client_only_if_that_gives_no_credit() {
-        let get = Activity::new(1, Some(&Operation::Get(Default::default())));
+        let get = activity(&Operation::Get(Default::default()));
         assert_eq!(wait(&get, |_| {}), Wait::Catalog);
         get.located(&Budget::new(1 << 20).account("farm"));
         assert_eq!(wait(&get, |_| {}), Wait::Client);

@@ -7,12 +7,14 @@ mod activity;
 mod census;
 mod history;
 mod hot_names;
+mod usage;
 
 use std::fmt;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keelhaul_mux::Probe;
+use keelhaul_node::metrics::is_plain_label;
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -22,6 +24,7 @@ pub(crate) use self::activity::Activity;
 use self::census::Census;
 pub(crate) use self::history::History;
 pub(crate) use self::hot_names::HotNames;
+pub(crate) use self::usage::{Meter, Usage};
 use crate::service::Gateway;
 use crate::view::{Client, View, Wait};
 
@@ -75,10 +78,8 @@ impl Collector for Gauges {
             streams.encode_family(&labels)?.encode_gauge(&total.waiting_for(wait))?;
         }
 
-        // The encoder does not escape label values.
-        let is_plain = |name: &str| !name.is_empty() && !name.contains(['"', '\\', '\n']);
         let mut named: Vec<_> = (tenants.iter().map(|(name, tally)| (tally.stalled, &**name)))
-            .filter(|(stalled, name)| *stalled > 0 && is_plain(name))
+            .filter(|(stalled, name)| *stalled > 0 && is_plain_label(name))
             .collect();
         named.sort_unstable_by(|a, b| b.cmp(a));
         named.truncate(NAMED_TENANTS);

@@ -12,6 +12,7 @@
 mod findings;
 mod pass;
 mod search;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -64,6 +65,7 @@ impl Job for Audit {
             }
         };
         persist(|| pass.findings.publish(keeper, record)).await;
+        persist(|| pass.usage.publish(keeper)).await;
         keeper.metrics.audits.inc();
         let rest = if pass.findings.chunks() > 0 { started.elapsed().max(REST) } else { REST };
         self.rest_until = Instant::now() + rest;

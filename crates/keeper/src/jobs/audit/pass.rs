@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
-use keelhaul_catalog::{Catalog, Cursor, Page};
+use keelhaul_catalog::{Cursor, Page};
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::findings::Findings;
 use super::persist;
 use super::search::{self, Presence};
+use super::usage::Usage;
 use crate::fleet::CHUNKS_PER_FIND;
 use crate::reclaim::PARALLEL_PROOFS;
 use crate::walk::Key;
@@ -56,12 +57,19 @@ pub(super) struct Pass<'a> {
     /// The map listed lost chunks when this pass began.
     follows_loss: bool,
     pub(super) findings: Findings,
+    pub(super) usage: Usage,
 }
 
 impl<'a> Pass<'a> {
     pub(super) fn new(keeper: &'a Keeper, follows_event: bool) -> Self {
         let follows_loss = keeper.map().lost_chunks > 0;
-        Self { keeper, follows_event, follows_loss, findings: Findings::default() }
+        Self {
+            keeper,
+            follows_event,
+            follows_loss,
+            findings: Findings::default(),
+            usage: Usage::default(),
+        }
     }
 
     pub(super) async fn run(&self) {
@@ -81,7 +89,7 @@ impl<'a> Pass<'a> {
         // The catalog works on one batch while the storage nodes work on the last.
         let (sender, references) = mpsc::channel(batch);
         let scans = stream::iter(ranges).for_each_concurrent(PARALLEL_RANGES, move |range| {
-            records.scan(catalog, range, sender.clone())
+            records.scan(self, range, sender.clone())
         });
         tokio::join!(scans, references.chunks(batch).for_each(|batch| self.check(batch)));
     }
@@ -182,10 +190,10 @@ impl Reference {
 
 impl Records {
     /// Sends every chunk that these records name in one range of the catalog.
-    async fn scan(self, catalog: &Catalog, range: Cursor, mut sender: mpsc::Sender<Reference>) {
+    async fn scan(self, pass: &Pass<'_>, range: Cursor, mut sender: mpsc::Sender<Reference>) {
         let mut next = Some(range);
         while let Some(cursor) = next {
-            let page = persist(|| self.page(catalog, &cursor)).await;
+            let page = persist(|| self.page(pass, &cursor)).await;
             for (owner, layout) in page.items {
                 let owner = Arc::new(owner);
                 for extent in layout.extents {
@@ -198,10 +206,11 @@ impl Records {
         }
     }
 
-    async fn page(self, catalog: &Catalog, at: &Cursor) -> Result<Page<(Owner, Layout)>, Error> {
+    async fn page(self, pass: &Pass<'_>, at: &Cursor) -> Result<Page<(Owner, Layout)>, Error> {
         fn map<T, U>(page: Page<T>, convert: impl Fn(T) -> U) -> Page<U> {
             Page { items: page.items.into_iter().map(convert).collect(), next: page.next }
         }
+        let catalog = &pass.keeper.catalog;
         Ok(match self {
             Self::Checkpoints => {
                 map(catalog.scanner().checkpoints(at).await?, |it| (it.owner, it.layout))
@@ -209,9 +218,10 @@ impl Records {
             Self::Parts => {
                 map(catalog.scanner().parts(at).await?, |(owner, it)| (owner, it.layout))
             }
-            Self::Objects => {
-                map(catalog.scanner().objects(at).await?, |(owner, it)| (owner, it.layout))
-            }
+            Self::Objects => map(catalog.scanner().objects(at).await?, |(owner, it)| {
+                pass.usage.add_object(owner.bucket_id, it.info.size);
+                (owner, it.layout)
+            }),
         })
     }
 }
