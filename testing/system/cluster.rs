@@ -196,3 +196,81 @@ fn an_operator_changes_a_cluster_with_its_topology_and_an_admin_token() {
     assert!(apply().contains("another cluster"));
     assert_eq!(cluster.run(&["cat", "kh://notes/note.txt"]), "kept");
 }
+
+/// Three machines, which are addresses of the loopback network that no other test has.
+const THREE_MACHINES: &str = r#"
+    nodes = [
+        { name = "gateway-{0..1}", role = "gateway", machine = "m{1..2}", port = 7400 },
+        { name = "storage-{0..2}", role = "storage", machine = "m{1..3}", port = 7410 },
+        { name = "catalog-0-{0..2}", role = "catalog", machine = "m{1..3}", port = 7420 },
+        { name = "keeper-0", role = "keeper", machine = "m3", port = 7430 },
+    ]
+    machines."m{1..3}" = { host = "127.SUBNET.{1..3}", cores = 2, memory = "1GiB" }
+"#;
+
+/// A folder in which bundles run, until it is dropped.
+struct Machines(tempfile::TempDir);
+
+impl Machines {
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(keelhaul());
+        command
+            .args(line.split(' '))
+            .current_dir(&self.0)
+            .env("KEELHAUL_CONFIG", "farm/client.toml");
+        command
+    }
+
+    fn run(&self, line: &str) -> String {
+        let output = self.command(line).output().expect("keelhaul");
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8_lossy(&output.stdout).into_owned()
+    }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        for n in 1..=3 {
+            self.command(&format!("machine down bundles/m{n} --force")).output().ok();
+        }
+    }
+}
+
+#[test]
+fn each_machine_starts_its_nodes_from_its_bundle_alone() {
+    let machines = Machines(tempfile::tempdir().unwrap());
+    let path = |name: &str| machines.0.path().join(name);
+    let subnet = format!("{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    fs::write(path("topology.toml"), THREE_MACHINES.replace("SUBNET", &subnet)).unwrap();
+    machines.run("generate topology.toml farm --bundles bundles");
+    fs::rename(path("farm/nodes"), path("elsewhere")).unwrap();
+    let files = walkdir::WalkDir::new(path("bundles/m3")).into_iter().flatten();
+    let keys = files.filter(|file| file.path().extension().is_some_and(|it| it == "key"));
+    assert_eq!(keys.count(), 3, "it has its own nodes' keys, and no others");
+
+    (1..=3).for_each(|n| drop(machines.run(&format!("machine up bundles/m{n} --create --detach"))));
+    let is_healthy = || machines.command("admin status").output().unwrap().status.success();
+    wait_until("the cluster is healthy", is_healthy);
+    machines.run("mb kh://notes");
+    machines.run("cp topology.toml kh://notes/");
+
+    machines.run("machine down bundles/m1 --force");
+    assert_eq!(machines.run("machine status bundles/m1").matches("down").count(), 3);
+    refusal(&mut machines.command("machine up bundles/m1 --create --detach"));
+    // Bundles that are written again keep their data.
+    fs::rename(path("elsewhere"), path("farm/nodes")).unwrap();
+    machines.run("generate topology.toml farm --bundles bundles");
+    machines.run("machine up bundles/m1 --detach");
+    wait_until("the cluster is healthy again", is_healthy);
+    assert!(machines.run("cat kh://notes/topology.toml").contains(&subnet));
+}
+
+#[test]
+fn the_guides_topology_of_a_hundred_machines_is_valid() {
+    let guide = include_str!("../../docs/operate/deployment.md");
+    let topology = guide.split("```").find_map(|block| block.strip_prefix("toml\nnodes"));
+    let machines = Machines(tempfile::tempdir().unwrap());
+    fs::write(machines.0.path().join("t.toml"), format!("nodes{}", topology.unwrap())).unwrap();
+    machines.run("generate t.toml farm --bundles bundles");
+    assert!(machines.run("machine status bundles/disks-59").contains("store060.farm.example:7412"));
+}

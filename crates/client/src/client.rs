@@ -115,6 +115,11 @@ impl Client {
         self.pool().connected(self.connections(), Retry::new(self.limits).limit()).await.map(drop)
     }
 
+    /// Waits until any connection is up. An error says why the last dial failed.
+    pub async fn connected(&self) -> Result<()> {
+        self.pool().connected(1, Retry::new(self.limits).limit()).await.map(drop)
+    }
+
     /// A view whose operations give up after `timeout` without progress.
     ///
     /// That covers waiting for a slot, retrying, and a request that goes unanswered. Time spent

@@ -1,7 +1,7 @@
 //! The client commands, as a script would use them.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
@@ -90,6 +90,77 @@ fn a_tree_is_copied_in_every_direction() {
     assert_eq!(shell.names("ls -r kh://farm").len(), 1101);
     shell.ok("cp -r kh://farm/take-10/ out");
     assert!(shell.tree("out") == shell.tree("in"));
+}
+
+#[test]
+fn several_sources_go_into_a_folder_under_their_own_names() {
+    let shell = Shell::new();
+    for name in ["a", "b", "hd/1", "sd/1"] {
+        shell.write(&format!("in/{name}"), name);
+    }
+    shell.ok("cp in/a in/b kh://farm/two");
+    assert_eq!(shell.names("ls -r kh://farm"), ["two/a", "two/b"]);
+    shell.ok("cp -r in/a in/b in/hd in/sd/ kh://farm/all/");
+    shell.ok("cp -r kh://farm/two/a kh://farm/two/b kh://farm/all/hd kh://farm/all/sd/ out");
+    assert!(shell.tree("out") == shell.tree("in"));
+
+    shell.fails("cp in/hd/1 in/sd/1 kh://farm/", 1, "two sources have the name");
+    shell.fails("cp kh://farm/two/a kh://farm/two/b in/a", 1, "need a folder");
+    shell.fails("cp -r kh://farm/none kh://farm/two/b rest", 3, "1 of 2 failed");
+    assert_eq!(shell.tree("rest"), [("b".into(), b"b".into())]);
+}
+
+#[test]
+fn a_move_removes_only_what_it_has_saved() {
+    let shell = Shell::new();
+    for name in ["in/a", "in/hd/1", "outside/x"] {
+        shell.write(name, name);
+    }
+    let files = shell.tree("in");
+    std::os::unix::fs::symlink("../outside", shell.path("in/link")).unwrap();
+    shell.fails("mv -r in kh://farm/one", 1, "not a regular file");
+    assert_eq!(shell.tree("outside").len(), 1);
+    fs::remove_file(shell.path("in/link")).unwrap();
+    shell.ok("mv -r in kh://farm/one");
+    assert!(!shell.path("in").exists());
+
+    shell.ok("mv -r kh://farm/one kh://farm/two");
+    shell.fails("mv kh://farm/two/a kh://farm/two/", 1, "itself");
+    shell.fails("mv kh://farm/two/a kh://farm/two/hd/1 --if-absent", 4, "condition");
+    shell.fails("mv kh://farm/two/a kh://nowhere/a", 3, "bucket not found");
+    shell.fails("mv kh://farm/one/a kh://farm/b", 3, "not found");
+    assert_eq!(shell.names("ls -r kh://farm"), ["two/a", "two/hd/1"]);
+    shell.ok("mv -r kh://farm/two out");
+    assert!(shell.tree("out") == files && shell.names("ls -r kh://farm").is_empty());
+}
+
+#[test]
+fn a_move_keeps_a_source_that_was_replaced_meanwhile() {
+    let shell = Shell::new();
+    shell.write("old", random_bytes(5, MIB));
+    shell.write("new", "newer");
+    shell.ok("cp old kh://farm/clip");
+    // The move cannot end until this pipe has been emptied.
+    let mut moving = shell.spawn("mv kh://farm/clip /dev/stdout");
+    let mut pipe = moving.stdout.take().unwrap();
+    pipe.read_exact(&mut [0; 1]).unwrap();
+    shell.ok("cp new kh://farm/clip");
+    assert_eq!(std::io::copy(&mut pipe, &mut std::io::sink()).unwrap(), MIB as u64 - 1);
+    assert_eq!(moving.wait().unwrap().code(), Some(4));
+    assert_eq!(shell.ok("cat kh://farm/clip"), "newer");
+}
+
+#[test]
+fn a_command_says_that_no_gateway_answers_while_it_goes_on_trying() {
+    let shell = Shell::new();
+    shell.cluster.kill("serve");
+    let mut list = shell.command("ls --timeout 2m");
+    let mut list = list.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(list.stderr.take().unwrap()).lines();
+    let word = lines.next().unwrap().unwrap();
+    assert!(word.contains("no gateway answers") && word.contains("connecting to"), "{word}");
+    shell.cluster.start_node("serve");
+    assert!(list.wait().unwrap().success() && lines.next().is_none());
 }
 
 #[test]

@@ -10,6 +10,8 @@
 //! DIR/nodes/NAME/             all that one node needs; copy it to that node's machine
 //! ```
 
+mod bundle;
+mod ranges;
 mod render;
 mod topology;
 
@@ -22,6 +24,8 @@ use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Role, files};
 
+pub(crate) use bundle::MACHINE;
+pub use bundle::write_bundles;
 pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 
 /// The token in `client.toml` is for whoever holds the folder, and so its signing key as well.

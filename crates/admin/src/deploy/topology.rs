@@ -29,8 +29,10 @@ pub struct Topology {
     #[serde(default)]
     pub settings: BTreeMap<Role, toml::Table>,
     /// By name.
+    #[serde(deserialize_with = "super::ranges::map")]
     pub machines: BTreeMap<String, Machine>,
     /// Every node, of every role.
+    #[serde(deserialize_with = "super::ranges::list")]
     pub nodes: Vec<Node>,
 }
 
@@ -197,7 +199,7 @@ impl Topology {
         Ok(())
     }
 
-    fn check_nodes(&self) -> anyhow::Result<()> {
+    pub(crate) fn check_nodes(&self) -> anyhow::Result<()> {
         let mut names = HashSet::new();
         let mut ports = BTreeMap::new();
         for Node { name, role, machine, port, shard, .. } in &self.nodes {

@@ -3,6 +3,7 @@
 //! Its folder is one that [`deploy::generate`] fills, with `topology.toml` beside the keys, and
 //! with `log`, `pid` and `data` in each node's folder.
 
+mod bundle;
 mod change;
 mod plan;
 mod ports;
@@ -154,12 +155,9 @@ impl Cluster {
             wait(KILL_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
             self.spawn(unit)?;
         }
-        wait(START_TIMEOUT, || unit.is_alive() || unit.pid.state() == State::Gone);
+        unit.await_alive()?;
         wait(START_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
-        match unit.pid.state() {
-            State::Dying | State::Gone => Err(unit.failure("stopped")),
-            State::Running(_) | State::Paused(_) => Ok(()),
-        }
+        unit.expect_running()
     }
 
     /// A starting member waits for a majority of its shard that does not count itself, and every

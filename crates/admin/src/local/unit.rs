@@ -12,7 +12,8 @@ use anyhow::{Context, anyhow};
 use keelhaul_node::Role;
 use serde::Serialize;
 
-use super::process::PidFile;
+use super::process::{PidFile, State};
+use super::{START_TIMEOUT, wait};
 use crate::deploy::{self, Node, Topology};
 
 /// In the folder of a node that was added, until it has been formatted. It has never run.
@@ -129,6 +130,11 @@ impl Unit {
         if self.data_dir.exists() {
             fs::remove_dir_all(&self.data_dir)?;
         }
+        self.create()
+    }
+
+    /// Prepares a catalog member's data folder, unless the member has served from it.
+    pub(super) fn create(&self) -> anyhow::Result<()> {
         let status = self.command()?.arg("--create").status()?;
         if status.success() { Ok(()) } else { Err(self.failure("could not be formatted")) }
     }
@@ -153,8 +159,15 @@ impl Unit {
         Ok(command)
     }
 
-    pub(super) fn is_alive(&self) -> bool {
-        self.probe("/healthz").unwrap_or(false)
+    /// Waits until a process that was just started has read its config and answers.
+    pub(super) fn await_alive(&self) -> anyhow::Result<()> {
+        let is_alive = || self.probe("/healthz").unwrap_or(false);
+        wait(START_TIMEOUT, || is_alive() || self.pid.state() == State::Gone);
+        self.expect_running()
+    }
+
+    pub(super) fn expect_running(&self) -> anyhow::Result<()> {
+        self.pid.pid().map(drop).ok_or_else(|| self.failure("stopped"))
     }
 
     pub(super) fn is_ready(&self) -> bool {

@@ -88,15 +88,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match command {
         // The work blocks this thread, while the runtime's own listens for signals.
         Command::Up(args) => runtime::block_on(Some(1), async { up(args) }),
-        Command::Status { dir, json } => {
-            let nodes: Vec<_> = Cluster::open(&dir)?.units().iter().map(Unit::status).collect();
-            if json {
-                println!("{}", serde_json::json!({ "nodes": serde_json::to_value(nodes)? }));
-            } else {
-                print_table(&nodes);
-            }
-            Ok(())
-        }
+        Command::Status { dir, json } => print_status(&Cluster::open(&dir)?, json),
         Command::Start { dir, name } => Cluster::open(&dir)?.start(&name),
         Command::Down { dir, force } => Cluster::open(&dir)?.down(force),
         Command::Add { dir, part, count, no_wait } => change(&dir, async |cluster| {
@@ -139,6 +131,16 @@ fn up(mut args: Up) -> anyhow::Result<()> {
     println!("{} nodes are serving. To use them:", cluster.units().len());
     println!("    export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
     if args.detach { Ok(()) } else { cluster.supervise(&shutdown) }
+}
+
+pub(super) fn print_status(cluster: &Cluster, json: bool) -> anyhow::Result<()> {
+    let nodes: Vec<_> = cluster.units().iter().map(Unit::status).collect();
+    if json {
+        println!("{}", serde_json::json!({ "nodes": serde_json::to_value(nodes)? }));
+    } else {
+        print_table(&nodes);
+    }
+    Ok(())
 }
 
 fn print_table(nodes: &[Status]) {

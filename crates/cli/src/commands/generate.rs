@@ -15,6 +15,9 @@ pub(crate) struct Args {
     /// Set a config field for every node of a role, such as `keeper.grace=1h`; may be repeated
     #[arg(long, value_name = "ROLE.FIELD=VALUE")]
     set: Vec<Setting>,
+    /// Also write OUT/MACHINE for each machine: all that it needs, for `keelhaul machine up`
+    #[arg(long, value_name = "OUT")]
+    bundles: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
@@ -23,13 +26,20 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let known_shards = deploy::roster(&args.dir)?.map_or(0, |roster| roster.shards.len());
     deploy::generate(&topology, &args.dir)?;
 
-    println!("Copy each node's folder to its machine, and start the nodes in any order.");
-    println!("Keep ca.key and token.key off those machines. Clients need client.toml and ca.pem.");
-    println!("When a shard is first made, and never again, run each member once with --create.");
+    println!("Keep ca.key and token.key off the machines. Clients need client.toml and ca.pem.");
     println!(
         "If the cluster runs already, finish with `keelhaul admin apply {}`.",
         args.dir.display()
     );
+    if let Some(out) = &args.bundles {
+        deploy::write_bundles(&topology, &args.dir, out)?;
+        println!("Copy each folder in {} to its machine, and there run", out.display());
+        let create = if known_shards == 0 { " --create    # --create only this once" } else { "" };
+        println!("    keelhaul machine up FOLDER{create}");
+        return Ok(());
+    }
+    println!("Copy each node's folder to its machine, and start the nodes in any order.");
+    println!("When a shard is first made, and never again, run each member once with --create.");
     for (name, machine) in &topology.machines {
         println!("\n{name} ({}):", machine.host);
         for node in topology.nodes.iter().filter(|node| node.machine == *name) {

@@ -11,7 +11,9 @@ mod cp;
 mod du;
 mod generate;
 mod ls;
+mod machine;
 mod mb;
+mod mv;
 mod policy;
 mod presign;
 mod profile;
@@ -43,6 +45,8 @@ pub(crate) enum Command {
     Rb(rb::Args),
     /// Copy files and objects: up, down or across
     Cp(cp::Args),
+    /// Move files and objects: copy each, and then remove it
+    Mv(mv::Args),
     /// Make one folder like another, copying only what differs
     Sync(sync::Args),
     /// Write an object to standard output
@@ -77,6 +81,9 @@ pub(crate) enum Command {
     /// Run a cluster on this machine, one process a node
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Run this machine's nodes of a larger cluster, from its bundle
+    #[command(subcommand)]
+    Machine(machine::Command),
     /// Run a gateway
     Gateway(server::Args),
     /// Run a storage node
@@ -102,6 +109,7 @@ impl Command {
             Self::Mb(args) => runtime::block_on(Some(1), mb::run(args)),
             Self::Rb(args) => runtime::block_on(Some(1), rb::run(args)),
             Self::Cp(args) => runtime::block_on(Some(CLIENT_THREADS), cp::run(args)),
+            Self::Mv(args) => runtime::block_on(Some(CLIENT_THREADS), mv::run(args)),
             Self::Sync(args) => runtime::block_on(Some(CLIENT_THREADS), sync::run(args)),
             Self::Cat(args) => runtime::block_on(Some(1), cat::run(args)),
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
@@ -118,6 +126,7 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::Serve(args) => serve::run(&args),
             Self::Cluster(command) => cluster::run(command),
+            Self::Machine(command) => machine::run(command),
             Self::Gateway(args) => server::gateway(&args),
             Self::Storage(args) => server::storage(&args),
             Self::Keeper(args) => server::keeper(&args),

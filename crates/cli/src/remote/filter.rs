@@ -4,7 +4,7 @@ use anyhow::ensure;
 use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
 /// The options that choose among the names under a folder. Their order does not matter.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub(crate) struct Patterns {
     /// Only names that match, as in .gitignore: '*.ts', 'takes/**/final'. It can be repeated
     #[arg(long, value_name = "PATTERN", value_parser = parse)]

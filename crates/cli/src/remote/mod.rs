@@ -6,12 +6,16 @@ pub(crate) mod output;
 mod url;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use keelhaul_client::{Client, Config};
+use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_model::units::Time;
 
 pub(crate) use self::filter::Patterns;
 pub(crate) use self::url::{Location, Url};
+
+/// How long a command may have no connection before it says so.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The options that say which cluster to talk to.
 #[derive(clap::Args)]
@@ -29,7 +33,9 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn connect(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(self.config()?)?)
+        let client = Client::new(self.config()?)?;
+        tokio::spawn(report_outages(client.with_timeout(PATIENCE)));
+        Ok(client)
     }
 
     pub(crate) fn config(&self) -> anyhow::Result<Config> {
@@ -38,5 +44,23 @@ impl Cluster {
             config.timeout = timeout;
         }
         Ok(config)
+    }
+}
+
+/// Says once for each outage why the command is waiting, since it may wait long before it fails.
+async fn report_outages(client: Client) {
+    let mut has_said = false;
+    loop {
+        match client.connected().await {
+            Ok(()) => has_said = false,
+            // Any other error ends the command at once.
+            Err(error) if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Busy) => {
+                if !std::mem::replace(&mut has_said, true) {
+                    eprintln!("keelhaul: no gateway answers, still trying ({error})");
+                }
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(PATIENCE / 4).await;
     }
 }

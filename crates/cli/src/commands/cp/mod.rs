@@ -3,6 +3,7 @@
 //! A large file goes up over all the connections at once.
 
 pub(super) mod local;
+mod original;
 mod plan;
 mod transfer;
 
@@ -12,36 +13,56 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use keelhaul_client::{Condition, ErrorKind, Key, Metadata};
+use keelhaul_client::{Condition, Key, Metadata};
 use keelhaul_model::units::Size;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 pub(super) use self::plan::Pair;
+use self::plan::Tree;
 pub(super) use self::transfer::Copier;
 use crate::exit::Interrupted;
 use crate::remote::{Cluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// A path, kh://BUCKET/NAME, or - for standard input
-    #[arg(value_parser = Location::parser())]
-    source: Location,
+    #[command(flatten)]
+    job: Job,
+    /// Take effect at most once, however often the command is run with this key. An upload from
+    /// a file that was interrupted goes on from where it had got to
+    #[arg(long, value_name = "K")]
+    idempotency_key: Option<String>,
+    /// Save nothing unless SOURCE has exactly this size. A pipe cannot otherwise tell that its
+    /// writer died early
+    #[arg(long, conflicts_with = "recursive")]
+    size: Option<Size>,
+}
+
+/// Whether a source stays once its copy is saved.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Mode {
+    Copy,
+    Move,
+}
+
+// The arguments that `cp` and `mv` share.
+#[derive(clap::Args)]
+pub(super) struct Job {
+    /// A path, kh://BUCKET/NAME, or - for standard input. Several go into the folder DEST, each
+    /// under its own name
+    #[arg(value_name = "SOURCE", required = true, value_parser = Location::parser())]
+    pub(super) sources: Vec<Location>,
     /// A path, kh://BUCKET/NAME, or - for standard output. In a folder, the copy keeps its name
     #[arg(value_parser = Location::parser())]
-    dest: Location,
-    /// Copy everything under SOURCE to the same place under DEST
+    pub(super) dest: Location,
+    /// Take everything under SOURCE to the same place under DEST
     #[arg(short, long)]
     recursive: bool,
     /// How many to copy at a time
     #[arg(short, long, value_name = "N", default_value_t = batch::DEFAULT_JOBS)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
-    /// Take effect at most once, however often the command is run with this key. An upload from
-    /// a file that was interrupted goes on from where it had got to
-    #[arg(long, value_name = "K")]
-    idempotency_key: Option<String>,
     /// Only if DEST does not exist
     #[arg(long, conflicts_with = "if_version")]
     if_absent: bool,
@@ -54,15 +75,11 @@ pub(crate) struct Args {
     /// An attribute to store with the object. It can be repeated
     #[arg(long = "attribute", value_name = "KEY=VALUE", value_parser = parse_attribute)]
     attributes: Vec<(String, String)>,
-    /// Save nothing unless SOURCE has exactly this size. A pipe cannot otherwise tell that its
-    /// writer died early
-    #[arg(long, conflicts_with = "recursive")]
-    size: Option<Size>,
     /// Print a line of JSON for each object
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    patterns: Patterns,
+    pub(super) patterns: Patterns,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -70,57 +87,74 @@ pub(crate) struct Args {
 /// How long an interrupted download gets to remove its temporary files.
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
-pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    args.patterns.expect_folder(args.recursive)?;
-    let has_metadata = args.content_type.is_some() || !args.attributes.is_empty();
-    let is_download = !matches!(args.dest, Location::Remote(_));
-    ensure!(!(is_download && has_metadata), "a download has no content type or attributes to set");
-    let absent = args.if_absent.then_some(Condition::Absent);
-    let copier = Arc::new(Copier {
-        client: args.cluster.connect()?,
-        key: args.idempotency_key.map(Key::new),
-        condition: args.if_version.map(Condition::Version).or(absent),
-        metadata: has_metadata.then(|| Metadata {
-            content_type: args.content_type.unwrap_or_default(),
-            attributes: args.attributes.into_iter().collect(),
-        }),
-        size: args.size.map(|size| size.0),
-        json: args.json,
-        bar: progress_bar(!args.recursive && args.source != Location::Standard)?,
-        tasks: TaskTracker::new(),
-    });
-
-    // An upload leaves the signals alone. Dying at once is its cleanest abort, since Ctrl-C also
-    // kills a pipe's writer, and the end of file that follows must never pass for the body's end.
-    let makes_files = matches!(args.dest, Location::Local(_));
-    let tree = args.recursive.then_some((args.jobs, args.patterns));
-    let work = copy(copier.clone(), args.source, args.dest, tree);
-    let result =
-        if makes_files { until_interrupted(work, &copier.tasks).await } else { work.await };
-    copier.bar.finish_and_clear();
-    result
+pub(crate) async fn run(Args { job, idempotency_key, size }: Args) -> anyhow::Result<()> {
+    job.run(Mode::Copy, idempotency_key.map(Key::new), size.map(|size| size.0)).await
 }
 
-/// Copies one thing, or what the patterns admit under a folder, so many at a time.
+impl Job {
+    pub(super) async fn run(
+        self,
+        mode: Mode,
+        key: Option<Key>,
+        size: Option<u64>,
+    ) -> anyhow::Result<()> {
+        self.patterns.expect_folder(self.recursive)?;
+        let has_metadata = self.content_type.is_some() || !self.attributes.is_empty();
+        let is_download = !matches!(self.dest, Location::Remote(_));
+        ensure!(
+            !(is_download && has_metadata),
+            "a download has no content type or attributes to set"
+        );
+        let is_single = self.sources.len() == 1;
+        ensure!(is_single || self.if_version.is_none(), "--if-version is for one SOURCE");
+        ensure!(is_single || size.is_none(), "--size is for one SOURCE");
+        let absent = self.if_absent.then_some(Condition::Absent);
+        let copier = Arc::new(Copier {
+            client: self.cluster.connect()?,
+            mode,
+            key,
+            condition: self.if_version.map(Condition::Version).or(absent),
+            metadata: has_metadata.then(|| Metadata {
+                content_type: self.content_type.unwrap_or_default(),
+                attributes: self.attributes.into_iter().collect(),
+            }),
+            size,
+            json: self.json,
+            bar: progress_bar(
+                is_single && !self.recursive && self.sources[0] != Location::Standard,
+            )?,
+            tasks: TaskTracker::new(),
+        });
+
+        // An upload leaves the signals alone. Dying at once is its cleanest abort, since Ctrl-C also
+        // kills a pipe's writer, and the end of file that follows must never pass for the body's end.
+        let makes_files = matches!(self.dest, Location::Local(_));
+        // A move would otherwise remove files that are outside its folder.
+        let follows_links = mode == Mode::Copy;
+        let tree = self.recursive.then_some(Tree { patterns: self.patterns, follows_links });
+        let work = copy(copier.clone(), plan::roots(self.sources, self.dest)?, tree, self.jobs);
+        let result =
+            if makes_files { until_interrupted(work, &copier.tasks).await } else { work.await };
+        copier.bar.finish_and_clear();
+        result
+    }
+}
+
+/// Copies each of `roots`, or the `tree` under each, `jobs` files or objects at a time.
 async fn copy(
     copier: Arc<Copier>,
-    source: Location,
-    dest: Location,
-    tree: Option<(u16, Patterns)>,
+    mut roots: Vec<Pair>,
+    tree: Option<Tree>,
+    jobs: u16,
 ) -> anyhow::Result<()> {
-    let Some((jobs, patterns)) = tree else { return copier.copy(plan::one(source, dest)?).await };
-    let wants_all = patterns.is_empty();
-    let pairs = plan::tree(&copier.client, &source, &dest, patterns).await?;
-    let copies = pairs.map_ok(|pair| {
+    if tree.is_none() && roots.len() == 1 {
+        return copier.copy(plan::one(roots.remove(0))?).await;
+    }
+    let copies = plan::all(copier.client.clone(), roots, tree).map_ok(|pair| {
         let (tasks, copier) = (&copier.tasks, copier.clone());
         tasks.track_future(async move { copier.copy(pair?).await })
     });
-    match (batch::run(copies, jobs, &copier.bar).await?, source) {
-        (0, Location::Remote(url)) if wants_all && !url.name.is_empty() => {
-            Err(keelhaul_model::Error::from(ErrorKind::NotFound)).context(url)
-        }
-        _ => Ok(()),
-    }
+    batch::run(copies, jobs, &copier.bar).await.map(drop)
 }
 
 /// Runs `work`, or on SIGINT or SIGTERM, drops it. Either way its `tasks` get to clean up.

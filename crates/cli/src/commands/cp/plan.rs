@@ -1,11 +1,12 @@
 //! Works out what goes where.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use futures::stream::{self, BoxStream, StreamExt};
 use futures::{TryStreamExt, future};
-use keelhaul_client::{Client, Entry};
+use keelhaul_client::{Client, Entry, ErrorKind, ListOptions};
 use tokio::sync::mpsc;
 use walkdir::WalkDir;
 
@@ -24,8 +25,42 @@ type Pairs = BoxStream<'static, anyhow::Result<anyhow::Result<Pair>>>;
 /// How far the walk of a folder may get ahead of the uploads.
 const WALK_AHEAD: usize = 1024;
 
+/// What a recursive copy takes from under its folder.
+#[derive(Clone)]
+pub(super) struct Tree {
+    pub(super) patterns: Patterns,
+    pub(super) follows_links: bool,
+}
+
+/// Where each source goes: a single one to `dest`, and several into it, under their own names.
+pub(super) fn roots(mut sources: Vec<Location>, dest: Location) -> anyhow::Result<Vec<Pair>> {
+    if sources.len() == 1 {
+        return Ok(vec![Pair { source: sources.remove(0), dest }]);
+    }
+    let mut names = HashSet::new();
+    let root = |source: Location| {
+        let name = match &source {
+            Remote(url) => url.name.trim_end_matches('/').rsplit('/').next(),
+            Local(path) => path.file_name().and_then(|name| name.to_str()),
+            Standard => None,
+        };
+        let name = name.filter(|name| !name.is_empty());
+        let name = name.with_context(|| format!("the copy of {source} needs a name in {dest}"))?;
+        ensure!(names.insert(name.to_owned()), "two sources have the name of {source}");
+        let dest = match &dest {
+            Remote(url) => Remote(url.folder().join(name)),
+            Local(path) if path.is_dir() || !path.exists() => {
+                Location::under(path, name).with_context(|| source.to_string())?
+            }
+            _ => bail!("several sources need a folder to go into, and {dest} is not one"),
+        };
+        Ok(Pair { source, dest })
+    };
+    sources.into_iter().map(root).collect()
+}
+
 /// A copy of one file or object. If `dest` is a folder, the copy keeps the source's name.
-pub(super) fn one(source: Location, dest: Location) -> anyhow::Result<Pair> {
+pub(super) fn one(Pair { source, dest }: Pair) -> anyhow::Result<Pair> {
     let name = match &source {
         Remote(url) => {
             ensure!(!url.name.is_empty(), "{url} is a bucket: use -r");
@@ -50,39 +85,59 @@ pub(super) fn one(source: Location, dest: Location) -> anyhow::Result<Pair> {
     Ok(Pair { source, dest })
 }
 
-/// Copies of what `patterns` admit under `source`, found while the first are being made.
-pub(super) async fn tree(
-    client: &Client,
-    source: &Location,
-    dest: &Location,
-    patterns: Patterns,
-) -> anyhow::Result<Pairs> {
-    match (source, dest) {
+/// The copies that `roots` stand for, found while the first are being made.
+pub(super) fn all(client: Client, roots: Vec<Pair>, tree: Option<Tree>) -> Pairs {
+    let expand = move |root| expand(client.clone(), root, tree.clone());
+    stream::iter(roots).then(expand).try_flatten().boxed()
+}
+
+async fn expand(client: Client, root: Pair, tree: Option<Tree>) -> anyhow::Result<Pairs> {
+    let alone = |root| Ok(stream::iter([Ok(one(root))]).boxed());
+    let Some(Tree { patterns, follows_links }) = tree else { return alone(root) };
+    match (&root.source, &root.dest) {
         (Local(folder), Remote(url)) if folder.is_dir() => {
-            Ok(walk(folder.clone(), url.folder(), patterns))
+            Ok(walk(folder.clone(), url.folder(), patterns, follows_links))
         }
-        (Remote(url), Local(_) | Remote(_)) if !is_lone_object(client, url).await? => {
-            list(client, url.folder(), dest.clone(), patterns)
-        }
+        (Remote(url), dest @ (Local(_) | Remote(_))) => match look_at(&client, url).await? {
+            Found::Nothing if patterns.is_empty() => {
+                let missing = Err(keelhaul_model::Error::from(ErrorKind::NotFound));
+                Ok(stream::iter([Ok(missing.context(url.clone()))]).boxed())
+            }
+            Found::Nothing | Found::Folder => list(&client, url.folder(), dest.clone(), patterns),
+            Found::Object if patterns.is_empty() => alone(root),
+            Found::Object => bail!("{url} is not a folder, so patterns do not apply"),
+        },
         (Remote(_), Standard) => bail!("a folder cannot be copied to standard output"),
-        _ if !patterns.is_empty() => bail!("{source} is not a folder, so patterns do not apply"),
-        _ => Ok(stream::iter([Ok(Ok(one(source.clone(), dest.clone())?))]).boxed()),
+        (source, _) if !patterns.is_empty() => {
+            bail!("{source} is not a folder, so patterns do not apply")
+        }
+        _ => alone(root),
     }
 }
 
-/// Whether `url` names an object, with nothing under it.
-async fn is_lone_object(client: &Client, url: &Url) -> anyhow::Result<bool> {
-    if url.own_object(client).await?.is_none() {
-        return Ok(false);
-    }
-    let mut inside = client.list(&url.bucket, url.folder().as_prefix()).boxed();
-    Ok(inside.try_next().await.with_context(|| url.clone())?.is_none())
+enum Found {
+    /// A bucket, or a name that has objects under it.
+    Folder,
+    /// An object, with nothing under it.
+    Object,
+    Nothing,
 }
 
-fn walk(folder: PathBuf, dest: Url, patterns: Patterns) -> Pairs {
+async fn look_at(client: &Client, url: &Url) -> anyhow::Result<Found> {
+    let object = url.own_object(client).await?;
+    let first = ListOptions { limit: 1, ..url.folder().as_prefix() };
+    let inside = client.list(&url.bucket, first).boxed().try_next().await;
+    Ok(match (inside.with_context(|| url.clone())?, object) {
+        (None, Some(_)) => Found::Object,
+        (None, None) if !url.name.is_empty() => Found::Nothing,
+        _ => Found::Folder,
+    })
+}
+
+fn walk(folder: PathBuf, dest: Url, patterns: Patterns, follows_links: bool) -> Pairs {
     let (sender, mut pairs) = mpsc::channel(WALK_AHEAD);
     tokio::task::spawn_blocking(move || {
-        let entries = WalkDir::new(&folder).follow_links(true).into_iter();
+        let entries = WalkDir::new(&folder).follow_links(follows_links).into_iter();
         let is_unwanted = |entry: &walkdir::DirEntry| {
             let name = entry.path().strip_prefix(&folder).unwrap_or(entry.path());
             entry.file_type().is_dir() || !patterns.admit(&name.to_string_lossy())

@@ -12,7 +12,9 @@ use keelhaul_client::{
 use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
+use super::Mode;
 use super::local::{self, Staged};
+use super::original::Original;
 use super::plan::Pair;
 use crate::remote::Location::{self, Local, Remote, Standard};
 use crate::remote::{Url, output};
@@ -23,6 +25,7 @@ const WORTH_RESUMING: u64 = 1 << 20;
 /// What the copies of one command share.
 pub(crate) struct Copier {
     pub(crate) client: Client,
+    pub(super) mode: Mode,
     pub(super) key: Option<Key>,
     pub(super) condition: Option<Condition>,
     pub(super) metadata: Option<Metadata>,
@@ -36,10 +39,31 @@ impl Copier {
     /// One that sets no key, condition or metadata, and prints nothing.
     pub(crate) fn plain(client: Client, bar: ProgressBar) -> Self {
         let (key, condition, metadata, size) = (None, None, None, None);
-        Self { client, key, condition, metadata, size, json: false, bar, tasks: TaskTracker::new() }
+        Self {
+            client,
+            mode: Mode::Copy,
+            key,
+            condition,
+            metadata,
+            size,
+            json: false,
+            bar,
+            tasks: TaskTracker::new(),
+        }
     }
 
     pub(crate) async fn copy(&self, Pair { source, dest }: Pair) -> anyhow::Result<()> {
+        let original = match self.mode {
+            Mode::Copy => None,
+            Mode::Move => {
+                ensure!(source != dest, "cannot move {source} to itself");
+                Some(
+                    Original::find(&self.client, &source)
+                        .await
+                        .with_context(|| source.to_string())?,
+                )
+            }
+        };
         let (url, object) = match (&source, &dest) {
             (Remote(from), Remote(to)) => (to, self.copy_object(from, to).await),
             (Remote(url), _) => (url, self.download(url, &dest).await),
@@ -47,6 +71,10 @@ impl Copier {
             _ => bail!("one of SOURCE and DEST must be kh://BUCKET/NAME"),
         };
         let object = object.with_context(|| format!("copying {source} to {dest}"))?;
+        if let Some(original) = original {
+            let removed = original.remove(&self.client).await;
+            removed.with_context(|| format!("{dest} is saved, but {source} is not removed"))?;
+        }
         if self.json {
             let line = output::json(&url.name, &object);
             match dest {

@@ -1,0 +1,51 @@
+//! A bundle is a folder with all that one machine needs, and no secret of any other's.
+//!
+//! ```text
+//! BUNDLE/machine.toml    the machine's share of the topology, for `keelhaul machine`
+//! BUNDLE/units           the names of its nodes' systemd units
+//! BUNDLE/nodes/NAME/     each node's config and keys
+//! ```
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use keelhaul_node::files;
+
+use super::{Topology, node_dir};
+
+/// The file that makes a folder a bundle.
+pub(crate) const MACHINE: &str = "machine.toml";
+
+/// Writes `out/MACHINE` for each machine, from what [`generate`](super::generate) has put in `dir`.
+/// A bundle that is there already is brought up to date, and keeps its nodes' data.
+pub fn write_bundles(topology: &Topology, dir: &Path, out: &Path) -> anyhow::Result<()> {
+    for (name, machine) in &topology.machines {
+        let is_plain = Path::new(name).file_name().is_some_and(|file| file == name.as_str());
+        ensure!(is_plain, "the machine {name:?} has no name that a folder could have");
+        let bundle = out.join(name);
+        let share = Topology {
+            machines: [(name.clone(), machine.clone())].into(),
+            nodes: topology.nodes.iter().filter(|node| node.machine == *name).cloned().collect(),
+            ..Topology::default()
+        };
+        for node in &share.nodes {
+            let (from, to) = (node_dir(dir, &node.name), node_dir(&bundle, &node.name));
+            copy_files(&from, &to).with_context(|| format!("cannot copy {}", from.display()))?;
+        }
+        let units = share.nodes.iter().map(|it| format!("keelhaul-{}@{}\n", it.role, it.name));
+        files::write(&bundle.join("units"), &units.collect::<String>())?;
+        files::write(&bundle.join(MACHINE), &toml::to_string(&share)?)?;
+    }
+    Ok(())
+}
+
+fn copy_files(from: &Path, to: &Path) -> anyhow::Result<()> {
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        if entry.path().is_file() {
+            files::write_private(&to.join(entry.file_name()), &files::read(&entry.path())?)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! The nodes of one machine of a larger cluster.
+
+use std::path::Path;
+
+use anyhow::ensure;
+use keelhaul_node::{Role, config};
+
+use super::{Cluster, Unit, lock};
+use crate::deploy::{MACHINE, Topology};
+
+impl Cluster {
+    /// The nodes in a bundle that [`write_bundles`](crate::deploy::write_bundles) has made. They can
+    /// be started and stopped. The cluster's shape is changed where its keys are.
+    pub fn open_bundle(dir: &Path) -> anyhow::Result<Self> {
+        ensure!(dir.join(MACHINE).exists(), "{} is not a machine's bundle", dir.display());
+        let dir = dir.canonicalize()?;
+        let topology: Topology = config::load(&dir.join(MACHINE), &[])?;
+        topology.check_nodes()?;
+        let units = Unit::all(&dir, &topology);
+        Ok(Self { units, dir, topology, topology_text: String::new() })
+    }
+
+    /// Prepares the data folders of the catalog members. One that has ever served is refused.
+    pub fn create_members(&self) -> anyhow::Result<()> {
+        let _lock = lock(&self.dir)?;
+        self.units.iter().filter(|unit| unit.role == Role::Catalog).try_for_each(Unit::create)
+    }
+
+    /// Starts whichever nodes are down. They may not serve until other machines have done the same.
+    pub fn launch(&self) -> anyhow::Result<()> {
+        self.units.iter().try_for_each(|unit| self.spawn(unit).map(drop))?;
+        self.units.iter().try_for_each(Unit::await_alive)
+    }
+}

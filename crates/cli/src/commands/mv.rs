@@ -1,0 +1,36 @@
+//! `keelhaul mv`: copies files and objects, and removes each source once its copy is saved.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use walkdir::WalkDir;
+
+use super::cp::{self, Mode};
+use crate::remote::Location;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    job: cp::Job,
+}
+
+pub(crate) async fn run(Args { job }: Args) -> anyhow::Result<()> {
+    let has_stream = job.sources.contains(&Location::Standard) || job.dest == Location::Standard;
+    ensure!(!has_stream, "- cannot be moved, or moved to");
+    let folder = |source: &Location| match source {
+        Location::Local(path) if job.patterns.is_empty() && path.is_dir() => Some(path.clone()),
+        _ => None,
+    };
+    let folders: Vec<PathBuf> = job.sources.iter().filter_map(folder).collect();
+    job.run(Mode::Move, None, None).await?;
+    folders.iter().for_each(|folder| remove_empty_folders(folder));
+    Ok(())
+}
+
+/// A folder stays if a file has come into it meanwhile.
+fn remove_empty_folders(root: &Path) {
+    let entries = WalkDir::new(root).contents_first(true).into_iter().flatten();
+    for folder in entries.filter(|entry| entry.file_type().is_dir()) {
+        _ = std::fs::remove_dir(folder.path());
+    }
+}
