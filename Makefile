@@ -10,8 +10,8 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 # With one setting everywhere, Go compiles each package once.
 export CGO_ENABLED := 0
 
-.PHONY: bench build debug demo sim sim-mutants soak fuzz licences lint format setup clean
-.PHONY: test test-programs test-python test-rustls test-s3 test-units
+.PHONY: bench build checker crates debug demo dist sim sim-mutants soak fuzz licences lint format setup clean
+.PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
 
 ## Leaves target/release/keelhaul. It needs no Go.
 build: setup
@@ -21,6 +21,23 @@ build: setup
 ## The same in target/debug, with debug assertions. The end-to-end tests run these.
 debug: setup
 	$(CARGO) build --locked --package keelhaul
+
+## Leaves target/release/keelhaul-check, which judges histories.
+checker:
+	scripts/setup go
+	scripts/build-checker $(TARGET)/release
+
+## Leaves a tarball, a Debian package and a Python wheel in dist/. See docs/guide/install.md.
+dist: build
+	scripts/setup debian
+	sdk/python/install $(TARGET) release
+	scripts/dist $(TARGET)/release/keelhaul $(TARGET)/python-release/wheel/*.whl dist
+
+## Packs the crates as for a registry, and builds each from its package. It publishes nothing.
+UNPUBLISHED := $(addprefix --exclude keelhaul-,bare-relay lab python sim)
+CARGO_PACKAGE := $(CARGO) package --locked --allow-dirty --workspace $(UNPUBLISHED)
+crates: setup
+	$(CARGO_PACKAGE)
 
 demo: build
 	scripts/demo $(TARGET)/release/keelhaul
@@ -49,14 +66,15 @@ RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/* testing/*/
 # The longest come first, so that none of them is left to run alone at the end.
 LONGEST_PARTS := test-rust/security test-rust/keeper
 TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \
-	$(GO_MODULES:%=test-go/%) test-python test-rustls test-s3 test-units
+	$(GO_MODULES:%=test-go/%) test-packages test-python test-s3 test-units
 
 test-programs: setup
-	scripts/setup go observers venv
+	scripts/setup debian go nspawn observers venv
 	$(CARGO_TEST) --no-run
 	scripts/build-checker $(TARGET)/debug
 	testing/interop/install $(TARGET)
 	sdk/python/install $(TARGET) dev
+	scripts/dist $(TARGET)/debug/keelhaul $(TARGET)/python-dev/wheel/*.whl $(TARGET)/dist
 
 test-rust/%:
 	$(CARGO_TEST) --test $*
@@ -67,6 +85,14 @@ test-rustls:
 
 test-go/%:
 	go -C $* test -count=1 -vet=off ./...
+
+## The first tries the packages of the debug build, and the second those of `make dist`.
+test-packages:
+	PACKAGES=$(TARGET)/dist python3 -m unittest discover testing/packages
+
+test-dist: dist
+	scripts/setup nspawn
+	PACKAGES=$(CURDIR)/dist python3 -m unittest discover testing/packages
 
 test-python:
 	$(OWN_JOBS) sdk/python/run-tests $(TARGET)
@@ -125,6 +151,7 @@ lint: setup $(RUFF)
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
 	$(CARGO) fmt --manifest-path testing/fuzz/Cargo.toml --check
 	RUSTFLAGS="--cfg fuzzing" $(CARGO) check --locked --manifest-path testing/fuzz/Cargo.toml --target-dir $(TARGET)/fuzz-lint
+	$(CARGO_PACKAGE) --no-verify --quiet
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --locked --workspace --no-deps
 	@set -e; for module in $(GO_MODULES); do echo "gofmt and go vet in $$module"; \
 		if gofmt -l $$module | grep .; then exit 1; fi; go -C $$module vet ./...; done

@@ -83,6 +83,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 
 | | |
 |---|---|
+| [Packages](packages.md) | One script packs a built program, and the tests run the install guide under a real systemd. Also bundles, ranges of hosts, and each bucket's use. |
 | [Moving a key range](range-moves.md) | Copy while it is written, and freeze only for the last changes. |
 | [Moves by files](moves-by-files.md) | Table files, then a numbered log of changes. The median is estimated from 64 paths through the names. |
 | [Taking turns](taking-turns.md) | Each part that can be the slowest has its own line, in which tenants alternate. That holds overload back, and refuses nothing. |

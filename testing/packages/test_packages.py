@@ -1,0 +1,167 @@
+"""Installs the packages in the folder $PACKAGES as docs/guide/install.md says, and tries them.
+
+The servers go into a throwaway copy of this machine, which needs root.
+"""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+HERE = Path(__file__).parent
+PACKAGES = Path(os.environ["PACKAGES"])
+GUIDE = (HERE / "../../docs/guide/install.md").read_text()
+
+# It bounds a hang, and is not a speed target.
+TIMEOUT_S = 120
+
+
+def guide(heading: str) -> list[str]:
+    """The shell commands in a section of the guide."""
+    section = GUIDE.split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+
+
+def shell(script: str, prefix=(), **options) -> str:
+    command = [*prefix, "bash", "-euo", "pipefail", "-c", script]
+    ended = subprocess.run(
+        command, check=False, capture_output=True, text=True, timeout=TIMEOUT_S, **options
+    )
+    if ended.returncode != 0:
+        raise AssertionError(f"{script}\nexit {ended.returncode}:\n{ended.stdout}{ended.stderr}")
+    return ended.stdout.strip()
+
+
+def eventually(attempt):
+    deadline = time.monotonic() + TIMEOUT_S
+    while True:
+        try:
+            return attempt()
+        except AssertionError:
+            if time.monotonic() > deadline:
+                raise
+        time.sleep(0.1)
+
+
+class Machine:
+    """A container with its own systemd, which has the packages in /packages."""
+
+    def __init__(self, test: unittest.TestCase):
+        if os.geteuid() != 0 or not shutil.which("systemd-nspawn"):
+            test.assertNotEqual(os.environ.get("CI"), "true", "CI must have root and nspawn")
+            test.skipTest("it needs root and systemd-nspawn")
+        folder = test.enterContext(tempfile.TemporaryDirectory())
+        self.console = test.enterContext(tempfile.TemporaryFile("w+"))
+        files = {"stdin": subprocess.DEVNULL, "stdout": self.console, "stderr": self.console}
+        self.boot = subprocess.Popen([HERE / "machine", folder], **files)
+        self.init = eventually(self.find_init)
+        test.addCleanup(self.power_off)
+        eventually(lambda: self.run("systemctl is-active basic.target"))
+
+    def find_init(self) -> str:
+        if self.boot.poll() is not None:
+            self.console.seek(0)
+            raise RuntimeError(f"the container did not boot:\n{self.console.read()}")
+        return shell(
+            f"pgrep --exact systemd --parent $(pgrep --exact systemd-nspawn -P {self.boot.pid})"
+        )
+
+    def run(self, script: str, folder: str = "/root") -> str:
+        enter = ["nsenter", "--target", self.init, "--mount", "--pid", "--net", "--uts", "--ipc"]
+        environment = {
+            "PATH": "/usr/local/bin:/usr/sbin:/usr/bin",
+            "KEELHAUL_CONFIG": "/root/farm/client.toml",
+        }
+        return shell(f"cd {folder}\n{script}", enter, env=environment)
+
+    def power_off(self):
+        # Everything in a container ends with its first process.
+        os.kill(int(self.init), signal.SIGKILL)
+        self.boot.wait(TIMEOUT_S)
+
+
+class Packages(unittest.TestCase):
+    def test_the_checksums_are_those_of_all_three(self):
+        self.assertEqual(shell("sha256sum --check SHA256SUMS", cwd=PACKAGES).count(": OK"), 3)
+
+    def test_the_debian_package_runs_a_cluster_and_leaves_its_data(self):
+        machine = Machine(self)
+        machine.run(guide("The Debian package")[0], "/packages")
+        units = self.run_a_cluster(machine, "/usr")
+
+        processes = f"systemctl show --property MainPID {units}"
+        before = machine.run(processes)
+        machine.run("dpkg --install /packages/*.deb")
+        self.assertEqual(machine.run(processes), before, "an upgrade restarted nodes")
+
+        machine.run("dpkg --purge keelhaul")
+        self.assertEqual(set(machine.run(processes).split()), {"MainPID=0"})
+        self.assertNotIn("keelhaul", machine.run("find /etc/systemd /usr/bin /usr/lib/systemd"))
+        self.assertTrue(machine.run("ls /var/lib/keelhaul/catalog-0-0/data"))
+
+    def test_the_tarball_runs_a_cluster(self):
+        machine = Machine(self)
+        machine.run("".join(guide("The tarball")), "/packages")
+        self.run_a_cluster(machine, "/usr/local")
+
+    def run_a_cluster(self, machine: Machine, prefix: str) -> str:
+        """Runs all the machines of the example topology on this one, and gives their units."""
+        example = f"{prefix}/share/doc/keelhaul/examples/topology.toml"
+        machine.run(
+            rf"sed -E 's/10\.0\.0\./127.0.0./; s/, data_dir = [^ ]+//' {example} >topology.toml"
+        )
+        generate, *steps = guide("Running nodes as services")
+        machine.run(generate)
+        for bundle in machine.run("ls -d /root/bundles/*").split():
+            machine.run("".join(steps), bundle)
+        units = " ".join(machine.run("cat bundles/*/units").split())
+        eventually(lambda: machine.run("keelhaul admin status --timeout 2s"))
+        eventually(
+            lambda: self.assertEqual(
+                set(machine.run(f"systemctl is-active {units}").split()), {"active"}
+            )
+        )
+        machine.run("keelhaul mb kh://films; keelhaul cp $(which keelhaul) kh://films/master")
+
+        # Every node has crashed, and systemd alone brings them back.
+        machine.run(f"systemctl kill --signal KILL {units}")
+        machine.run("keelhaul cat kh://films/master --timeout 2m | cmp - $(which keelhaul)")
+        restarts = lambda: set(machine.run(f"systemctl show --property NRestarts {units}").split())
+        eventually(lambda: self.assertEqual(restarts(), {"NRestarts=1"}))
+        self.assertEqual(set(machine.run("ps -C keelhaul -o user=").split()), {"keelhaul"})
+
+        # A unit that is stopped must end by itself, and not at its timeout.
+        one_machine = " ".join(machine.run("cat bundles/two/units").split())
+        machine.run(f"systemctl stop {one_machine}")
+        results = machine.run(f"systemctl show --property Result {one_machine}")
+        self.assertEqual(set(results.split()), {"Result=success"})
+        return units
+
+    def test_the_wheel_needs_nothing_else(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        shell(
+            f"{sys.executable} -m venv venv; tar -xzf {PACKAGES}/*.tar.gz --strip-components=1",
+            cwd=folder,
+        )
+        environment = {
+            "PATH": f"{folder}/venv/bin:{folder}/bin:/usr/bin:/bin",
+            "PIP_NO_INDEX": "1",
+            "KEELHAUL_CONFIG": f"{folder}/store/client.toml",
+        }
+        shell(guide("The libraries")[0], cwd=PACKAGES, env=environment)
+
+        serve = [folder / "bin/keelhaul", "serve", folder / "store"]
+        server = self.enterContext(
+            subprocess.Popen(serve, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        )
+        self.addCleanup(server.kill)
+        eventually(lambda: shell("keelhaul mb kh://films", env=environment))
+        program = "import keelhaul; keelhaul.Client().put('films', 'hello', b'from a wheel')"
+        shell(f'python -c "{program}"', cwd=folder, env=environment)
+        self.assertEqual(shell("keelhaul cat kh://films/hello", env=environment), "from a wheel")
