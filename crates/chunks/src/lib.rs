@@ -34,7 +34,7 @@ use keelhaul_model::chunk::Request;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, RetryBudget};
-use keelhaul_mux::{Budget, Dialer, Open, Stream};
+use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
 use keelhaul_queue::RequestContext;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
@@ -184,7 +184,12 @@ impl Replicas {
     }
 
     /// Opens a stream to the storage node with this id.
-    pub async fn open(&self, node: u32, priority: Priority, open: Open) -> Result<Stream, Error> {
+    pub async fn open(
+        &self,
+        node: u32,
+        priority: Priority,
+        open: Open,
+    ) -> Result<ClientStream, Error> {
         let node = self.topology().node(node)?;
         timeout(REQUEST_TIMEOUT, node.open(priority, open)).await.map_err(|_| node.timed_out())?
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, Priority};
-use keelhaul_mux::{Block, Cooldown, Credit, Health, Latency, Open, Stream};
+use keelhaul_mux::{Block, ClientStream, Cooldown, Credit, Health, Latency, Open};
 use keelhaul_queue::FairQueue;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -152,7 +152,7 @@ impl Node {
         }
     }
 
-    pub(crate) async fn open(&self, priority: Priority, open: Open) -> Result<Stream, Error> {
+    pub(crate) async fn open(&self, priority: Priority, open: Open) -> Result<ClientStream, Error> {
         let link = if priority.is_small() { &self.small_link } else { &self.bulk_link };
         let connection = link.connection().await?;
         connection.open(open).await.map_err(|error| self.error(error))

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use keelhaul_model::{ErrorKind, Outcome};
-use keelhaul_mux::{Block, Stream};
+use keelhaul_mux::{Block, ClientStream};
 
 use crate::error::Fault;
 use crate::pool::Link;
@@ -15,7 +15,7 @@ use crate::{Attempt, AttemptOutcome, Key, Observer};
 
 /// An open stream. Dropping it cancels the attempt.
 pub(crate) struct Exchange {
-    pub(crate) stream: Stream,
+    pub(crate) stream: ClientStream,
     pub(crate) gateway: Arc<str>,
     /// This is a write, and its end mark has been handed to the connection.
     ended_write: bool,
@@ -29,7 +29,7 @@ struct Trace {
 }
 
 impl Exchange {
-    pub(crate) fn new(stream: Stream, link: &Link) -> Self {
+    pub(crate) fn new(stream: ClientStream, link: &Link) -> Self {
         Self { stream, gateway: link.gateway.clone(), ended_write: false, trace: None }
     }
 
@@ -128,7 +128,7 @@ struct OpenStream(Arc<dyn Observer>);
 impl OpenStream {
     /// Nobody may be polling the stream when it ends. So this waits for the end as a waker, which
     /// the stream lets go of at that moment.
-    fn report(stream: &Stream, observer: Arc<dyn Observer>) {
+    fn report(stream: &ClientStream, observer: Arc<dyn Observer>) {
         observer.stream_opened();
         let waker = Waker::from(Arc::new(Self(observer)));
         let _ = pin!(stream.closed()).poll(&mut Context::from_waker(&waker));

@@ -15,7 +15,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
-use keelhaul_mux::{Admitted, Code, Hello, Probe, Service, Stream};
+use keelhaul_mux::{Admitted, Code, Hello, Probe, ServerStream, Service};
 use keelhaul_node::Node;
 use keelhaul_queue::RequestContext;
 use prost::Message;
@@ -81,7 +81,7 @@ impl<'a> Deref for Call<'a> {
 pub(crate) struct CallParts<'a> {
     pub(crate) gateway: &'a Arc<Gateway>,
     pub(crate) session: &'a Session,
-    pub(crate) stream: &'a Stream,
+    pub(crate) stream: &'a ServerStream,
     pub(crate) activity: &'a Activity,
     pub(crate) footprint: &'a Footprint,
     pub(crate) context: &'a RequestContext,
@@ -156,7 +156,7 @@ impl Service for Gateway {
         self: Arc<Self>,
         session: Arc<Session>,
         mut request: Bytes,
-        stream: Stream,
+        stream: ServerStream,
     ) -> impl Future<Output = ()> + Send + 'static {
         async move {
             let (context, activity, parts);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{Admitted, Code, Hello, Server, Service, Stream};
+use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
 use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Peer, Role, Shutdown};
 use tokio::net::TcpListener;
@@ -44,7 +44,7 @@ impl Service for Reporter {
         }
     }
 
-    async fn serve(self: Arc<Self>, _: Arc<()>, _: Bytes, stream: Stream) {
+    async fn serve(self: Arc<Self>, _: Arc<()>, _: Bytes, stream: ServerStream) {
         let sent = tokio::select! {
             sent = self.answer(&stream) => sent,
             _ = stream.closed() => return,
@@ -56,7 +56,7 @@ impl Service for Reporter {
 }
 
 impl Reporter {
-    async fn answer(&self, stream: &Stream) -> Result<(), Error> {
+    async fn answer(&self, stream: &ServerStream) -> Result<(), Error> {
         match &document::receive(stream, MAX_ROSTER_BYTES).await?[..] {
             [] => self.send_report(stream).await,
             roster => self.apply(roster).await.map_err(|error| match error {
@@ -73,7 +73,7 @@ impl Reporter {
         self.keeper.edit_map(|map| roster.apply(map)).await
     }
 
-    async fn send_report(&self, stream: &Stream) -> Result<(), Error> {
+    async fn send_report(&self, stream: &ServerStream) -> Result<(), Error> {
         let internal = |reason: &str| Error::new(ErrorKind::Internal, reason);
         let turn = self.turns.acquire().await;
         let report = report::make(&self.keeper).await;

@@ -14,7 +14,7 @@ use crate::budget::{Account, Block, Budget, Lease, Purpose};
 use crate::driver::Driver;
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
-use crate::{Config, Error, Loss, Stream, task};
+use crate::{ClientStream, Config, Error, Loss, task};
 
 /// What the dialling side is charged for an open stream's state.
 const STREAM_BYTES: u64 = 1024;
@@ -134,17 +134,17 @@ struct Handle(Arc<Shared>);
 impl Connection {
     /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
     /// nothing has been sent.
-    pub async fn open(&self, open: Open) -> Result<Stream, Error> {
+    pub async fn open(&self, open: Open) -> Result<ClientStream, Error> {
         self.open_in(open, false).await
     }
 
     /// Like [`open`](Self::open), for a request that is expected to end soon. If the server has no
     /// ordinary slot for it, it takes one of those that are reserved for such requests (T-19).
-    pub async fn open_small(&self, open: Open) -> Result<Stream, Error> {
+    pub async fn open_small(&self, open: Open) -> Result<ClientStream, Error> {
         self.open_in(open, true).await
     }
 
-    async fn open_in(&self, open: Open, is_small: bool) -> Result<Stream, Error> {
+    async fn open_in(&self, open: Open, is_small: bool) -> Result<ClientStream, Error> {
         let shared = self.shared();
         let ((slot, is_reserved), _caller) = match shared.slots.try_acquire() {
             Ok(slot) => ((Ok(slot), false), None),
@@ -169,7 +169,7 @@ impl Connection {
         let charge = shared.account.budget().wait_for(Purpose::Essential, STREAM_BYTES).await;
         slot.forget();
         let id = shared.with(|state| state.open(open, is_reserved, charge))?;
-        Ok(Stream::new(shared.clone(), id))
+        Ok(ClientStream::new(shared.clone(), id))
     }
 
     /// How many streams are open.

@@ -1,8 +1,9 @@
 //! Keelhaul connections on tokio and rustls, inside one memory budget.
 //!
 //! A [`Dialer`] makes a [`Connection`], on which requests are opened; a [`Server`] hands each
-//! request to a [`Service`]. Both ends then hold a [`Stream`], which moves [`Block`]s, and is also
-//! an ordinary async reader and writer. Dropping it cancels the request.
+//! request to a [`Service`]. One end then holds a [`ClientStream`] and the other a
+//! [`ServerStream`]. Each is a [`Stream`], which moves [`Block`]s and is also an ordinary async reader
+//! and writer. Dropping it cancels the request.
 //!
 //! Every block lives in a page of the process's [`Budget`], and every unit of credit that a peer
 //! holds has a page set aside for it. So the task that reads a socket never waits for a stream,
@@ -19,7 +20,6 @@ mod driver;
 mod error;
 mod few;
 mod health;
-mod io;
 mod listen;
 mod pace;
 mod probe;
@@ -40,4 +40,4 @@ pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcom
 pub use listen::{Admitted, Hello, Server, Service};
 pub use probe::{ConnectionSnapshot, Label, Probe, StreamSnapshot};
 pub use socket::CONNECTION_BYTES;
-pub use stream::Stream;
+pub use stream::{ClientStream, ServerStream, Stream};

@@ -20,7 +20,7 @@ use crate::driver::{Driver, LINGER};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
 use crate::task::{self, Task};
-use crate::{Config, Incoming, Loss, Probe, Stream, accept};
+use crate::{Config, Incoming, Loss, Probe, ServerStream, accept};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
@@ -43,7 +43,7 @@ pub trait Service: Send + Sync + 'static {
         self: Arc<Self>,
         session: Arc<Self::Session>,
         request: Bytes,
-        stream: Stream,
+        stream: ServerStream,
     ) -> impl Future<Output = ()> + Send + 'static;
 
     /// The runtime for a connection and its requests, if it is not the listener's.
@@ -236,7 +236,8 @@ impl Connections {
             Handle::current(),
             driver.run(move |id, request| {
                 let (service, session) = (service.clone(), session.clone());
-                let (stream, slot) = (Stream::new(shared.clone(), id), Slot(shared.clone(), id));
+                let (stream, slot) =
+                    (ServerStream::new(shared.clone(), id), Slot(shared.clone(), id));
                 // Not an async block, which would keep a second copy of all that it passes on.
                 task::spawn(service.serve(session, request, stream).map(|()| drop(slot)));
             }),

@@ -5,7 +5,7 @@ use std::any::Any;
 use std::sync::{Arc, Weak};
 
 use crate::state::Shared;
-use crate::{Code, Loss, Stream};
+use crate::{Code, Loss};
 
 /// What a service knows about a stream, and wants back when it looks.
 pub type Label = Arc<dyn Any + Send + Sync>;
@@ -26,7 +26,7 @@ pub struct ConnectionSnapshot {
 /// A stream at one instant. Counts are of blocks.
 #[derive(Debug)]
 pub struct StreamSnapshot {
-    /// From [`Stream::set_label`].
+    /// From [`ServerStream::set_label`](crate::ServerStream::set_label).
     pub label: Label,
     /// The pages behind the peer's credit, and behind its blocks until they are dropped.
     pub receiving_pages: u32,
@@ -64,12 +64,5 @@ impl Probe {
     /// Whether the connection and all its streams are gone.
     pub fn is_dead(&self) -> bool {
         self.0.strong_count() == 0
-    }
-}
-
-impl Stream {
-    /// Makes the stream visible to its connection's [`Probe`].
-    pub fn set_label(&self, label: Label) {
-        self.shared.with(|state| state.set_label(self.id, label));
     }
 }

@@ -12,7 +12,7 @@ use keelhaul_model::object::{
     self, CheckpointWanted, Get, Hello, IdempotencyKey, Progress, Put, PutEnd, Request, Welcome,
 };
 use keelhaul_mux::tls::{self, Trust};
-use keelhaul_mux::{Account, Block, Budget, Connection, Credit, Dialer, Open, Stream};
+use keelhaul_mux::{Account, Block, Budget, ClientStream, Connection, Credit, Dialer, Open};
 use keelhaul_node::{Role, files};
 use prost::Message;
 
@@ -81,7 +81,7 @@ impl Raw {
     }
 
     /// Asks for a range of whole blocks, with credit for all of them.
-    pub(crate) async fn get(&self, name: &str, range: Range<usize>) -> Stream {
+    pub(crate) async fn get(&self, name: &str, range: Range<usize>) -> ClientStream {
         let lease = self.account.try_lease((range.len() / BLOCK) as u32).unwrap();
         let bounded = Bounded { start: range.start as u64, end: range.end as u64 };
         let range = Some(object::Range { kind: Some(Kind::Bounded(bounded)) });
@@ -93,7 +93,7 @@ impl Raw {
     }
 }
 
-pub(crate) struct Upload(Stream, Put);
+pub(crate) struct Upload(ClientStream, Put);
 
 impl Upload {
     /// Queues them all at once, and waits until they have left.

@@ -7,7 +7,7 @@ use keelhaul_client::PutOptions;
 use keelhaul_lab::Cluster;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Get, IdempotencyKey, Metadata, Put, Request};
-use keelhaul_mux::{Connection, Credit, Open, Stream};
+use keelhaul_mux::{ClientStream, Connection, Credit, Open};
 use prost::Message;
 
 use crate::memory::{ALLOCATOR_DECAY, resident};
@@ -34,7 +34,7 @@ fn open(operation: Operation) -> Open {
     Open::new(Request { id: 1, time_left_ms: 0, operation: Some(operation) }.encode_to_vec())
 }
 
-async fn park_a_download(_: &Rude, connection: &Connection) -> Stream {
+async fn park_a_download(_: &Rude, connection: &Connection) -> ClientStream {
     let get = Get { bucket: BUCKET.into(), name: NAME.into(), ..Get::default() };
     let credit = Credit::Exactly(connection.account().try_lease(BLOCKS_READ).unwrap());
     let stream = connection.open(Open { credit, ..open(Operation::Get(get)) }).await.unwrap();
@@ -45,7 +45,7 @@ async fn park_a_download(_: &Rude, connection: &Connection) -> Stream {
 }
 
 /// It has sent a block, and so has an open chunk on three nodes.
-async fn park_an_upload(rude: &Rude, connection: &Connection) -> Stream {
+async fn park_an_upload(rude: &Rude, connection: &Connection) -> ClientStream {
     let key = Some(IdempotencyKey { id: random_bytes(rand::random(), 16).into(), issued_ms: 0 });
     let (bucket, name, metadata) = (BUCKET.into(), NAME.into(), Some(metadata()));
     let put = Operation::Put(Put { bucket, name, key, metadata, ..Put::default() });
@@ -55,7 +55,7 @@ async fn park_an_upload(rude: &Rude, connection: &Connection) -> Stream {
     stream
 }
 
-async fn assert_cheap(park: impl AsyncFn(&Rude, &Connection) -> Stream) {
+async fn assert_cheap(park: impl AsyncFn(&Rude, &Connection) -> ClientStream) {
     // With seven nodes, an upload is ready to be erasure-coded, which costs it a little more.
     // Each thread keeps free pages and an allocator's cache, which no stream makes more of.
     let cluster = Cluster::builder().gateways(1).storage(7).catalog_shards(1).busy();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_model::ErrorKind;
-use keelhaul_mux::{Budget, Connection, Health, Open, Stream};
+use keelhaul_mux::{Budget, ClientStream, Connection, Health, Open};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
@@ -95,7 +95,7 @@ impl Link {
         let _ = self.standing.subscribe().wait_for(|standing| holds(*standing)).await;
     }
 
-    async fn open(&self, open: Open, is_small: bool) -> Result<Stream, keelhaul_mux::Error> {
+    async fn open(&self, open: Open, is_small: bool) -> Result<ClientStream, keelhaul_mux::Error> {
         match is_small {
             true => self.connection.open_small(open).await,
             false => self.connection.open(open).await,
@@ -196,7 +196,7 @@ impl Pool {
         route: Route<'_>,
         open: impl Fn(&Link) -> Result<Open>,
         limit: Instant,
-    ) -> Result<(Stream, Arc<Link>)> {
+    ) -> Result<(ClientStream, Arc<Link>)> {
         if Instant::now() >= limit {
             return Err(Error::new(ErrorKind::TimedOut, "before the request was sent"));
         }
@@ -251,7 +251,7 @@ impl Pool {
         &self,
         route: Route<'_>,
         open: impl Fn(&Link) -> Result<Open>,
-    ) -> Result<(Stream, Arc<Link>)> {
+    ) -> Result<(ClientStream, Arc<Link>)> {
         let (place, queue) = (route.place, self.queue(route));
         // An attempt that is pinned waits in its connection's own queue.
         let _waiting = place.is_none().then(|| Waiting::join(&queue.waiting));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::object::{CheckpointWanted, Progress, PutStart};
-use keelhaul_mux::{Block, Lease, Stream};
+use keelhaul_mux::{Block, ClientStream, Lease};
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
@@ -272,7 +272,7 @@ async fn idle(client: &Client, is_gathering: bool) -> Wake {
 
 /// Keeps an ear on the gateway while the upload waits for something else.
 struct Listener<'a> {
-    stream: &'a Stream,
+    stream: &'a ClientStream,
     stripe_size: &'a StripeSize,
     backlog: &'a mut Option<Backlog>,
     checkpoint: &'a mut Checkpoint,
@@ -318,7 +318,7 @@ impl<'a> Listener<'a> {
 }
 
 /// Asks for a checkpoint at `size`, if there is one.
-fn ask(stream: &Stream, size: Option<u64>) {
+fn ask(stream: &ClientStream, size: Option<u64>) {
     if let Some(size) = size {
         stream.send_note(CheckpointWanted { size }.encode_to_vec().into());
     }

@@ -8,7 +8,7 @@ use keelhaul_model::object::{
     CreateBucket, Get, GetStart, IdempotencyKey, Put, PutEnd, Range, Request, Written,
 };
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
-use keelhaul_mux::{Block, Budget, Connection, Credit, Open, Stream};
+use keelhaul_mux::{Block, Budget, ClientStream, Connection, Credit, Open};
 use prost::Message;
 use rand::RngCore;
 
@@ -28,7 +28,7 @@ impl Peer {
         Request { id, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
     }
 
-    pub(crate) async fn open(&self, operation: Operation, credit: Credit) -> Stream {
+    pub(crate) async fn open(&self, operation: Operation, credit: Credit) -> ClientStream {
         self.connection.open(Open { credit, ..Open::new(self.request(operation)) }).await.unwrap()
     }
 
@@ -105,7 +105,7 @@ impl Peer {
 /// An upload that a test feeds piece by piece.
 pub(crate) struct Upload<'a> {
     peer: &'a Peer,
-    pub(crate) stream: Stream,
+    pub(crate) stream: ClientStream,
     pub(crate) salt: u64,
     pub(crate) sum: BodySum,
 }
@@ -127,7 +127,7 @@ impl Upload<'_> {
 }
 
 pub(crate) struct Download {
-    stream: Stream,
+    stream: ClientStream,
     head: GetStart,
 }
 
@@ -141,7 +141,7 @@ impl Download {
     }
 }
 
-async fn receive(stream: &Stream, first: Position) -> Result<Vec<u8>, ErrorKind> {
+async fn receive(stream: &ClientStream, first: Position) -> Result<Vec<u8>, ErrorKind> {
     let mut bytes = Vec::new();
     while let Some(block) = stream.recv().await.map_err(kind)? {
         assert_eq!(first.advance(bytes.len() as u64).checksum(&block), block.checksum());
@@ -151,7 +151,7 @@ async fn receive(stream: &Stream, first: Position) -> Result<Vec<u8>, ErrorKind>
     Ok(bytes)
 }
 
-async fn written(stream: &Stream) -> Result<Written, ErrorKind> {
+async fn written(stream: &ClientStream) -> Result<Written, ErrorKind> {
     Ok(Written::decode(stream.answer().await.map_err(kind)?).unwrap())
 }
 

@@ -1,5 +1,6 @@
 //! The same small service on each stack: send or swallow a number of bytes.
 
+use std::ops::Deref;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,9 +11,9 @@ use bytes::{Buf, BufMut, Bytes};
 use keelhaul_mux::tls::{self, Identity, RecordLayer, Trust};
 use keelhaul_mux::{
     Admitted, BLOCK_SIZE, Budget, Code, Config, Connection, Credit, Dialer, Hello, Open, Server,
-    Service, Stream,
+    ServerStream, Service, Stream,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 
@@ -147,7 +148,7 @@ impl Service for Stack {
         Ok(Admitted { tenant: String::new(), session: (), welcome: Bytes::new() })
     }
 
-    async fn serve(self: Arc<Self>, _: Arc<()>, request: Bytes, mut stream: Stream) {
+    async fn serve(self: Arc<Self>, _: Arc<()>, request: Bytes, mut stream: ServerStream) {
         let (transfer, moved) = (Transfer::decode(request), AtomicU64::new(0));
         let result = match transfer.is_upload {
             true => read(*self, &mut stream, transfer, &moved).await,
@@ -159,7 +160,12 @@ impl Service for Stack {
     }
 }
 
-async fn send(stack: Stack, to: &mut Stream, what: Transfer, moved: &AtomicU64) -> Result<()> {
+/// Either end of a stream.
+trait End: Deref<Target = Stream> + AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: Deref<Target = Stream> + AsyncRead + AsyncWrite + Unpin> End for T {}
+
+async fn send(stack: Stack, to: &mut impl End, what: Transfer, moved: &AtomicU64) -> Result<()> {
     let mut left = what.size.min(what.send_limit) as usize;
     if stack == Stack::KeelhaulIo {
         while left > 0 {
@@ -186,7 +192,7 @@ async fn send(stack: Stack, to: &mut Stream, what: Transfer, moved: &AtomicU64) 
     Ok(())
 }
 
-async fn read(stack: Stack, from: &mut Stream, what: Transfer, moved: &AtomicU64) -> Result<()> {
+async fn read(stack: Stack, from: &mut impl End, what: Transfer, moved: &AtomicU64) -> Result<()> {
     let (mut total, mut blocks) = (0, Vec::new());
     let mut buffer = vec![0; if stack == Stack::KeelhaulIo { 4096 } else { 0 }];
     while total < what.read_limit {

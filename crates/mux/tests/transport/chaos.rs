@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_mux::{Budget, Code, Config, Connection, Credit, Error, Open, Stream};
+use keelhaul_mux::{Budget, Code, Config, Connection, Credit, Error, Open, ServerStream, Stream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
@@ -62,7 +62,7 @@ async fn read(stream: &Stream, random: &mut StdRng) -> Result<u32, Error> {
 }
 
 /// The request is the number of blocks to send back, and a seed.
-async fn serve(request: Bytes, stream: Stream) -> Result<(), Error> {
+async fn serve(request: Bytes, stream: ServerStream) -> Result<(), Error> {
     let random = &mut StdRng::seed_from_u64(request[1].into());
     let received = read(&stream, random).await?;
     write(&stream, request[0].into(), random).await?;

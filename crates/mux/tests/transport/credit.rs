@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::poll;
-use keelhaul_mux::{Block, Budget, Code, Config, Connection, Credit, Error, Open, Stream};
+use keelhaul_mux::{Block, Budget, Code, Config, Connection, Credit, Error, Open, ServerStream};
 use keelhaul_wire::Content;
 
 use crate::raw::{Raw, one_byte_block, open};
@@ -30,7 +30,7 @@ async fn cancel_one(connection: &Connection, block: &Block, number: u32) {
     }
 }
 
-async fn serve_until_cancelled(request: Bytes, stream: Stream) -> Result<(), Error> {
+async fn serve_until_cancelled(request: Bytes, stream: ServerStream) -> Result<(), Error> {
     if request != "cancel" && request != "hold" {
         return workload::serve(request, stream).await;
     }

@@ -69,8 +69,11 @@ async fn flows(direction: Direction) -> (Vec<Flow>, Budget, Peer) {
     for _ in 0..128 {
         let client = connection.open(Open::new("flow")).await.unwrap();
         let (_, server) = peer.accept().await;
-        let (sender, receiver) =
-            if direction == Direction::Up { (client, server) } else { (server, client) };
+        let (sender, receiver) = if direction == Direction::Up {
+            (client.into(), server.into())
+        } else {
+            (server.into(), client.into())
+        };
         flows.push(Flow { sender, receiver, block: block.clone() });
     }
     let budget = if direction == Direction::Up { peer.budget.clone() } else { dialer.budget };

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_mux::tls::{self, Identity, RecordLayer, Trust};
 use keelhaul_mux::{
-    Admitted, Block, Budget, Code, Config, Connection, Dialer, Hello, Server, Service, Stream,
-    Usage,
+    Admitted, Block, Budget, Code, Config, Connection, Dialer, Hello, Server, ServerStream,
+    Service, Usage,
 };
 use rustls::pki_types::CertificateDer;
 use tokio::net::TcpListener;
@@ -37,12 +37,12 @@ pub(crate) struct Peer {
     pub(crate) trust: Trust,
     pub(crate) certificate: CertificateDer<'static>,
     pub(crate) tls: Arc<rustls::ServerConfig>,
-    requests: Mutex<mpsc::Receiver<(Bytes, Stream)>>,
+    requests: Mutex<mpsc::Receiver<(Bytes, ServerStream)>>,
     stop: Option<oneshot::Sender<()>>,
     task: JoinHandle<()>,
 }
 
-struct HandOver(mpsc::Sender<(Bytes, Stream)>);
+struct HandOver(mpsc::Sender<(Bytes, ServerStream)>);
 
 impl Service for HandOver {
     type Session = ();
@@ -55,7 +55,7 @@ impl Service for HandOver {
         }
     }
 
-    async fn serve(self: Arc<Self>, _: Arc<()>, request: Bytes, stream: Stream) {
+    async fn serve(self: Arc<Self>, _: Arc<()>, request: Bytes, stream: ServerStream) {
         let _ = self.0.send((request, stream)).await;
     }
 }
@@ -93,12 +93,12 @@ impl Peer {
         dialer.dial(&self.address, "test", "farm".into()).await.unwrap().0
     }
 
-    pub(crate) async fn accept(&self) -> (Bytes, Stream) {
+    pub(crate) async fn accept(&self) -> (Bytes, ServerStream) {
         within(self.requests.lock().await.recv()).await.unwrap()
     }
 
     /// Gives every request from now on to `handler`, each in a task of its own.
-    pub(crate) fn serve<F>(&mut self, handler: impl Fn(Bytes, Stream) -> F + Send + 'static)
+    pub(crate) fn serve<F>(&mut self, handler: impl Fn(Bytes, ServerStream) -> F + Send + 'static)
     where
         F: Future<Output: Send> + Send + 'static,
     {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_mux::{Budget, Code, Config, Connection, Error, Open, Quota, Stream};
+use keelhaul_mux::{Budget, ClientStream, Code, Config, Connection, Error, Open, Quota};
 
 use crate::support::{MIB, PAGE, Peak, Peer, eventually, used, within};
 
@@ -25,7 +25,7 @@ async fn connect(peer: &Peer, tenant: &'static str) -> Result<Connection, Error>
     Ok(within(dialer.dial(&peer.address, "test", tenant.into())).await?.0)
 }
 
-async fn open(connection: &Connection) -> Stream {
+async fn open(connection: &Connection) -> ClientStream {
     within(connection.open(Open::new(Bytes::new()))).await.unwrap()
 }
 

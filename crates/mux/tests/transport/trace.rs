@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_mux::{BLOCK_SIZE, Budget, Code, Config, Connection, Credit, Open, Stream};
+use keelhaul_mux::{BLOCK_SIZE, Budget, Code, Config, Connection, Credit, Open, ServerStream};
 use keelhaul_wire::{Content, Side, StreamId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, split};
@@ -117,7 +117,7 @@ impl Ledger {
 }
 
 /// Holds each batch of blocks for a while, as a gateway with slow disks does.
-async fn store_slowly(stream: Stream, audit: Arc<Mutex<Audit>>) {
+async fn store_slowly(stream: ServerStream, audit: Arc<Mutex<Audit>>) {
     let (mut blocks, mut count) = (Vec::new(), 0);
     while stream.recv_many(&mut blocks, 8).await.unwrap() > 0 {
         tokio::time::sleep(std::time::Duration::from_millis(10)).await;

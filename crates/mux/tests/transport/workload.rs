@@ -1,12 +1,12 @@
 //! Uploads and downloads that check what they carry. A block's checksum is its number.
 
 use bytes::Bytes;
-use keelhaul_mux::{BLOCK_SIZE, Code, Connection, Credit, Error, Open, Stream};
+use keelhaul_mux::{BLOCK_SIZE, Code, Connection, Credit, Error, Open, ServerStream, Stream};
 
 use crate::support::within;
 
 /// Serves `put`, `get <blocks>`, `refuse`, and `work`, which outlasts any cancel.
-pub(crate) async fn serve(request: Bytes, stream: Stream) -> Result<(), Error> {
+pub(crate) async fn serve(request: Bytes, stream: ServerStream) -> Result<(), Error> {
     let request = String::from_utf8_lossy(&request);
     match request.split_once(' ').unwrap_or((&request, "")) {
         ("put", _) => stream.finish(Code::OK, read_body(&stream).await?.to_string().into()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol::{self, Operation, Request};
-use keelhaul_mux::{Connection, Credit, Open, Stream};
+use keelhaul_mux::{Connection, Credit, Open, ServerStream};
 use keelhaul_node::Role;
 use parking_lot::Mutex;
 use prost::Message as _;
@@ -167,7 +167,12 @@ impl Run {
     }
 
     /// Gives the driver the messages that `member` sends on `stream`, for as long as it is listed.
-    pub(super) async fn receive_messages(&self, id: MemberId, member: &Member, mut stream: Stream) {
+    pub(super) async fn receive_messages(
+        &self,
+        id: MemberId,
+        member: &Member,
+        mut stream: ServerStream,
+    ) {
         self.peers.get(id).inspect(|peer| peer.has_dialled_us.notify_one());
         stream.keep_credit(LINK_WINDOW);
         let receive = async {

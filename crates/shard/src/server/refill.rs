@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::engine::remote::protocol::{self, Operation, Request};
-use keelhaul_mux::{Code, Credit, Open, Stream};
+use keelhaul_mux::{ClientStream, Code, Credit, Open, ServerStream};
 use prost::Message;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio::task::spawn_blocking;
@@ -54,7 +54,7 @@ impl Drop for Temporary {
 
 impl Run {
     /// Serves a member that has asked for a copy. Dropping `stream` tells it that this has failed.
-    pub(super) async fn send_store(&self, at_least: u64, stream: &Stream) {
+    pub(super) async fn send_store(&self, at_least: u64, stream: &ServerStream) {
         let status = *self.status.read();
         if status.waiting.is_some() || status.applied.position.index < at_least {
             return;
@@ -132,7 +132,7 @@ async fn verify(copy: &RocksStore) -> Result<(), DiskError> {
     parts.buffer_unordered(keelhaul_node::machine::cores().div_ceil(2)).try_collect().await
 }
 
-async fn send_files(folder: &Path, stream: &Stream, bytes_per_second: u64) -> io::Result<()> {
+async fn send_files(folder: &Path, stream: &ServerStream, bytes_per_second: u64) -> io::Result<()> {
     let (mut entries, began, mut sent) = (tokio::fs::read_dir(folder).await?, Instant::now(), 0);
     while let Some(entry) = entries.next_entry().await? {
         let (name, length) = (entry.file_name(), entry.metadata().await?.len());
@@ -164,7 +164,7 @@ async fn send_files(folder: &Path, stream: &Stream, bytes_per_second: u64) -> io
 }
 
 /// Returns once every file is synced. The stream's end says that they were all sent.
-async fn receive_files(folder: &Path, mut stream: Stream) -> io::Result<()> {
+async fn receive_files(folder: &Path, mut stream: ClientStream) -> io::Result<()> {
     let mut syncs = tokio::task::JoinSet::new();
     while !timeout(STALLED_AFTER, stream.fill_buf()).await??.is_empty() {
         let mut name = vec![0; stream.read_u8().await?.into()];

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelhaul_catalog::engine::Fault;
 use keelhaul_catalog::engine::remote::protocol::{self, Found, Operation, Read, Request, Response};
-use keelhaul_mux::{Admitted, Code, Hello, Service, Stream};
+use keelhaul_mux::{Admitted, Code, Hello, ServerStream, Service};
 use keelhaul_node::{Peer, Role};
 use prost::Message as _;
 use tokio::runtime::Handle;
@@ -55,7 +55,7 @@ impl Service for Run {
         }
     }
 
-    async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: Stream) {
+    async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: ServerStream) {
         let Ok(request) = Request::receive(opening, &stream).await else { return };
         let result = match (&request.operation, &*session) {
             (None, _) => Ok(self.response(&self.status.read())),

@@ -6,7 +6,7 @@ use keelhaul_model::chunk::{
     Fence, Find, Found, GroupEpoch, Inventory, NodeStatus, Remove, Status,
 };
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
-use keelhaul_mux::Stream;
+use keelhaul_mux::ServerStream;
 use prost::Message;
 
 use super::transfer::pages_to_send;
@@ -16,7 +16,11 @@ use crate::store::Key;
 const MAX_PAGE_HOLDINGS: u32 = 1000;
 
 impl StorageService {
-    pub(super) async fn upkeep(&self, operation: Operation, stream: &Stream) -> Result<(), Error> {
+    pub(super) async fn upkeep(
+        &self,
+        operation: Operation,
+        stream: &ServerStream,
+    ) -> Result<(), Error> {
         match operation {
             Operation::Status(status) => send_result(stream, self.status(status).await?).await,
             Operation::Inventory(Inventory { group, after, limit, brief }) => {
@@ -69,7 +73,7 @@ impl StorageService {
 }
 
 /// Sends a message as the stream's body.
-async fn send_result(stream: &Stream, result: impl Message) -> Result<(), Error> {
+async fn send_result(stream: &ServerStream, result: impl Message) -> Result<(), Error> {
     let mut position = Position { salt: 0, offset: 0 };
     for bytes in result.encode_to_vec().chunks(BLOCK_SIZE) {
         for mut page in pages_to_send(stream, stream.account(), 1).await? {

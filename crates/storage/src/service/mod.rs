@@ -18,7 +18,7 @@ use keelhaul_model::chunk::{LinkHello, Request, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
-use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, Service, Stream};
+use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, ServerStream, Service};
 use keelhaul_node::{Node, Peer, Role, Shutdown};
 use keelhaul_queue::{FairQueue, RequestContext, Tenant};
 use parking_lot::Mutex;
@@ -122,7 +122,7 @@ impl StorageService {
         caller: &Caller,
         operation: Operation,
         context: &RequestContext,
-        stream: &Stream,
+        stream: &ServerStream,
     ) -> Result<(), Error> {
         match operation {
             Operation::Append(append) => self.append(append, context, stream).await,
@@ -176,7 +176,7 @@ impl Service for StorageService {
         caller.thread_handle.as_deref()
     }
 
-    async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: Stream) {
+    async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: ServerStream) {
         let (id, outcome) = match Request::decode(request) {
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);

@@ -4,7 +4,7 @@ use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Append, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
-use keelhaul_mux::{Account, Block, Page, Stream};
+use keelhaul_mux::{Account, Block, Page, ServerStream};
 use keelhaul_queue::RequestContext;
 use prost::Message;
 
@@ -25,7 +25,7 @@ impl StorageService {
         &self,
         append: Append,
         context: &RequestContext,
-        stream: &Stream,
+        stream: &ServerStream,
     ) -> Result<(), Error> {
         let key = Key::try_from(append.id)?;
         let draft = Draft::by_writer(key);
@@ -73,7 +73,7 @@ impl StorageService {
     }
 
     /// The blocks that have arrived: at least one, until the body has ended.
-    async fn receive(&self, stream: &Stream) -> Result<Vec<Block>, Error> {
+    async fn receive(&self, stream: &ServerStream) -> Result<Vec<Block>, Error> {
         let mut blocks = Vec::new();
         stream.recv_many(&mut blocks, MAX_TRANSFER_BLOCKS as usize).await.map_err(cancelled)?;
         let bytes = blocks.iter().map(|block| block.len() as u64).sum();
@@ -86,7 +86,7 @@ impl StorageService {
         &self,
         read: Read,
         context: &RequestContext,
-        stream: &Stream,
+        stream: &ServerStream,
     ) -> Result<(), Error> {
         let key = Key::try_from(read.id)?;
         if read.blocks > MAX_TRANSFER_BLOCKS {
@@ -130,7 +130,7 @@ impl StorageService {
 
 /// Waits for between one and `most` pages whose blocks could leave soon.
 pub(super) async fn pages_to_send(
-    stream: &Stream,
+    stream: &ServerStream,
     account: &Account,
     most: u32,
 ) -> Result<Vec<Page>, Error> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_mux::{
-    BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, Stream,
+    BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, ServerStream, Stream,
 };
 use prost::Message;
 
@@ -277,7 +277,7 @@ impl Request {
     }
 
     /// Reads the request of a stream that was opened with `opening`.
-    pub async fn receive(opening: Bytes, stream: &Stream) -> io::Result<Self> {
+    pub async fn receive(opening: Bytes, stream: &ServerStream) -> io::Result<Self> {
         let bytes = if opening.is_empty() { receive_body(stream).await? } else { opening };
         Ok(Self::decode(bytes)?)
     }
@@ -285,7 +285,7 @@ impl Request {
 
 impl Response {
     /// Answers the request of `stream`.
-    pub async fn send(&self, stream: &Stream) {
+    pub async fn send(&self, stream: &ServerStream) {
         let response = Bytes::from(self.encode_to_vec());
         if response.len() <= MAX_MESSAGE {
             stream.finish(Code::OK, response);

@@ -1,23 +1,27 @@
-//! One request, as either end sees it.
+//! One request, as its two ends see it.
 
-use std::future::{poll_fn, ready};
+mod client;
+mod io;
+mod server;
+
+use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures::future::Either;
 use keelhaul_wire::{Code, StreamId};
 
+pub use self::client::ClientStream;
+use self::io::Adapter;
+pub use self::server::ServerStream;
 use crate::Error;
-use crate::budget::{Account, Block, Charge, Purpose};
-use crate::io::Adapter;
+use crate::budget::{Account, Block};
 use crate::state::Shared;
 
-/// One request: a body in each direction, and the messages around them.
+/// What both ends of a request can do: send a body, receive one, and exchange notes.
 ///
-/// The client sends blocks and an [`end`](Self::end) mark. The server sends an optional
-/// [head](Self::send_head), blocks, and [`finish`](Self::finish)es with an answer. Dropping a
-/// stream before that cancels it.
+/// A [`ClientStream`] and a [`ServerStream`] each dereference to this, and add the messages that
+/// only their end may send or receive. Dropping a stream before it has been answered cancels it.
 ///
 /// Every method takes `&self` and is cancel-safe, so one task can wait for several things at once.
 /// A stream is also an [`AsyncRead`](tokio::io::AsyncRead) and an
@@ -27,14 +31,14 @@ use crate::state::Shared;
 /// [`MAX_NOTE`](crate::MAX_NOTE); a longer one panics.
 #[derive(Debug)]
 pub struct Stream {
-    pub(crate) shared: Arc<Shared>,
-    pub(crate) id: StreamId,
+    shared: Arc<Shared>,
+    id: StreamId,
     account: OnceLock<Account>,
-    pub(crate) adapter: Option<Box<Adapter>>,
+    adapter: Option<Box<Adapter>>,
 }
 
 impl Stream {
-    pub(crate) fn new(shared: Arc<Shared>, id: StreamId) -> Self {
+    fn new(shared: Arc<Shared>, id: StreamId) -> Self {
         Self { shared, id, account: OnceLock::new(), adapter: None }
     }
 
@@ -42,23 +46,6 @@ impl Stream {
     /// that neither direction can keep the other from its first page.
     pub fn account(&self) -> &Account {
         self.account.get_or_init(|| self.shared.account.child())
-    }
-
-    /// An account for the pages of a request that is known to move 256 KiB or less. It can be given
-    /// pages when bulk has taken all the surplus.
-    pub fn small_account(&self) -> Account {
-        self.shared.small_account.child()
-    }
-
-    /// Says that the peer's body is 256 KiB or less, so that its credit need not wait behind bulk.
-    pub fn expect_small_body(&self) {
-        self.shared.with(|state| state.treat_as_small(self.id, &self.shared.small_account));
-    }
-
-    /// Gives the peer a window of `blocks` that is never taken back. It is for a trusted peer's long
-    /// stream of short messages: a window that followed their rate would be renewed after each.
-    pub fn keep_credit(&self, blocks: u32) {
-        self.shared.with(|state| state.keep_credit(self.id, blocks));
     }
 
     /// Whether it was opened in a slot that is reserved for small operations (T-19).
@@ -158,81 +145,14 @@ impl Stream {
         poll_fn(|cx| self.shared.with(|state| state.poll_note(self.id, cx))).await
     }
 
+    /// Cancels the stream, as dropping it does. Nothing that is still queued will be sent.
+    pub fn cancel(&self) {
+        self.shared.with(|state| state.close(self.id, Code::CANCELLED, Bytes::new()));
+    }
+
     /// Waits until the stream has ended, and says how.
     pub async fn closed(&self) -> Error {
         poll_fn(|cx| self.shared.with(|state| state.poll_ending(self.id, cx))).await
-    }
-}
-
-/// For the client.
-impl Stream {
-    /// Sends the end mark, after the queued blocks.
-    pub fn end(&self, trailer: Bytes) {
-        self.shared.with(|state| state.end(self.id, trailer));
-    }
-
-    /// Whether the end mark has left. Until the stream has ended, false can still become true:
-    /// to be sure, [`cancel`](Self::cancel) first.
-    pub fn end_sent(&self) -> bool {
-        self.shared.with(|state| state.end_sent(self.id))
-    }
-
-    /// Lets [`Connection::give_up`](crate::Connection::give_up) cancel the stream.
-    pub fn set_repeatable(&self, repeatable: crate::Repeatable) {
-        self.shared.with(|state| state.set_repeatable(self.id, repeatable));
-    }
-
-    /// Cancels the stream, as dropping it does. Nothing that is still queued will be sent.
-    pub fn cancel(&self) {
-        self.finish(Code::CANCELLED, Bytes::new());
-    }
-
-    /// The server's head, or `None` if its body or its answer came without one.
-    pub async fn head(&self) -> Result<Option<Bytes>, Error> {
-        poll_fn(|cx| self.shared.with(|state| state.poll_head(self.id, cx))).await
-    }
-
-    /// The server's answer. It follows the body, so a body must be read for it to come.
-    pub async fn answer(&self) -> Result<Bytes, Error> {
-        match self.closed().await {
-            Error::Closed { code: Code::OK, payload } => Ok(payload),
-            error => Err(error),
-        }
-    }
-}
-
-/// For the server.
-impl Stream {
-    /// Charges the client's tenant for memory that this request holds beyond what its slot pays
-    /// for. `None` if the tenant is at its limit, or the server is full.
-    pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
-        self.shared.account.try_charge(bytes)
-    }
-
-    /// Waits for memory that this request holds only while other nodes work for it. The request must
-    /// not wait for its client until it has dropped the result. Towards a tenant's limit, this stands
-    /// in for the one page that each stream may always have, so it must be smaller than that.
-    pub fn charge_work(&self, bytes: u64) -> impl Future<Output = Charge> + Unpin + use<> {
-        let (account, budget) = (&self.shared.account, self.shared.account.budget());
-        match budget.try_take(Purpose::Work, bytes) {
-            Some(charge) => Either::Left(ready(charge)),
-            None => Either::Right(budget.enqueue(Purpose::Work, Some(account.tenant()), bytes)),
-        }
-    }
-
-    /// The client's end mark, once it has come and every block before it has been taken.
-    pub fn trailer(&self) -> Option<Bytes> {
-        self.shared.with(|state| state.trailer(self.id))
-    }
-
-    /// Sends the head: at most once, and before any block.
-    pub fn send_head(&self, head: Bytes) {
-        self.shared.with(|state| state.send_head(self.id, head));
-    }
-
-    /// Answers. [`Code::OK`] follows the queued blocks; any other code drops them.
-    pub fn finish(&self, code: Code, answer: Bytes) {
-        self.shared.with(|state| state.close(self.id, code, answer));
     }
 }
 

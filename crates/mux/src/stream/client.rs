@@ -1,0 +1,66 @@
+//! The end of a stream that opened it.
+
+use std::future::poll_fn;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_wire::{Code, StreamId};
+
+use super::Stream;
+use crate::state::Shared;
+use crate::{Error, Repeatable};
+
+/// A request, as its client holds it. The client sends blocks and an [`end`](Self::end) mark, and
+/// receives an optional [`head`](Self::head), blocks and an [`answer`](Self::answer).
+#[derive(Debug)]
+pub struct ClientStream(pub(super) Stream);
+
+impl ClientStream {
+    pub(crate) fn new(shared: Arc<Shared>, id: StreamId) -> Self {
+        Self(Stream::new(shared, id))
+    }
+
+    /// Sends the end mark, after the queued blocks.
+    pub fn end(&self, trailer: Bytes) {
+        self.shared.with(|state| state.end(self.id, trailer));
+    }
+
+    /// Whether the end mark has left. Until the stream has ended, false can still become true:
+    /// to be sure, [`cancel`](Stream::cancel) first.
+    pub fn end_sent(&self) -> bool {
+        self.shared.with(|state| state.end_sent(self.id))
+    }
+
+    /// Lets [`Connection::give_up`](crate::Connection::give_up) cancel the stream.
+    pub fn set_repeatable(&self, repeatable: Repeatable) {
+        self.shared.with(|state| state.set_repeatable(self.id, repeatable));
+    }
+
+    /// The server's head, or `None` if its body or its answer came without one.
+    pub async fn head(&self) -> Result<Option<Bytes>, Error> {
+        poll_fn(|cx| self.shared.with(|state| state.poll_head(self.id, cx))).await
+    }
+
+    /// The server's answer. It follows the body, so a body must be read for it to come.
+    pub async fn answer(&self) -> Result<Bytes, Error> {
+        match self.closed().await {
+            Error::Closed { code: Code::OK, payload } => Ok(payload),
+            error => Err(error),
+        }
+    }
+}
+
+impl Deref for ClientStream {
+    type Target = Stream;
+
+    fn deref(&self) -> &Stream {
+        &self.0
+    }
+}
+
+impl From<ClientStream> for Stream {
+    fn from(stream: ClientStream) -> Self {
+        stream.0
+    }
+}

@@ -1,0 +1,94 @@
+//! The end of a stream that serves it.
+
+use std::future::ready;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::Either;
+use keelhaul_wire::{Code, StreamId};
+
+use super::Stream;
+use crate::Label;
+use crate::budget::{Account, Charge, Purpose};
+use crate::state::Shared;
+
+/// A request, as its server holds it. The server receives blocks and a [`trailer`](Self::trailer).
+/// It sends an optional [head](Self::send_head) and blocks, and [`finish`](Self::finish)es with an
+/// answer.
+#[derive(Debug)]
+pub struct ServerStream(pub(super) Stream);
+
+impl ServerStream {
+    pub(crate) fn new(shared: Arc<Shared>, id: StreamId) -> Self {
+        Self(Stream::new(shared, id))
+    }
+
+    /// An account for the pages of a request that is known to move 256 KiB or less. It can be given
+    /// pages when bulk has taken all the surplus.
+    pub fn small_account(&self) -> Account {
+        self.shared.small_account.child()
+    }
+
+    /// Says that the peer's body is 256 KiB or less, so that its credit need not wait behind bulk.
+    pub fn expect_small_body(&self) {
+        self.shared.with(|state| state.treat_as_small(self.id, &self.shared.small_account));
+    }
+
+    /// Gives the peer a window of `blocks` that is never taken back. It is for a trusted peer's long
+    /// stream of short messages: a window that followed their rate would be renewed after each.
+    pub fn keep_credit(&self, blocks: u32) {
+        self.shared.with(|state| state.keep_credit(self.id, blocks));
+    }
+
+    /// Charges the client's tenant for memory that this request holds beyond what its slot pays
+    /// for. `None` if the tenant is at its limit, or the server is full.
+    pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
+        self.shared.account.try_charge(bytes)
+    }
+
+    /// Waits for memory that this request holds only while other nodes work for it. The request must
+    /// not wait for its client until it has dropped the result. Towards a tenant's limit, this stands
+    /// in for the one page that each stream may always have, so it must be smaller than that.
+    pub fn charge_work(&self, bytes: u64) -> impl Future<Output = Charge> + Unpin + use<> {
+        let (account, budget) = (&self.shared.account, self.shared.account.budget());
+        match budget.try_take(Purpose::Work, bytes) {
+            Some(charge) => Either::Left(ready(charge)),
+            None => Either::Right(budget.enqueue(Purpose::Work, Some(account.tenant()), bytes)),
+        }
+    }
+
+    /// The client's end mark, once it has come and every block before it has been taken.
+    pub fn trailer(&self) -> Option<Bytes> {
+        self.shared.with(|state| state.trailer(self.id))
+    }
+
+    /// Sends the head: at most once, and before any block.
+    pub fn send_head(&self, head: Bytes) {
+        self.shared.with(|state| state.send_head(self.id, head));
+    }
+
+    /// Answers. [`Code::OK`] follows the queued blocks; any other code drops them.
+    pub fn finish(&self, code: Code, answer: Bytes) {
+        self.shared.with(|state| state.close(self.id, code, answer));
+    }
+
+    /// Makes the stream visible to its connection's [`Probe`](crate::Probe).
+    pub fn set_label(&self, label: Label) {
+        self.shared.with(|state| state.set_label(self.id, label));
+    }
+}
+
+impl Deref for ServerStream {
+    type Target = Stream;
+
+    fn deref(&self) -> &Stream {
+        &self.0
+    }
+}
+
+impl From<ServerStream> for Stream {
+    fn from(stream: ServerStream) -> Self {
+        stream.0
+    }
+}
