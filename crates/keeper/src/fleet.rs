@@ -1,12 +1,10 @@
 //! The keeper's requests to storage nodes.
 
-use std::collections::HashSet;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+
 use keelhaul_chunks::Replicas;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
@@ -19,15 +17,14 @@ use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
-use parking_lot::Mutex;
+
 use prost::Message;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 /// A node answers these from memory, so one that takes longer is as good as down.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How much of that a squad's deputy gets, before the others are asked one by one.
-const DEPUTY_TIMEOUT: Duration = Duration::from_millis(500);
+
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A fetch queues behind others on a disk that clients are using too.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -44,14 +41,10 @@ pub(crate) const IDS_PER_REMOVE: usize = 200;
 /// So many chunks fit in a request.
 pub(crate) const CHUNKS_PER_FIND: usize = 128;
 
-type Answer = (u32, Result<NodeStatus, Error>);
-
 /// The storage nodes, by id.
 pub(crate) struct Fleet {
     replicas: Replicas,
     account: Account,
-    /// The nodes that did not answer when they were last asked for their status.
-    silent: Mutex<HashSet<u32>>,
 }
 
 impl Fleet {
@@ -59,48 +52,11 @@ impl Fleet {
         let (tls, budget) = (node.client_tls(), node.budget());
         let config = keelhaul_chunks::Config { link_idle: LINK_IDLE, ..Default::default() };
         let replicas = Replicas::new(tls, budget.clone(), maps, config);
-        Self { replicas, account: budget.account("keeper"), silent: Mutex::default() }
+        Self { replicas, account: budget.account("keeper") }
     }
 
     pub(crate) async fn status(&self, node: u32, status: Status) -> Result<NodeStatus, Error> {
         self.ask(node, Operation::Status(status), STATUS_TIMEOUT).await
-    }
-
-    /// The status of each of `squad`. One of them is asked, and asks the rest.
-    ///
-    /// Whoever it leaves out is asked directly, so it can never make another node seem dead.
-    pub(crate) async fn statuses(&self, squad: &[u32], status: &Status) -> Vec<Answer> {
-        let deadline = Instant::now() + STATUS_TIMEOUT;
-        let directly = async |node| {
-            let limit = deadline.saturating_duration_since(Instant::now());
-            (node, self.ask(node, Operation::Status(status.clone()), limit).await)
-        };
-        // Waiting for a node that is likely to be silent would make the deputy late.
-        let (silent, mut neighbours): (Vec<_>, Vec<_>) =
-            squad.iter().partition(|node| self.silent.lock().contains(node));
-        let through_deputy = async {
-            let Some(deputy) = neighbours.pop() else { return Vec::new() };
-            let request = Status { neighbours: neighbours.clone(), ..status.clone() };
-            let mut asking = pin!(self.status(deputy, request));
-            let mut early = timeout(DEPUTY_TIMEOUT, &mut asking).await.ok();
-            let own = early.iter_mut().flatten().next();
-            let mut relayed = own.map(|it| std::mem::take(&mut it.neighbours)).unwrap_or_default();
-            let mut answers = Vec::new();
-            neighbours.retain(|node| {
-                relayed.remove(node).map(|status| answers.push((*node, Ok(status)))).is_none()
-            });
-            let own = async { if let Some(own) = early { own } else { asking.await } };
-            let (own, rest) = tokio::join!(own, join_all(neighbours.into_iter().map(directly)));
-            answers.into_iter().chain([(deputy, own)]).chain(rest).collect()
-        };
-        let (mut answers, rest) =
-            tokio::join!(through_deputy, join_all(silent.into_iter().map(directly)));
-        answers.extend(rest);
-        let mut silent = self.silent.lock();
-        for (node, answer) in &answers {
-            _ = if answer.is_ok() { silent.remove(node) } else { silent.insert(*node) };
-        }
-        answers
     }
 
     pub(crate) async fn inventory(
@@ -117,18 +73,19 @@ impl Fleet {
         node: u32,
         chunks: impl Iterator<Item = (Column, Chunk)>,
     ) -> Result<Vec<bool>, Error> {
-        let brief = |(column, Chunk { id, size, checksum, .. }): (Column, _)| Chunk {
-            id,
-            group: column.number(),
-            size,
-            checksum,
-            ..Chunk::default()
+        let brief = |(column, Chunk { id, size, checksum, .. }): (Column, _)| {
+            Chunk { id, size, checksum, group: column.number(), ..Chunk::default() }
         };
         let chunks = chunks.map(brief).collect();
         Ok(self.ask::<Found>(node, Operation::Find(Find { chunks }), TIMEOUT).await?.held)
     }
 
-    pub(crate) async fn fence(&self, node: u32, group: u32, epoch: u64) -> Result<(), Error> {
+    pub(crate) async fn fence(
+        &self,
+        node: u32,
+        group: u32,
+        epoch: u64,
+    ) -> Result<(), Error> {
         let groups = vec![GroupEpoch { group, epoch }];
         self.ask(node, Operation::Fence(Fence { groups }), TIMEOUT).await
     }

@@ -4,16 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use keelhaul_model::Error;
 use keelhaul_model::chunk::{GroupDigest, NodeStatus, Status};
-use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::{Column, Holder};
+use keelhaul_model::{Error};
 
 use crate::fleet::Fleet;
-
-/// A request costs the keeper about 0.1 ms, so beyond this many nodes some ask for others.
-const SQUADS: usize = 16;
-const LARGEST_SQUAD: usize = 32;
 
 pub(crate) struct Survey {
     pub(crate) map: Arc<ClusterMap>,
@@ -36,10 +32,10 @@ pub(crate) struct GroupSurvey {
 
 impl Survey {
     pub(crate) async fn take(fleet: &Fleet, map: Arc<ClusterMap>, request: &Status) -> Self {
-        let nodes: Vec<_> = map.storage_nodes.iter().map(|node| node.id).collect();
-        let squads = nodes.chunks(nodes.len().div_ceil(SQUADS).clamp(1, LARGEST_SQUAD));
-        let statuses = join_all(squads.map(|squad| fleet.statuses(squad, request))).await;
-        Self { map, statuses: statuses.into_iter().flatten().collect() }
+        let ask =
+            async |node: &StorageNode| (node.id, fleet.status(node.id, request.clone()).await);
+        let statuses = join_all(map.storage_nodes.iter().map(ask)).await.into_iter().collect();
+        Self { map, statuses }
     }
 
     /// `None` if the node did not answer.

@@ -13,7 +13,7 @@ use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Chunk, Fetch, FetchFailure, Fetched, Holding, LinkHello, Owner, Read, Request, RowSums,
+    Chunk, Fetch, FetchFailure, Fetched, Holding, Owner, Read, Request, RowSums,
 };
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
@@ -173,7 +173,7 @@ impl StorageService {
         first_block: u32,
         lease: Lease,
     ) -> Result<Rows, Error> {
-        let dial = || self.dial(source.node, LinkHello { bulk: true });
+        let dial = || self.dial(source.node);
         let link = source.link.get_or_init(dial).await.clone()?;
         let count = lease.pages();
         let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };

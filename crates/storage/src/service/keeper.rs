@@ -1,4 +1,4 @@
-//! The requests that only the keeper may make, or a node that asks for a status on its behalf.
+//! The requests that only the keeper may make.
 
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
@@ -61,14 +61,13 @@ impl StorageService {
     }
 
     async fn status(&self, request: Status) -> Result<NodeStatus, Error> {
-        let neighbours = self.ask_neighbours(&request).await.into_iter().collect();
         let mut digests = Vec::new();
         if request.digests {
             let skipped_ms = request.skip_from_ms..request.skip_to_ms;
             digests = self.store.digests(request.groups.into_iter().collect(), skipped_ms).await?;
         }
         let (incarnation, load) = (self.incarnation, self.metrics.load());
-        Ok(NodeStatus { incarnation, load, digests, neighbours, ..self.store.status() })
+        Ok(NodeStatus { incarnation, load, digests, ..self.store.status() })
     }
 }
 

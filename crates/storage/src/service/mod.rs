@@ -3,7 +3,6 @@
 mod fetch;
 mod keeper;
 mod metrics;
-mod neighbours;
 mod pace;
 mod rebuild;
 mod threads;
@@ -14,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{LinkHello, Request, Status};
+use keelhaul_model::chunk::{LinkHello, Request};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
@@ -73,7 +72,6 @@ pub(crate) struct StorageService {
     dialer: Dialer,
     fetches: FairQueue,
     pace: RateLimiter,
-    neighbours: neighbours::Links,
     metrics: Metrics,
 }
 
@@ -87,7 +85,6 @@ impl StorageService {
             store,
             incarnation: rand::random(),
             map: Mutex::default(),
-            neighbours: neighbours::Links::default(),
             dialer: node.dialer(link_config()),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
             pace: RateLimiter::default(),
@@ -99,22 +96,14 @@ impl StorageService {
         *self.map.lock() = map;
     }
 
-    /// Dials another storage node. The future borrows nothing, so it can be a task of its own.
-    fn dial(
-        &self,
-        id: u32,
-        hello: LinkHello,
-    ) -> impl Future<Output = Result<Connection, Error>> + use<> {
+    /// Opens a bulk link to another storage node.
+    async fn dial(&self, id: u32) -> Result<Connection, Error> {
         let node = self.map.lock().storage_nodes.iter().find(|node| node.id == id).cloned();
-        let dialer = self.dialer.clone();
-        async move {
-            let unknown =
-                || Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map"));
-            let node = node.ok_or_else(unknown)?;
-            let name = Role::Storage.node_dns_name(&node.name);
-            let dialled = dialer.dial(&node.address, &name, hello.encode_to_vec().into()).await;
-            Ok(dialled.map_err(from_peer)?.0)
-        }
+        let unknown = || Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map"));
+        let node = node.ok_or_else(unknown)?;
+        let name = Role::Storage.node_dns_name(&node.name);
+        let hello = LinkHello { bulk: true }.encode_to_vec().into();
+        Ok(self.dialer.dial(&node.address, &name, hello).await.map_err(from_peer)?.0)
     }
 
     async fn perform(
@@ -135,11 +124,7 @@ impl StorageService {
             operation if caller.role == Role::Keeper => {
                 Box::pin(self.upkeep(operation, stream)).await
             }
-            Operation::Status(Status { ref neighbours, .. })
-                if caller.role == Role::Storage && neighbours.is_empty() =>
-            {
-                Box::pin(self.upkeep(operation, stream)).await
-            }
+
             _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),
         }
     }

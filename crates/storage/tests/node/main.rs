@@ -152,7 +152,7 @@ async fn callers_may_do_only_what_their_role_allows() {
         let caller = site.call(role, &node).await;
         let order = Operation::DropGroup(DropGroup { group: 3, epoch: 1 });
         assert_eq!(caller.ask::<()>(order).await, Err(ErrorKind::Forbidden));
-        let relay = Operation::Status(Status { neighbours: vec![1], ..Status::default() });
+        let relay = Operation::Status(Status::default());
         assert_eq!(caller.ask::<()>(relay).await, Err(ErrorKind::Forbidden));
         for (request, expected) in [
             (&b"\xff\xff"[..], ErrorKind::Invalid),
