@@ -1,12 +1,84 @@
 //! Compiles the protobuf definitions, without needing `protoc`.
 
+use protox::prost_reflect::prost_types::field_descriptor_proto::{Label, Type};
+use protox::prost_reflect::prost_types::{
+    DescriptorProto, FieldDescriptorProto, FileDescriptorProto,
+};
+
+/// The integer fields that have a type of their own in Rust. `src/proto.rs` encodes them.
+const TYPED_FIELDS: &[(&str, &[&str])] = &[
+    ("NodeId", &["StorageNode.id", "ClusterMap.last_storage_id"]),
+    ("NodeIds", &["Group.members", "Group.leavers", "Fetch.sources"]),
+    ("GroupId", &["Chunk.group", "GroupEpoch.group"]),
+    (
+        "ColumnId",
+        &[
+            "Read.group",
+            "Damage.group",
+            "GroupDigest.group",
+            "Inventory.group",
+            "Remove.group",
+            "DropGroup.group",
+        ],
+    ),
+    ("ColumnIds", &["Status.groups"]),
+    ("ShardId", &["Shard.id", "KeyRange.shard", "RangeMove.destination"]),
+    ("BucketId", &["Owner.bucket_id"]),
+    (
+        "Epoch",
+        &[
+            "ClusterMap.epoch",
+            "Group.epoch",
+            "KeyRange.epoch",
+            "RangeMove.epoch",
+            "Seal.epoch",
+            "NodeStatus.map_epoch",
+            "GroupDigest.fence",
+            "GroupEpoch.epoch",
+            "DropGroup.epoch",
+            "Fetch.epoch",
+        ],
+    ),
+];
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let files = protox::compile(["object.proto", "chunk.proto", "cluster.proto"], ["proto"])?;
+    let mut files = protox::compile(["object.proto", "chunk.proto", "cluster.proto"], ["proto"])?;
     // `Bytes` fields would pin the whole message that they were decoded from, so they stay vectors.
-    prost_build::Config::new()
-        .btree_map(["."])
-        .extern_path(".keelhaul.object.Metadata", "crate::object::Metadata")
-        .compile_fds(files)?;
-    Ok(())
+    let mut config = prost_build::Config::new();
+    config.btree_map(["."]).prost_path("crate::proto");
+    config.extern_path(".keelhaul.object.Metadata", "crate::object::Metadata");
+
+    // prost-build lets only a message stand for a type of ours, so each type is declared as one.
+    let mut types = FileDescriptorProto { package: Some("id".into()), ..Default::default() };
+    for (name, paths) in TYPED_FIELDS {
+        let (label, rust_type) = match name.strip_suffix('s') {
+            Some(element) => (Label::Repeated, format!("Vec<crate::{element}>")),
+            None => (Label::Optional, format!("crate::{name}")),
+        };
+        config.extern_path(format!(".id.{name}"), rust_type);
+        let mut value = FieldDescriptorProto::default();
+        value.set_label(label);
+        value.set_type(Type::Uint64);
+        let name = Some((*name).to_owned());
+        let message = DescriptorProto { name, field: vec![value], ..Default::default() };
+        for path in *paths {
+            let field = find(&mut files.file, path).ok_or(format!("there is no field {path}"))?;
+            field.set_label(Label::Required);
+            field.set_type(Type::Message);
+            field.type_name = Some(format!(".id.{}", message.name()));
+        }
+        types.message_type.push(message);
+    }
+    files.file.push(types);
+    Ok(config.compile_fds(files)?)
+}
+
+fn find<'a>(
+    files: &'a mut [FileDescriptorProto],
+    path: &str,
+) -> Option<&'a mut FieldDescriptorProto> {
+    let (message, field) = path.split_once('.')?;
+    let mut messages = files.iter_mut().flat_map(|file| &mut file.message_type);
+    messages.find(|it| it.name() == message)?.field.iter_mut().find(|it| it.name() == field)
 }

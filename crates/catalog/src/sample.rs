@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::now_ms;
+use keelhaul_model::{BucketId, GroupId, now_ms};
 
 use crate::client::map;
 use crate::format::commands::Entry;
@@ -12,7 +12,7 @@ use crate::format::keys::{self, LAST_BUCKET_ID, Position, Space};
 use crate::format::records::{Bucket, Counter, Receipt, Record};
 use crate::{BucketName, WriteKey, format};
 
-const BUCKET_ID: u64 = 1;
+const BUCKET_ID: BucketId = BucketId(1);
 const OBJECT_BYTES: std::ops::Range<u32> = 4_000..256_000;
 const GROUPS: u32 = 256;
 const DAY_MS: u64 = 86_400_000;
@@ -36,7 +36,7 @@ impl Sample {
         let bucket = Bucket { id: BUCKET_ID, created_ms: self.made_ms, ..Bucket::default() };
         let mut entries = Vec::from(map::entries(&self.map));
         entries.push(Entry::new(Space::Bucket.key(&self.bucket), Some(&bucket)));
-        entries.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: BUCKET_ID })));
+        entries.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: BUCKET_ID.0 })));
         for range in &self.map.ranges {
             let guard = Guard { epoch: range.epoch, ..Guard::default() };
             entries.push(Entry::new(keys::guard(&range.start, range.epoch), Some(&guard)));
@@ -55,7 +55,7 @@ impl Sample {
         let chunk = Chunk {
             scheme: 0,
             id: Some(ChunkId { upload: Some(upload), sequence: 0 }),
-            group: rand::random_range(0..GROUPS),
+            group: GroupId(rand::random_range(0..GROUPS)),
             size,
             checksum: rand::random(),
             salt: rand::random(),

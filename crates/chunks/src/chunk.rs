@@ -16,7 +16,7 @@ use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Piece, Scheme, Seal
 use keelhaul_model::cluster::Group;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NodeId, Priority};
 use keelhaul_mux::{Block, Lease};
 use keelhaul_queue::overloaded;
 use tokio::time::{Instant, Sleep, sleep};
@@ -110,7 +110,7 @@ impl Destination {
         }
     }
 
-    fn new_chunk(&self, group: u32, scheme: Scheme, origin: Position) -> Chunk {
+    fn new_chunk(&self, group: GroupId, scheme: Scheme, origin: Position) -> Chunk {
         let sequence = self.next_sequence.fetch_add(1, Relaxed);
         let id = Some(ChunkId { upload: Some(self.upload.id), sequence });
         Chunk {
@@ -124,7 +124,7 @@ impl Destination {
         }
     }
 
-    fn seal_request(&self, chunk: &Chunk, epoch: u64, piece: Option<Piece>) -> Seal {
+    fn seal_request(&self, chunk: &Chunk, epoch: Epoch, piece: Option<Piece>) -> Seal {
         Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch, piece }
     }
 }
@@ -324,7 +324,7 @@ impl OpenChunk {
 
     /// The request that seals a node's copy or piece. There is none for a node that has lost the
     /// position whose piece it was sent, even if it now has another.
-    fn seal_for(&self, node: u32, group: &Group) -> Option<Operation> {
+    fn seal_for(&self, node: NodeId, group: &Group) -> Option<Operation> {
         let (kept, piece) = match CodedChunk::new(self.chunk).zip(self.pieces.as_ref()) {
             None => (self.chunk, None),
             Some((coded, pieces)) => {
@@ -345,7 +345,7 @@ fn coded_quorum(scheme: Scheme) -> usize {
     if Defect::NoSparePiece.is_planted() { scheme.data() } else { scheme.pieces() - 1 }
 }
 
-fn position_of(nodes: &[Arc<Node>], id: u32) -> u8 {
+fn position_of(nodes: &[Arc<Node>], id: NodeId) -> u8 {
     nodes.iter().position(|node| node.id == id).expect("a replica is one of the chunk's nodes")
         as u8
 }

@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use keelhaul_model::Error;
 use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::{Error, NodeId};
 use keelhaul_mux::Block;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -99,7 +99,7 @@ impl Copies {
         &mut self,
         caller: &Caller,
         guard: impl Clone + Send + 'static,
-        mut append_for: impl FnMut(u32) -> (Operation, Vec<Block>),
+        mut append_for: impl FnMut(NodeId) -> (Operation, Vec<Block>),
     ) {
         if self.in_flight() == 0 {
             self.busy_since = Instant::now();

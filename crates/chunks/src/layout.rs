@@ -255,7 +255,7 @@ mod tests {
         let id = Some(ChunkId { upload, sequence: many });
         let chunk = Chunk {
             id,
-            group: many,
+            group: keelhaul_model::GroupId(many),
             size: many,
             checksum: most,
             salt: most,

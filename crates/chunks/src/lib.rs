@@ -33,7 +33,7 @@ use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::Request;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, RetryBudget};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
 use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
 use keelhaul_queue::RequestContext;
 use parking_lot::RwLock;
@@ -186,7 +186,7 @@ impl Replicas {
     /// Opens a stream to the storage node with this id.
     pub async fn open(
         &self,
-        node: u32,
+        node: NodeId,
         priority: Priority,
         open: Open,
     ) -> Result<ClientStream, Error> {
@@ -196,7 +196,7 @@ impl Replicas {
 
     /// How long the node with this id has lately taken over a read, and over a seal. Appends
     /// do not wait for the disk, so they would only hide a slow one.
-    pub fn latencies(&self, node: u32) -> [Option<Duration>; 2] {
+    pub fn latencies(&self, node: NodeId) -> [Option<Duration>; 2] {
         let Ok(node) = self.topology().node(node) else { return [None; 2] };
         [&node.reads, &node.seals].map(node::recent_latency)
     }
@@ -243,7 +243,7 @@ impl Replicas {
     }
 
     /// Waits for a map that is newer than `epoch`, but not for long.
-    async fn await_map_after(&self, epoch: u64) {
+    async fn await_map_after(&self, epoch: Epoch) {
         let mut maps = self.shared.maps.clone();
         let _ = timeout(MAP_TIMEOUT, maps.wait_for(|map| map.epoch > epoch)).await;
     }

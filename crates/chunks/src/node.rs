@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
-use keelhaul_model::{Error, ErrorKind, Priority};
+use keelhaul_model::{Error, ErrorKind, NodeId, Priority};
 use keelhaul_mux::{Block, ClientStream, Cooldown, Credit, Health, Latency, Open};
 use keelhaul_queue::FairQueue;
 use parking_lot::Mutex;
@@ -54,7 +54,7 @@ pub(crate) enum Standing {
 }
 
 pub(crate) struct Node {
-    pub(crate) id: u32,
+    pub(crate) id: NodeId,
     pub(crate) name: String,
     pub(crate) address: String,
     /// Reads and seals are judged apart, because a disk that is slow to sync may still read well.

@@ -9,9 +9,8 @@ use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, Read, RowSums};
-use keelhaul_model::column::Column;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority};
 use keelhaul_mux::{Account, Block, Credit, Few, Lease, Open};
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -72,7 +71,7 @@ impl Replicas {
     /// Like [`read`](Self::read), but asks only the node with this id, and returns its own error.
     pub async fn read_from(
         &self,
-        node: u32,
+        node: NodeId,
         chunk: &Chunk,
         first_block: u32,
         lease: Lease,
@@ -170,7 +169,7 @@ impl Wanted<'_> {
         if count == 0 {
             return Err(Error::new(ErrorKind::Internal, "a read of no blocks"));
         }
-        let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };
+        let read = Read { id: chunk.id, group: chunk.column_id(), first_block, blocks: count };
         let priority = caller.context.priority;
         let _watched = (caller.waits.call(node.id), Timer::start(&node.reads));
         let step = caller.for_step();
@@ -195,7 +194,7 @@ impl Wanted<'_> {
             ));
         }
         let mut sums = Vec::new();
-        if Column::from_number(chunk.group).position.is_some()
+        if chunk.column_id().column().position.is_some()
             && let Ok(Some(head)) = stream.head().await
         {
             sums = RowSums::decode(head).unwrap_or_default().sums;

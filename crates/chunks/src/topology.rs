@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use keelhaul_model::chunk::{Chunk, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Column;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, GroupId, NodeId};
 use keelhaul_mux::Health;
 use keelhaul_queue::RequestContext;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -23,11 +23,11 @@ const MAX_CODED_DRAWS: usize = 128;
 
 pub(crate) struct Topology {
     pub(crate) map: Arc<ClusterMap>,
-    nodes: FxHashMap<u32, Arc<Node>>,
-    /// The numbers of the groups of copies.
-    copied: Vec<u32>,
+    nodes: FxHashMap<NodeId, Arc<Node>>,
+    /// The ids of the groups of copies.
+    copied: Vec<GroupId>,
     /// Those of the groups that have the map's scheme, and each member in a domain of its own.
-    coded: Vec<u32>,
+    coded: Vec<GroupId>,
 }
 
 impl Topology {
@@ -50,22 +50,22 @@ impl Topology {
             apart.len() == group.scheme().pieces() && apart.len() == group.members.len()
         };
         let (mut copied, mut coded) = (Vec::new(), Vec::new());
-        for (group, number) in map.groups.iter().zip(0..) {
+        for (id, group) in map.groups_by_id() {
             if group.scheme == Scheme::Copies as i32 {
-                copied.push(number);
+                copied.push(id);
             } else if group.scheme == map.scheme && is_spread(group) {
-                coded.push(number);
+                coded.push(id);
             }
         }
         Self { map, nodes, copied, coded }
     }
 
-    pub(crate) fn node(&self, id: u32) -> Result<Arc<Node>, Error> {
+    pub(crate) fn node(&self, id: NodeId) -> Result<Arc<Node>, Error> {
         self.nodes.get(&id).cloned().ok_or_else(|| not_in_map(format!("storage node {id}")))
     }
 
-    pub(crate) fn group(&self, number: u32) -> Result<&Group, Error> {
-        self.map.groups.get(number as usize).ok_or_else(|| not_in_map(format!("group {number}")))
+    pub(crate) fn group(&self, id: GroupId) -> Result<&Group, Error> {
+        self.map.groups.get(id.index()).ok_or_else(|| not_in_map(format!("group {id}")))
     }
 
     /// See [`Replicas::reaches_most_nodes`](crate::Replicas::reaches_most_nodes).
@@ -81,30 +81,30 @@ impl Topology {
     }
 
     /// Picks the group for a new chunk of copies.
-    pub(crate) fn choose_group(&self) -> Result<u32, Error> {
+    pub(crate) fn choose_group(&self) -> Result<GroupId, Error> {
         let best = self.choose_among(&self.copied, MAX_DRAWS);
         Ok(best.ok_or_else(|| not_in_map("a placement group".to_owned()))?.1)
     }
 
     /// Picks the group for a new coded chunk, if there is one with no member down. A chunk that
     /// began a piece short would fail with the next node, and copies can be written instead.
-    pub(crate) fn choose_coded_group(&self, scheme: Scheme) -> Option<u32> {
-        let (cost, number) = self.choose_among(&self.coded, MAX_CODED_DRAWS)?;
-        (scheme == self.map.scheme() && cost.down == 0).then_some(number)
+    pub(crate) fn choose_coded_group(&self, scheme: Scheme) -> Option<GroupId> {
+        let (cost, id) = self.choose_among(&self.coded, MAX_CODED_DRAWS)?;
+        (scheme == self.map.scheme() && cost.down == 0).then_some(id)
     }
 
     /// The less loaded of two healthy groups, drawn at random.
     ///
     /// Chance keeps the spread even and keeps gateways from herding; the comparison steers writes
     /// away from a node as soon as they start to queue there.
-    fn choose_among(&self, groups: &[u32], max_draws: usize) -> Option<(Cost, u32)> {
+    fn choose_among(&self, groups: &[GroupId], max_draws: usize) -> Option<(Cost, GroupId)> {
         if groups.is_empty() {
             return None;
         }
         let now = Instant::now();
         let draw = || {
-            let number = groups[rand::random_range(0..groups.len())];
-            (Cost::of(self.nodes(&self.map.groups[number as usize].members), now), number)
+            let id = groups[rand::random_range(0..groups.len())];
+            (Cost::of(self.nodes(&self.map.groups[id.index()].members), now), id)
         };
         let mut best = draw();
         let mut healthy = usize::from(best.0.is_healthy());
@@ -134,7 +134,7 @@ impl Topology {
     ///
     /// `StorageFull` makes a client give up. That is right only if too few members have room, and
     /// not if one is full while another is away.
-    pub(crate) fn explain(&self, group: u32, error: Error) -> Error {
+    pub(crate) fn explain(&self, group: GroupId, error: Error) -> Error {
         let members = self.group(group).map_or(&[][..], |group| &group.members);
         let with_room = || self.nodes(members).filter(|node| !node.is_full()).count();
         if error.kind == ErrorKind::StorageFull && with_room() >= self.quorum() {
@@ -148,7 +148,7 @@ impl Topology {
     /// Every gateway prefers the same one, so that a chunk fills one page cache and not three. But
     /// a node passes on what is beyond its share of the load, whether it is popular or slow.
     pub(crate) fn readers(&self, chunk: &Chunk) -> Result<Vec<Arc<Node>>, Error> {
-        let (column, now) = (Column::from_number(chunk.group), Instant::now());
+        let (column, now) = (chunk.column_id().column(), Instant::now());
         let group = self.group(column.group)?;
         if column.position.is_some() {
             let mut nodes: Vec<_> = self.holders(group, column).cloned().collect();
@@ -173,7 +173,7 @@ impl Topology {
 
     /// Whether `request` would meet a standing queue at every node that may hold `chunk`.
     pub(crate) fn is_overloaded(&self, chunk: &Chunk, request: &RequestContext) -> bool {
-        let column = Column::from_number(chunk.group);
+        let column = chunk.column_id().column();
         self.group(column.group).is_ok_and(|group| {
             self.holders(group, column).all(|node| node.read_queue.is_overloaded(request))
         })
@@ -184,7 +184,7 @@ impl Topology {
         holders.filter_map(|holder| self.nodes.get(&holder.node))
     }
 
-    fn nodes<'a>(&'a self, ids: &'a [u32]) -> impl Iterator<Item = &'a Arc<Node>> {
+    fn nodes<'a>(&'a self, ids: &'a [NodeId]) -> impl Iterator<Item = &'a Arc<Node>> {
         ids.iter().filter_map(|id| self.nodes.get(id))
     }
 }

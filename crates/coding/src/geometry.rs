@@ -146,12 +146,12 @@ impl CodedChunk {
     /// A piece, described as a chunk of one copy in its column. That is how it is appended to and
     /// read. The checksum stays that of the whole chunk.
     pub fn piece(&self, index: usize) -> Chunk {
+        let whole = self.0.in_column(self.column_of(index).id());
         Chunk {
-            group: self.column_of(index).number(),
             size: self.geometry().piece_size(index),
             salt: self.binding(index, 0).salt,
             scheme: Scheme::Copies.into(),
-            ..self.0
+            ..whole
         }
     }
 

@@ -29,10 +29,9 @@ impl<'a> Comparison<'a> {
         for skip_from_ms in AGES_MS.map(|age| crate::now_ms().saturating_sub(age)) {
             let older = |holder: Holder| Status {
                 digests: true,
-                groups: vec![holder.column.number()],
+                groups: vec![holder.column.id()],
                 skip_from_ms,
                 skip_to_ms: u64::MAX,
-                ..Status::default()
             };
             let digest = async |&holder: &Holder| {
                 let status = fleet.status(holder.node, older(holder)).await?;

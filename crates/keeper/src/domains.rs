@@ -6,10 +6,11 @@ use std::hash::Hash;
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Holder;
+use keelhaul_model::{NodeId, ShardId};
 
 /// The failure domain of each storage node, and how many members of a group each may have.
 pub(crate) struct Domains {
-    of_node: HashMap<u32, String>,
+    of_node: HashMap<NodeId, String>,
     limits: BTreeMap<Scheme, usize>,
 }
 
@@ -24,7 +25,7 @@ impl Domains {
         }
     }
 
-    pub(crate) fn get(&self, node: u32) -> Option<&str> {
+    pub(crate) fn get(&self, node: NodeId) -> Option<&str> {
         self.of_node.get(&node).map(String::as_str)
     }
 
@@ -34,12 +35,12 @@ impl Domains {
         self.limits.get(&scheme).copied().unwrap_or(1)
     }
 
-    fn count_beside(&self, node: u32, members: &[u32]) -> usize {
+    fn count_beside(&self, node: NodeId, members: &[NodeId]) -> usize {
         members.iter().filter(|&&member| self.get(member) == self.get(node)).count()
     }
 
     /// Whether `node` may join `members` in a group.
-    pub(crate) fn has_room(&self, scheme: Scheme, members: &[u32], node: u32) -> bool {
+    pub(crate) fn has_room(&self, scheme: Scheme, members: &[NodeId], node: NodeId) -> bool {
         !members.contains(&node) && self.count_beside(node, members) < self.limit(scheme)
     }
 
@@ -61,7 +62,7 @@ impl Domains {
     }
 
     /// The members of `group` whose domain has too many of them.
-    pub(crate) fn crowded(&self, group: &Group) -> impl Iterator<Item = u32> {
+    pub(crate) fn crowded(&self, group: &Group) -> impl Iterator<Item = NodeId> {
         let limit = self.limit(group.scheme());
         let members = group.members.iter().copied();
         members.filter(move |&member| self.count_beside(member, &group.members) > limit)
@@ -107,7 +108,7 @@ fn assign<Part: Copy + Eq, Place: Copy + Eq + Hash>(
 /// although it could be spread well enough over the `available` domains of its cluster.
 /// `members` gives the domain of each member.
 pub fn check_shard_domains<'a>(
-    shard: u32,
+    shard: ShardId,
     members: impl Iterator<Item = &'a str>,
     available: usize,
 ) -> Result<(), String> {
@@ -132,7 +133,7 @@ mod tests {
 
     #[test]
     fn p1_h_a_piece_counts_only_with_a_position_and_a_domain_of_its_own() {
-        let of_node = (1..=5).map(|node| (node, node.min(4).to_string())).collect();
+        let of_node = (1..=5).map(|node| (NodeId(node), node.min(4).to_string())).collect();
         let domains = Domains { of_node, limits: BTreeMap::new() };
         let spread = |pieces: &[(u32, u8)]| {
             let holders = pieces.iter().map(|&(node, position)| pieces_on(node, position));
@@ -157,7 +158,7 @@ mod tests {
     #[test]
     fn p1_h_a_shard_must_keep_its_majority_without_any_one_domain_if_it_can() {
         let passes = |members: &str, available| {
-            check_shard_domains(0, members.split(' '), available).is_ok()
+            check_shard_domains(ShardId(0), members.split(' '), available).is_ok()
         };
         assert!(passes("a b c", 3) && passes("a a b b c", 3) && passes("a a b b c", 5));
         assert!(!passes("a a b", 3) && !passes("a a a b c", 3) && !passes("a a b c", 4));

@@ -13,7 +13,7 @@ use keelhaul_model::chunk::{
 };
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
-use keelhaul_model::{Error, ErrorKind, Priority};
+use keelhaul_model::{Epoch, Error, ErrorKind, GroupId, NodeId, Priority};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
@@ -55,13 +55,13 @@ impl Fleet {
         Self { replicas, account: budget.account("keeper") }
     }
 
-    pub(crate) async fn status(&self, node: u32, status: Status) -> Result<NodeStatus, Error> {
+    pub(crate) async fn status(&self, node: NodeId, status: Status) -> Result<NodeStatus, Error> {
         self.ask(node, Operation::Status(status), STATUS_TIMEOUT).await
     }
 
     pub(crate) async fn inventory(
         &self,
-        node: u32,
+        node: NodeId,
         page: Inventory,
     ) -> Result<InventoryPage, Error> {
         self.ask(node, Operation::Inventory(page), TIMEOUT).await
@@ -70,11 +70,11 @@ impl Fleet {
     /// Whether the node has, in the column given, an undamaged copy or piece of each of at most [`CHUNKS_PER_FIND`] chunks.
     pub(crate) async fn find(
         &self,
-        node: u32,
+        node: NodeId,
         chunks: impl Iterator<Item = (Column, Chunk)>,
     ) -> Result<Vec<bool>, Error> {
         let brief = |(column, Chunk { id, size, checksum, .. }): (Column, _)| {
-            Chunk { id, size, checksum, group: column.number(), ..Chunk::default() }
+            Chunk { id, size, checksum, ..Chunk::default() }.in_column(column.id())
         };
         let chunks = chunks.map(brief).collect();
         Ok(self.ask::<Found>(node, Operation::Find(Find { chunks }), TIMEOUT).await?.held)
@@ -82,15 +82,15 @@ impl Fleet {
 
     pub(crate) async fn fence(
         &self,
-        node: u32,
-        group: u32,
-        epoch: u64,
+        node: NodeId,
+        group: GroupId,
+        epoch: Epoch,
     ) -> Result<(), Error> {
         let groups = vec![GroupEpoch { group, epoch }];
         self.ask(node, Operation::Fence(Fence { groups }), TIMEOUT).await
     }
 
-    pub(crate) async fn fetch(&self, node: u32, fetch: Fetch) -> Result<Fetched, Error> {
+    pub(crate) async fn fetch(&self, node: NodeId, fetch: Fetch) -> Result<Fetched, Error> {
         let sizes = fetch.holdings.iter().filter_map(|holding| holding.chunk).map(|it| it.size);
         let alone = sizes.map(f64::from).sum::<f64>() / fetch.bytes_a_second.max(1) as f64;
         let limit = FETCH_TIMEOUT + Duration::from_secs_f64(alone * FETCH_SLOWDOWN);
@@ -103,12 +103,12 @@ impl Fleet {
         Holder { node, column }: Holder,
         ids: Vec<ChunkId>,
     ) -> Result<(), Error> {
-        let group = column.number();
+        let group = column.id();
         self.ask(node, Operation::Remove(Remove { group, ids }), TIMEOUT).await
     }
 
-    pub(crate) async fn drop_group(&self, holder: Holder, epoch: u64) -> Result<(), Error> {
-        let (node, group) = (holder.node, holder.column.number());
+    pub(crate) async fn drop_group(&self, holder: Holder, epoch: Epoch) -> Result<(), Error> {
+        let (node, group) = (holder.node, holder.column.id());
         self.ask(node, Operation::DropGroup(DropGroup { group, epoch }), FETCH_TIMEOUT).await
     }
 
@@ -130,7 +130,7 @@ impl Fleet {
 
     async fn ask<T: Message + Default>(
         &self,
-        node: u32,
+        node: NodeId,
         operation: Operation,
         limit: Duration,
     ) -> Result<T, Error> {
@@ -140,7 +140,7 @@ impl Fleet {
             .map_err(|error| Error::new(ErrorKind::Internal, error.to_string()))
     }
 
-    async fn exchange(&self, node: u32, operation: Operation) -> Result<Vec<u8>, Error> {
+    async fn exchange(&self, node: NodeId, operation: Operation) -> Result<Vec<u8>, Error> {
         // Whether a node is up is judged by its status, so nothing may delay that.
         let is_status = matches!(operation, Operation::Status(_));
         let priority = if is_status { Priority::Small } else { Priority::Background };

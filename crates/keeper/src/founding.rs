@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::Catalog;
+use keelhaul_model::Epoch;
 use keelhaul_model::chunk::{NodeStatus, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::Node;
@@ -92,5 +93,5 @@ fn check_all_unused(survey: &Survey) -> Result<(), Obstacle> {
 
 /// The mark alone would miss a disk that failed to record it.
 fn is_used(status: &NodeStatus) -> bool {
-    status.has_served || status.map_epoch > 0 || status.chunks + status.damaged_chunks > 0
+    status.has_served || status.map_epoch > Epoch(0) || status.chunks + status.damaged_chunks > 0
 }

@@ -40,7 +40,7 @@ pub use config::Config;
 pub use domains::check_shard_domains;
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::now_ms;
+use keelhaul_model::{Epoch, GroupId, now_ms};
 use keelhaul_node::{Node, Shutdown};
 pub use roster::{Roster, Storage};
 use tokio::sync::{Mutex, watch};
@@ -119,7 +119,7 @@ struct Keeper {
     /// Without turns, moves that end together would only spoil each other's swaps.
     map_turn: Mutex<()>,
     /// The epoch of each group's latest move that this keeper has seen to its end.
-    moved: parking_lot::Mutex<HashMap<u32, u64>>,
+    moved: parking_lot::Mutex<HashMap<GroupId, Epoch>>,
     audit_progress: duty::Progress,
 }
 
@@ -208,7 +208,7 @@ fn log_changes(old: &ClusterMap, new: &ClusterMap) {
         }
     }
     let moving = new.groups.iter().filter(|group| !group.leavers.is_empty()).count();
-    tracing::info!(epoch = new.epoch, moving, "the cluster map has changed");
+    tracing::info!(epoch = %new.epoch, moving, "the cluster map has changed");
 }
 
 fn millis(time: Duration) -> u64 {

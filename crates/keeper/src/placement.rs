@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
 
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::{Epoch, NodeId};
 
 use crate::domains::Domains;
 use crate::{Error, Roster};
@@ -62,7 +63,7 @@ fn groups_for(nodes: usize, copies: usize) -> usize {
 pub(crate) fn choose_scheme(
     map: &mut ClusterMap,
     is_coding: bool,
-    standing: impl Fn(u32) -> Standing,
+    standing: impl Fn(NodeId) -> Standing,
 ) {
     let staying = || map.storage_nodes.iter().filter(|node| !node.draining);
     let fit = || staying().filter(|node| standing(node.id) == Standing::Fit);
@@ -89,12 +90,12 @@ pub(crate) fn choose_scheme(
 ///
 /// To begin a move is to swap a member for a newcomer, list it as a leaver, and raise the epoch.
 /// The repair job does the rest.
-pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(u32) -> Standing) {
+pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(NodeId) -> Standing) {
     let schemes: BTreeSet<_> = map.groups.iter().map(Group::scheme).collect();
     schemes.into_iter().for_each(|scheme| begin_moves_of(map, scheme, &standing));
 }
 
-fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, standing: impl Fn(u32) -> Standing) {
+fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, standing: impl Fn(NodeId) -> Standing) {
     let mut loads = Loads::of(map, scheme);
     let mut groups: Vec<_> = map.groups.iter_mut().filter(|it| it.scheme() == scheme).collect();
     let answers = |node| !matches!(standing(node), Standing::Silent | Standing::Dead);
@@ -130,7 +131,7 @@ fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, standing: impl Fn(u32) -
 
 /// Replaces members that share a failure domain, as they may after the roster has changed a node's
 /// domain. A group that has all three in one domain takes two moves, one after the other.
-fn separate(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
+fn separate(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(NodeId) -> Standing) {
     let mut room = loads.room_for_moves(groups);
     for group in groups.iter_mut().filter(|group| group.leavers.is_empty()) {
         if room == 0 {
@@ -150,7 +151,7 @@ fn separate(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(u32)
 
 /// Takes groups from the heaviest nodes. A move costs a look at one node's groups, not at all of
 /// them.
-fn even_out(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(u32) -> Standing) {
+fn even_out(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(NodeId) -> Standing) {
     let weight = |loads: &Loads, node| match standing(node) {
         Standing::Draining => usize::MAX,
         _ => loads.groups.get(&node).copied().unwrap_or(0),
@@ -187,7 +188,7 @@ fn even_out(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(u32)
     }
 }
 
-fn others(group: &Group, member: u32) -> Vec<u32> {
+fn others(group: &Group, member: NodeId) -> Vec<NodeId> {
     group.members.iter().copied().filter(|&other| other != member).collect()
 }
 
@@ -195,11 +196,11 @@ fn others(group: &Group, member: u32) -> Vec<u32> {
 struct Loads {
     scheme: Scheme,
     /// For new groups. After a restore their numbers may have been used before, at lower epochs.
-    first_epoch: u64,
+    first_epoch: Epoch,
     domains: Domains,
-    groups: HashMap<u32, usize>,
-    by_load: BTreeSet<(usize, u32)>,
-    shared: HashMap<(u32, u32), usize>,
+    groups: HashMap<NodeId, usize>,
+    by_load: BTreeSet<(usize, NodeId)>,
+    shared: HashMap<(NodeId, NodeId), usize>,
 }
 
 impl Loads {
@@ -207,7 +208,7 @@ impl Loads {
         let nodes = || map.storage_nodes.iter();
         let mut loads = Self {
             scheme,
-            first_epoch: map.groups.iter().map(|group| group.epoch).min().unwrap_or(1),
+            first_epoch: map.groups.iter().map(|group| group.epoch).min().unwrap_or(Epoch(1)),
             domains: Domains::of(map),
             groups: nodes().map(|node| (node.id, 0)).collect(),
             by_load: nodes().map(|node| (0, node.id)).collect(),
@@ -229,7 +230,11 @@ impl Loads {
 
     /// The least loaded node whose domain has room beside `members`. Among equals it is the one that
     /// shares least with them, so that a failure's repair work falls on many nodes.
-    fn best_partner(&self, members: &[u32], eligible: impl Fn(u32) -> bool) -> Option<u32> {
+    fn best_partner(
+        &self,
+        members: &[NodeId],
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
         let apart = |node| self.domains.has_room(self.scheme, members, node);
         let shared = |node| -> usize {
             members.iter().filter_map(|&member| self.shared.get(&pair(node, member))).sum()
@@ -244,7 +249,7 @@ impl Loads {
         best.map(|(.., node)| node)
     }
 
-    fn new_group(&mut self, copies: usize, eligible: impl Fn(u32) -> bool) -> Option<Group> {
+    fn new_group(&mut self, copies: usize, eligible: impl Fn(NodeId) -> bool) -> Option<Group> {
         let mut members = Vec::new();
         for _ in 0..copies {
             let next = self.best_partner(&members, &eligible)?;
@@ -259,21 +264,21 @@ impl Loads {
         })
     }
 
-    fn join(&mut self, node: u32, members: &[u32]) {
+    fn join(&mut self, node: NodeId, members: &[NodeId]) {
         self.change_load(node, 1);
         for &member in members {
             *self.shared.entry(pair(node, member)).or_default() += 1;
         }
     }
 
-    fn change_load(&mut self, node: u32, by: isize) {
+    fn change_load(&mut self, node: NodeId, by: isize) {
         let load = self.groups.entry(node).or_default();
         self.by_load.remove(&(*load, node));
         *load = load.saturating_add_signed(by);
         self.by_load.insert((*load, node));
     }
 
-    fn replace(&mut self, group: &mut Group, leaver: u32, newcomer: u32) {
+    fn replace(&mut self, group: &mut Group, leaver: NodeId, newcomer: NodeId) {
         let Some(position) = group.members.iter().position(|&it| it == leaver) else { return };
         group.members = others(group, leaver);
         self.change_load(leaver, -1);
@@ -293,11 +298,11 @@ impl Loads {
             group.leavers.retain(|&earlier| earlier != newcomer);
         }
         group.leavers.push(leaver);
-        group.epoch += 1;
+        group.epoch = group.epoch.next();
     }
 }
 
-fn pair(a: u32, b: u32) -> (u32, u32) {
+fn pair(a: NodeId, b: NodeId) -> (NodeId, NodeId) {
     (a.min(b), a.max(b))
 }
 
@@ -321,7 +326,7 @@ mod tests {
     }
 
     /// Begins and finishes moves until none is due, and counts them.
-    fn settle(map: &mut ClusterMap, standing: impl Fn(u32) -> Standing + Copy) -> usize {
+    fn settle(map: &mut ClusterMap, standing: impl Fn(NodeId) -> Standing + Copy) -> usize {
         let mut moves = 0;
         loop {
             begin_moves(map, standing);
@@ -334,7 +339,7 @@ mod tests {
         }
     }
 
-    fn only(node: u32, standing: Standing) -> impl Fn(u32) -> Standing + Copy {
+    fn only(node: NodeId, standing: Standing) -> impl Fn(NodeId) -> Standing + Copy {
         move |id| if id == node { standing } else { Standing::Fit }
     }
 
@@ -343,8 +348,11 @@ mod tests {
         for (nodes, domains) in [(3, 3), (4, 4), (7, 7), (12, 3), (60, 20)] {
             let map = first_map("c", &roster(nodes, domains)).unwrap();
             assert_eq!(loads(&map), vec![GROUPS_PER_NODE; nodes]);
-            let partners =
-                Loads::of(&map, Scheme::Copies).shared.keys().filter(|pair| pair.0 == 1).count();
+            let partners = Loads::of(&map, Scheme::Copies)
+                .shared
+                .keys()
+                .filter(|pair| pair.0 == NodeId(1))
+                .count();
             assert!(partners >= (nodes - nodes / domains).min(GROUPS_PER_NODE), "{partners}");
         }
         assert!(first_map("c", &roster(8, 2)).is_err());
@@ -354,15 +362,15 @@ mod tests {
     fn a_dead_node_becomes_a_leaver_under_a_new_epoch() {
         let before = first_map("c", &roster(5, 5)).unwrap();
         let mut map = before.clone();
-        begin_moves(&mut map, only(2, Standing::Silent));
+        begin_moves(&mut map, only(NodeId(2), Standing::Silent));
         assert_eq!(map, before);
-        begin_moves(&mut map, only(2, Standing::Dead));
+        begin_moves(&mut map, only(NodeId(2), Standing::Dead));
         assert_eq!(loads(&map)[1], 0);
         for (old, new) in before.groups.iter().zip(&map.groups) {
-            let moved = old.members.contains(&2);
+            let moved = old.members.contains(&NodeId(2));
             assert_eq!(
                 (new.epoch, &new.leavers[..]),
-                if moved { (2, &[2][..]) } else { (1, &[][..]) }
+                if moved { (Epoch(2), &[NodeId(2)][..]) } else { (Epoch(1), &[][..]) }
             );
         }
     }
@@ -370,9 +378,12 @@ mod tests {
     #[test]
     fn nothing_moves_when_there_is_no_spare_domain_or_half_the_nodes_seem_dead() {
         let mut map = first_map("c", &roster(3, 3)).unwrap();
-        assert_eq!(settle(&mut map, only(1, Standing::Dead)), 0);
+        assert_eq!(settle(&mut map, only(NodeId(1), Standing::Dead)), 0);
         let mut map = first_map("c", &roster(8, 8)).unwrap();
-        assert_eq!(settle(&mut map, |id| if id > 4 { Standing::Dead } else { Standing::Fit }), 0);
+        assert_eq!(
+            settle(&mut map, |id| if id > NodeId(4) { Standing::Dead } else { Standing::Fit }),
+            0
+        );
     }
 
     #[test]
@@ -381,7 +392,7 @@ mod tests {
         roster(6, 6).enrol(&mut map);
         assert_eq!(settle(&mut map, |_| Standing::Fit), 20);
         assert_eq!(loads(&map), [20; 6]);
-        assert_eq!(settle(&mut map, only(1, Standing::Draining)), 20);
+        assert_eq!(settle(&mut map, only(NodeId(1), Standing::Draining)), 20);
         assert_eq!(loads(&map), [0, 24, 24, 24, 24, 24]);
     }
 
@@ -409,7 +420,7 @@ mod tests {
                 let members: HashSet<_> = group.members.iter().collect();
                 assert_eq!(members.len(), group.scheme().pieces());
                 let in_domain =
-                    |n| members.iter().filter(|it| ***it as usize % domains == n).count();
+                    |n| members.iter().filter(|it| it.0 as usize % domains == n).count();
                 assert_eq!((0..domains).map(in_domain).max(), Some(most), "{group:?}");
             }
         }
@@ -424,8 +435,9 @@ mod tests {
         {
             let before: Vec<_> = map.groups.iter().map(Group::scheme).collect();
             roster(nodes, 20).enrol(&mut map);
-            let standing =
-                move |id| if id as usize > nodes { Standing::Draining } else { Standing::Fit };
+            let standing = move |id: NodeId| {
+                if id.0 as usize > nodes { Standing::Draining } else { Standing::Fit }
+            };
             choose_scheme(&mut map, true, standing);
             settle(&mut map, standing);
             assert_eq!(map.scheme(), scheme);
@@ -452,7 +464,7 @@ mod tests {
         choose_scheme(&mut map, true, |_| Standing::Fit);
         let number = map.groups.len() - 1;
         let before = map.groups[number].members.clone();
-        let spare = (1..=7).find(|node| !before.contains(node)).unwrap();
+        let spare = (1..=7).map(NodeId).find(|node| !before.contains(node)).unwrap();
         begin_moves(&mut map, only(before[1], Standing::Dead));
         begin_moves(&mut map, only(before[4], Standing::Dead));
         let Group { members, leavers, leaver_positions, .. } = &map.groups[number];

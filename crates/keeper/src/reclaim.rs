@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::Garbage;
+use keelhaul_model::GroupId;
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use keelhaul_model::column::Holder;
 use parking_lot::Mutex;
@@ -28,7 +29,7 @@ const PARALLEL_FENCE_READS: usize = 8;
 
 /// A chunk that nothing names, or ever will.
 pub(crate) struct Condemned {
-    group: u32,
+    group: GroupId,
     key: Key,
     /// Nodes on which it was seen. They may have no part in the group.
     seen_on: Vec<Holder>,
@@ -126,7 +127,7 @@ impl Keeper {
     /// Deletes the [orphans](Self::prove_orphans) among `candidates`, and gives back the others.
     pub(crate) async fn delete_orphans(
         &self,
-        group: u32,
+        group: GroupId,
         candidates: Vec<Copies>,
         abandoned: impl Fn(Key) -> bool,
     ) -> Vec<Copies> {
@@ -231,7 +232,7 @@ impl Keeper {
         let down: Vec<_> = map.storage_nodes.iter().filter(|n| n.down).map(|n| n.id).collect();
         let mut orders = BTreeMap::<_, Vec<_>>::new();
         for Condemned { group, key, seen_on: mut holders } in chunks {
-            let listed = map.groups.get(group as usize).into_iter();
+            let listed = map.groups.get(group.index()).into_iter();
             holders.extend(listed.flat_map(|listed| listed.holders_of(group)));
             holders.sort_unstable();
             holders.dedup();

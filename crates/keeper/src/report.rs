@@ -12,9 +12,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use keelhaul_catalog::engine::{self, MemberStatus};
-use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::{Health, Status};
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use keelhaul_model::{Epoch, ErrorKind, ShardId};
 use keelhaul_node::Role;
 use keelhaul_node::document::stream_error;
 use serde::Serialize;
@@ -71,7 +71,7 @@ pub(crate) struct Report {
     coded_bytes: u64,
     groups: usize,
     moving_groups: usize,
-    map_epoch: u64,
+    map_epoch: Epoch,
     roster_revision: u64,
     /// What remains to be done before the cluster is as that roster says, and evenly loaded.
     changes: Vec<String>,
@@ -82,7 +82,7 @@ pub(crate) struct Report {
 
 #[derive(Default, Serialize)]
 struct ShardReport {
-    shard: u32,
+    shard: ShardId,
     /// The address of its leader, if one answers.
     leader: Option<String>,
     members: usize,
@@ -285,7 +285,7 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
     join_all(gateways.chain(keepers).map(probe)).await
 }
 
-fn shard_reports(members: &[(u32, MemberStatus)]) -> Vec<ShardReport> {
+fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
     let mut reports = BTreeMap::new();
     for (shard, MemberStatus { address, state }) in members {
         let report =
@@ -299,7 +299,7 @@ fn shard_reports(members: &[(u32, MemberStatus)]) -> Vec<ShardReport> {
     reports.into_values().collect()
 }
 
-fn member_report((shard, MemberStatus { address, state }): (u32, MemberStatus)) -> NodeReport {
+fn member_report((shard, MemberStatus { address, state }): (ShardId, MemberStatus)) -> NodeReport {
     let role = state.as_ref().ok().map(|role| match role {
         engine::Role::Leader => "leader",
         engine::Role::Follower => "follower",
@@ -315,7 +315,7 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
     let report = NodeReport { domain: Some(node.domain.clone()), ..report };
     let Some(status) = survey.status(node.id) else { return report };
     let problem = match status.health() {
-        _ if status.map_epoch == 0 => Some("it has not read the cluster map"),
+        _ if status.map_epoch == Epoch(0) => Some("it has not read the cluster map"),
         _ if node.down => Some("the cluster map still says that it is down"),
         Health::Full => Some("its disk is full"),
         Health::Failing => Some("its disk is failing"),
@@ -407,6 +407,7 @@ fn estimate_short(domains: &Domains, sighting: &GroupSurvey) -> u64 {
 mod tests {
     use keelhaul_model::chunk::{GroupDigest, NodeStatus};
     use keelhaul_model::cluster::Group;
+    use keelhaul_model::{GroupId, NodeId};
 
     use super::*;
     use crate::roster::tests::roster;
@@ -416,7 +417,8 @@ mod tests {
     fn a_disk_with_unreadable_files_is_named() {
         let status = |unreadable_files| Ok(NodeStatus { unreadable_files, ..Default::default() });
         let map = placement::first_map("c", &roster(3, 3)).unwrap().into();
-        let survey = Survey { map, statuses: [(1, status(0)), (2, status(4))].into() };
+        let survey =
+            Survey { map, statuses: [(NodeId(1), status(0)), (NodeId(2), status(4))].into() };
         let expected = "s0001: 4 files have unreadable parts; replace its disk";
         assert_eq!(disk_warnings(&survey), [expected]);
     }
@@ -425,22 +427,22 @@ mod tests {
     fn p1_h_a_leavers_copy_counts_only_in_a_domain_that_has_no_other() {
         // Nodes 1 and 4 share a domain, and so do 3 and 6. Member 3 is new, and has nothing yet.
         let domains = Domains::of(&placement::first_map("c", &roster(6, 3)).unwrap());
-        let short_with = |leaver| {
+        let short_with = |leaver: NodeId| {
             let holds =
                 |node, chunks| (copies_on(node), GroupDigest { chunks, ..GroupDigest::default() });
             let group = Group {
-                epoch: 2,
-                members: vec![1, 2, 3],
+                epoch: Epoch(2),
+                members: vec![NodeId(1), NodeId(2), NodeId(3)],
                 leavers: vec![leaver],
                 ..Group::default()
             };
             let (members, leavers) =
-                (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver, 9)]);
+                (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver.0, 9)]);
             estimate_short(
                 &domains,
-                &GroupSurvey { number: 0, group, members, leavers, strays: vec![] },
+                &GroupSurvey { number: GroupId(0), group, members, leavers, strays: vec![] },
             )
         };
-        assert_eq!((short_with(6), short_with(4)), (0, 9));
+        assert_eq!((short_with(NodeId(6)), short_with(NodeId(4))), (0, 9));
     }
 }

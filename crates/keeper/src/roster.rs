@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, StorageNode};
+use keelhaul_model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -85,7 +86,7 @@ impl Roster {
     fn check_shards(&self) -> Result<(), String> {
         let of_storage = self.storage.values().map(|node| &node.domain);
         let known: HashSet<_> = of_storage.chain(self.catalog_domains.values()).collect();
-        (0..).zip(&self.shards).try_for_each(|(shard, members)| {
+        (0..).map(ShardId).zip(&self.shards).try_for_each(|(shard, members)| {
             let domains = members.iter().map(|it| &**self.catalog_domains.get(it).unwrap_or(it));
             check_shard_domains(shard, domains, known.len())
         })
@@ -124,7 +125,7 @@ impl Roster {
 
     fn enrol_shards(&self, shards: &mut Vec<Shard>) {
         let added = shards.len() as u32..self.shards.len() as u32;
-        shards.extend(added.map(|id| Shard { id, ..Shard::default() }));
+        shards.extend(added.map(ShardId).map(|id| Shard { id, ..Shard::default() }));
         for (index, shard) in shards.iter_mut().enumerate() {
             shard.leaving = index >= self.shards.len().max(1);
             if let Some(endpoints) = self.shards.get(index) {
@@ -135,10 +136,10 @@ impl Roster {
 
     fn enrol_storage(&self, map: &mut ClusterMap) {
         let known: HashSet<_> = map.storage_nodes.iter().map(|node| node.name.clone()).collect();
-        let highest = map.storage_nodes.iter().map(|node| node.id).max().unwrap_or(0);
+        let highest = map.storage_nodes.iter().map(|node| node.id).max().unwrap_or(NodeId(0));
         map.last_storage_id = map.last_storage_id.max(highest);
         for name in self.storage.keys().filter(|name| !known.contains(*name)) {
-            map.last_storage_id += 1;
+            map.last_storage_id.0 += 1;
             let (id, name) = (map.last_storage_id, name.clone());
             map.storage_nodes.push(StorageNode { id, name, ..StorageNode::default() });
         }
@@ -192,7 +193,7 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
 }
 
 /// The storage nodes that have a part in any group.
-fn holders(map: &ClusterMap) -> HashSet<u32> {
+fn holders(map: &ClusterMap) -> HashSet<NodeId> {
     map.groups
         .iter()
         .flat_map(|group| group.members.iter().chain(&group.leavers))
@@ -232,13 +233,18 @@ pub(crate) mod tests {
     fn a_node_is_forgotten_only_when_it_holds_nothing_and_its_id_is_not_used_again() {
         let mut map = first_map("c", &roster(4, 4)).unwrap();
         roster(3, 4).enrol(&mut map);
-        map.groups.iter_mut().for_each(|group| group.members = vec![1, 2, 3]);
-        map.groups[0].leavers.push(4);
+        map.groups
+            .iter_mut()
+            .for_each(|group| group.members = vec![NodeId(1), NodeId(2), NodeId(3)]);
+        map.groups[0].leavers.push(NodeId(4));
         see_off(&mut map);
         assert_eq!(map.storage_nodes.len(), 4);
         map.groups[0].leavers.clear();
         see_off(&mut map);
         roster(4, 4).enrol(&mut map);
-        assert_eq!(map.storage_nodes.iter().map(|node| node.id).collect::<Vec<_>>(), [1, 2, 3, 5]);
+        assert_eq!(
+            map.storage_nodes.iter().map(|node| node.id.0).collect::<Vec<_>>(),
+            [1, 2, 3, 5]
+        );
     }
 }

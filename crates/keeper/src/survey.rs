@@ -7,20 +7,20 @@ use futures::future::join_all;
 use keelhaul_model::chunk::{GroupDigest, NodeStatus, Status};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::{Column, Holder};
-use keelhaul_model::{Error};
+use keelhaul_model::{Error, GroupId, NodeId};
 
 use crate::fleet::Fleet;
 
 pub(crate) struct Survey {
     pub(crate) map: Arc<ClusterMap>,
     /// One for each storage node of the map.
-    pub(crate) statuses: BTreeMap<u32, Result<NodeStatus, Error>>,
+    pub(crate) statuses: BTreeMap<NodeId, Result<NodeStatus, Error>>,
 }
 
 /// What a survey shows of one group. It lists only nodes that answered.
 #[derive(Clone, Debug)]
 pub(crate) struct GroupSurvey {
-    pub(crate) number: u32,
+    pub(crate) number: GroupId,
     pub(crate) group: Group,
     pub(crate) members: Vec<(Holder, GroupDigest)>,
     pub(crate) leavers: Vec<(Holder, GroupDigest)>,
@@ -39,7 +39,7 @@ impl Survey {
     }
 
     /// `None` if the node did not answer.
-    pub(crate) fn status(&self, node: u32) -> Option<&NodeStatus> {
+    pub(crate) fn status(&self, node: NodeId) -> Option<&NodeStatus> {
         self.statuses.get(&node)?.as_ref().ok()
     }
 
@@ -62,10 +62,10 @@ impl Survey {
     pub(crate) fn unaudited_events(&self, map: &ClusterMap) -> Vec<String> {
         let audited = &map.audited_incarnations;
         let started = map.storage_nodes.iter().filter(|node| {
-            self.status(node.id).is_some_and(|it| audited.get(&node.id) != Some(&it.incarnation))
+            self.status(node.id).is_some_and(|it| audited.get(&node.id.0) != Some(&it.incarnation))
         });
         let mut events: Vec<_> = started.map(|node| format!("{} has started", node.name)).collect();
-        let remaining = map.storage_nodes.iter().filter(|node| audited.contains_key(&node.id));
+        let remaining = map.storage_nodes.iter().filter(|node| audited.contains_key(&node.id.0));
         if remaining.count() < audited.len() {
             events.push("a storage node was removed".to_owned());
         }
@@ -77,18 +77,18 @@ impl Survey {
 
     /// One for each group, in order.
     pub(crate) fn sightings(&self) -> Vec<GroupSurvey> {
-        let sight = |(number, group): (u32, &Group)| {
+        let sight = |(number, group): (GroupId, &Group)| {
             let digest = |it: Holder| Some((it, digest_of(self.status(it.node)?, it.column)));
             let members = group.members_of(number).filter_map(digest).collect();
             let leavers = group.leavers_of(number).filter_map(digest).collect();
             GroupSurvey { number, group: group.clone(), members, leavers, strays: Vec::new() }
         };
-        let mut sightings: Vec<_> = (0..).zip(&self.map.groups).map(sight).collect();
+        let mut sightings: Vec<_> = self.map.groups_by_id().map(sight).collect();
         for (&node, status) in &self.statuses {
             for digest in status.iter().flat_map(|status| &status.digests) {
-                let holder = Holder { node, column: Column::from_number(digest.group) };
+                let holder = Holder { node, column: digest.group.column() };
                 if let Some(GroupSurvey { number, group, strays, .. }) =
-                    sightings.get_mut(holder.column.group as usize)
+                    sightings.get_mut(holder.column.group.index())
                     && digest.chunks + digest.damaged_chunks > 0
                     && !group.holders_of(*number).any(|listed| listed == holder)
                 {
@@ -130,7 +130,7 @@ impl GroupSurvey {
 
 /// A node leaves out the columns of which it holds nothing.
 pub(crate) fn digest_of(status: &NodeStatus, column: Column) -> GroupDigest {
-    let found = status.digests.binary_search_by_key(&column.number(), |digest| digest.group);
+    let found = status.digests.binary_search_by_key(&column.id(), |digest| digest.group);
     found.map(|at| status.digests[at]).unwrap_or_default()
 }
 
@@ -157,7 +157,7 @@ mod tests {
         // The incarnations of the nodes that answer, from node 1 on.
         let events = |map: &ClusterMap, incarnations: &[u64]| {
             let status = |&incarnation| Ok(NodeStatus { incarnation, ..NodeStatus::default() });
-            let statuses = (1..).zip(incarnations.iter().map(status)).collect();
+            let statuses = (1..).map(NodeId).zip(incarnations.iter().map(status)).collect();
             Survey { map: Arc::new(map.clone()), statuses }.unaudited_events(map)
         };
         assert!(events(&map, &[7, 7, 7]).is_empty());

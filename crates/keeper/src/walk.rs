@@ -172,7 +172,7 @@ impl<'a> Walk<'a> {
     ) -> Result<(Vec<Copies>, Option<Key>), Error> {
         let (after, brief) = (after.map(Key::id), detail == Detail::Brief);
         let pages = try_join_all(self.holders.iter().map(|&Holder { node, column }| {
-            self.fleet.inventory(node, Inventory { group: column.number(), after, limit, brief })
+            self.fleet.inventory(node, Inventory { group: column.id(), after, limit, brief })
         }));
         Ok(merge(self.holders.iter().copied().zip(pages.await?).collect()))
     }
@@ -198,17 +198,21 @@ fn merge(pages: Vec<(Holder, InventoryPage)>) -> (Vec<Copies>, Option<Key>) {
 #[cfg(test)]
 pub(crate) mod tests {
     use keelhaul_model::column::Column;
+    use keelhaul_model::{GroupId, NodeId};
 
     use super::*;
 
     /// A node that has copies of group 0.
     pub(crate) fn copies_on(node: u32) -> Holder {
-        Holder { node, column: Column::default() }
+        Holder { node: NodeId(node), column: Column::default() }
     }
 
     /// A node that has the pieces of a position of group 0.
     pub(crate) fn pieces_on(node: u32, position: u8) -> Holder {
-        Holder { node, column: Column { group: 0, position: Some(position) } }
+        Holder {
+            node: NodeId(node),
+            column: Column { group: GroupId(0), position: Some(position) },
+        }
     }
 
     fn holding(started_ms: u64, checksum: u64, damaged: bool) -> Holding {
@@ -226,7 +230,7 @@ pub(crate) mod tests {
         let pages = [page(&[1, 2, 3], true), page(&[1, 3, 4], true), page(&[], false)];
         let (stretch, horizon) = merge((1..).map(copies_on).zip(pages).collect());
         let holders: Vec<Vec<_>> =
-            stretch.iter().map(|it| it.intact().map(|it| it.node).collect()).collect();
+            stretch.iter().map(|it| it.intact().map(|it| it.node.0).collect()).collect();
         assert_eq!(holders, [vec![1, 2], vec![1], vec![1, 2]]);
         assert_eq!(horizon.map(|key| key.started_ms), Some(3));
     }
@@ -272,7 +276,7 @@ pub(crate) mod tests {
                 .zip(copies)
                 .map(|(node, &(sum, bad))| (node, holding(1, sum, bad)));
             let key = Key { started_ms: 1, random: 0, sequence: 0 };
-            Copies { key, held: held.collect() }.intact().map(|it| it.node).collect::<Vec<_>>()
+            Copies { key, held: held.collect() }.intact().map(|it| it.node.0).collect::<Vec<_>>()
         };
         assert_eq!(intact(&[(7, true), (7, false), (7, false)]), [2, 3]);
         assert_eq!(intact(&[(8, false), (7, false), (7, false)]), [2, 3]);

@@ -6,30 +6,34 @@
 //! but about a [`Column`] of it, and pieces of one position cannot be taken for another's.
 
 use crate::chunk::{Chunk, Scheme};
-use crate::cluster::Group;
+use crate::cluster::{ClusterMap, Group};
+use crate::{ColumnId, GroupId, NodeId};
 
-/// A column's number has its group in the bits below these.
+/// A column's id has its group in the bits below these.
 const POSITION_SHIFT: u32 = 24;
 
 /// What one member of a group keeps: its copies, or the pieces of one position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Column {
     /// The placement group.
-    pub group: u32,
+    pub group: GroupId,
     /// `None` for copies.
     pub position: Option<u8>,
 }
 
 impl Column {
     /// What stands for it in requests and on disk. For copies, that is the group's own number.
-    pub fn number(self) -> u32 {
-        self.group | self.position.map_or(0, |position| u32::from(position) + 1) << POSITION_SHIFT
+    pub fn id(self) -> ColumnId {
+        let position = self.position.map_or(0, |position| u32::from(position) + 1);
+        ColumnId(self.group.0 | position << POSITION_SHIFT)
     }
+}
 
-    /// The column that has this [`number`](Self::number).
-    pub fn from_number(number: u32) -> Self {
-        let position = ((number >> POSITION_SHIFT) as u8).checked_sub(1);
-        Self { group: number & ((1 << POSITION_SHIFT) - 1), position }
+impl ColumnId {
+    /// The column that has this id.
+    pub fn column(self) -> Column {
+        let position = ((self.0 >> POSITION_SHIFT) as u8).checked_sub(1);
+        Column { group: GroupId(self.0 & ((1 << POSITION_SHIFT) - 1)), position }
     }
 }
 
@@ -37,7 +41,7 @@ impl Column {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Holder {
     /// Its id.
-    pub node: u32,
+    pub node: NodeId,
     /// What it holds.
     pub column: Column,
 }
@@ -83,32 +87,51 @@ impl std::fmt::Display for Scheme {
 }
 
 impl Chunk {
+    /// The chunk as a storage node describes it, with a column's id in place of its group.
+    #[must_use]
+    pub fn in_column(self, column: ColumnId) -> Self {
+        Self { group: GroupId(column.0), ..self }
+    }
+
+    /// The column of a chunk that is described as by [`in_column`](Self::in_column). For copies,
+    /// the two descriptions are the same.
+    pub fn column_id(&self) -> ColumnId {
+        ColumnId(self.group.0)
+    }
+
     /// Whether this program knows the chunk's scheme. If not, [`Chunk::scheme`] wrongly says copies.
     pub fn has_known_scheme(&self) -> bool {
         Scheme::try_from(self.scheme).is_ok()
     }
 }
 
+impl ClusterMap {
+    /// Each group, with its id.
+    pub fn groups_by_id(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        (0..).map(GroupId).zip(&self.groups)
+    }
+}
+
 impl Group {
-    /// Its members, given that it is group `number`.
-    pub fn members_of(&self, number: u32) -> impl Iterator<Item = Holder> {
-        let holder = move |(&node, position)| self.holder(number, node, position);
+    /// Its members, given that it is group `id`.
+    pub fn members_of(&self, id: GroupId) -> impl Iterator<Item = Holder> {
+        let holder = move |(&node, position)| self.holder(id, node, position);
         self.members.iter().zip(0..).map(holder)
     }
 
-    /// Its leavers, given that it is group `number`.
-    pub fn leavers_of(&self, number: u32) -> impl Iterator<Item = Holder> {
+    /// Its leavers, given that it is group `id`.
+    pub fn leavers_of(&self, id: GroupId) -> impl Iterator<Item = Holder> {
         let positions = self.leaver_positions.iter().copied().chain(std::iter::repeat(0));
-        let holder = move |(&node, position)| self.holder(number, node, position);
+        let holder = move |(&node, position)| self.holder(id, node, position);
         self.leavers.iter().zip(positions).map(holder)
     }
 
     /// Its members, and then its leavers.
-    pub fn holders_of(&self, number: u32) -> impl Iterator<Item = Holder> {
-        self.members_of(number).chain(self.leavers_of(number))
+    pub fn holders_of(&self, id: GroupId) -> impl Iterator<Item = Holder> {
+        self.members_of(id).chain(self.leavers_of(id))
     }
 
-    fn holder(&self, group: u32, node: u32, position: u32) -> Holder {
+    fn holder(&self, group: GroupId, node: NodeId, position: u32) -> Holder {
         let position = self.scheme().is_coded().then_some(position as u8);
         Holder { node, column: Column { group, position } }
     }
@@ -120,8 +143,9 @@ mod tests {
 
     #[test]
     fn each_column_has_a_number_of_its_own() {
-        let columns = [None, Some(0), Some(8)].map(|position| Column { group: 70_000, position });
-        assert_eq!(columns.map(Column::number), [70_000, 0x0101_1170, 0x0901_1170]);
-        assert_eq!(columns.map(|column| Column::from_number(column.number())), columns);
+        let group = GroupId(70_000);
+        let columns = [None, Some(0), Some(8)].map(|position| Column { group, position });
+        assert_eq!(columns.map(|column| column.id().0), [70_000, 0x0101_1170, 0x0901_1170]);
+        assert_eq!(columns.map(|column| column.id().column()), columns);
     }
 }

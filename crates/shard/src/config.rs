@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelhaul_model::ShardId;
 use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_node::ConfigPath;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ pub struct Config {
     /// What every node has. Gateways and the other members all reach it at `node.listen`.
     pub node: keelhaul_node::Config,
     /// The number of its shard.
-    pub shard: u32,
+    pub shard: ShardId,
     /// Where it keeps its log and its store.
     pub data_dir: ConfigPath,
     /// The shard's members, this one included: one, three or five.
@@ -70,7 +71,7 @@ impl Config {
     /// A config with every default.
     pub fn new(
         node: keelhaul_node::Config,
-        shard: u32,
+        shard: ShardId,
         data_dir: impl Into<ConfigPath>,
         members: Vec<Member>,
     ) -> Self {
@@ -90,7 +91,7 @@ impl Config {
     /// The only member of a root shard, with every default. It does not survive losing its disk.
     pub fn alone(node: keelhaul_node::Config, data_dir: impl Into<ConfigPath>) -> Self {
         let member = Member { name: node.name.clone(), address: node.listen.to_string() };
-        Self::new(node, 0, data_dir, vec![member])
+        Self::new(node, ShardId(0), data_dir, vec![member])
     }
 
     /// Checks what the types cannot.

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hdrhistogram::Histogram;
-use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::units::{Rate, Size};
+use keelhaul_model::{BLOCK_SIZE, Epoch};
 use keelhaul_node::Role;
 use keelhaul_storage::Config;
 use tokio::runtime::{Builder, Runtime};
@@ -127,7 +127,10 @@ async fn slow(rig: Rig) {
         tokio::spawn(async move {
             for block in 0..20 {
                 sleep_until(start + RUN * (block * 4000 + upload) / 80_000).await;
-                caller.append(&sample, block..block + 1, (block == 19).then_some(1)).await.unwrap();
+                caller
+                    .append(&sample, block..block + 1, (block == 19).then_some(Epoch(1)))
+                    .await
+                    .unwrap();
             }
         })
     });

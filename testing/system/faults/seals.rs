@@ -7,7 +7,7 @@ use keelhaul_chunks::{Replicas, Saved, Upload, Writer};
 use keelhaul_lab::{Cluster, Lab};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Owner, UploadId};
-use keelhaul_model::{BLOCK_SIZE, now_ms};
+use keelhaul_model::{BLOCK_SIZE, BucketId, now_ms};
 use keelhaul_node::{Node, Role};
 
 const SYNC: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ fn a_seal_waits_for_another_of_the_same_chunk_on_a_slow_disk() {
             let (node, replicas) = in_place_of_the_gateway(lab).await;
             let upload = || Upload {
                 id: UploadId { started_ms: now_ms(), random: rand::random() },
-                owner: Owner { bucket_id: 1, name: "a".into() },
+                owner: Owner { bucket_id: BucketId(1), name: "a".into() },
                 salt: 7,
             };
             let write = async |upload: Upload, after: Duration| {

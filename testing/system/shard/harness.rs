@@ -13,8 +13,8 @@ use keelhaul_catalog::{Body, BucketName, Catalog, Error, WriteKey, WriteRequest}
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::now_ms;
 use keelhaul_model::object::{IdempotencyKey, Written};
+use keelhaul_model::{GroupId, now_ms};
 use keelhaul_mux::tls;
 use keelhaul_node::Role;
 use keelhaul_node::pki::Authority;
@@ -257,7 +257,7 @@ pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<Written, Error>
     };
     let (id, size) = (Some(ChunkId { upload: Some(upload), sequence: 0 }), 20_000);
     let (group, checksum, salt) = (rand::random_range(0..1024), rand::random(), rand::random());
-    let chunk = Some(Chunk { id, group, size, checksum, salt, ..Chunk::default() });
+    let chunk = Some(Chunk { id, group: GroupId(group), size, checksum, salt, ..Chunk::default() });
     let layout =
         Layout { extents: vec![Extent { chunk, ..Extent::default() }], ..Layout::default() };
     let sum = BodySum { size: size.into(), checksum: rand::random() };

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use keelhaul_keeper::{Roster, Storage};
+use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
 use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
 use keelhaul_shard::Member;
@@ -67,13 +68,13 @@ fn defaults(
         Role::Keeper => fields.push(("roster", Value::try_from(roster)?)),
         Role::Storage => fields.push(data_dir),
         Role::Catalog => {
-            let shard = node.shard.unwrap_or(0);
+            let shard = node.shard.unwrap_or(ShardId(0));
             let member =
                 |it: &&Node| Member { name: it.name.clone(), address: topology.address(it) };
             let members: Vec<_> = topology.shards()[&shard].iter().map(member).collect();
             fields.extend([
                 data_dir,
-                ("shard", shard.into()),
+                ("shard", shard.0.into()),
                 ("members", Value::try_from(members)?),
             ]);
         }

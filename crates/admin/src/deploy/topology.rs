@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{anyhow, bail, ensure};
 use keelhaul_keeper::check_shard_domains;
+use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
 use keelhaul_node::Role;
 use keelhaul_node::config::Override;
@@ -66,7 +67,7 @@ pub struct Node {
     /// In place of its machine's.
     pub domain: Option<String>,
     /// Which shard a catalog member belongs to. Shard 0 is the root.
-    pub shard: Option<u32>,
+    pub shard: Option<ShardId>,
     /// It is to be left with no work and no data, so that it can be removed. Of catalog members,
     /// only all those of the last shards can be.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -141,10 +142,10 @@ impl Topology {
     }
 
     /// The members of each shard, the root first.
-    pub fn shards(&self) -> BTreeMap<u32, Vec<&Node>> {
+    pub fn shards(&self) -> BTreeMap<ShardId, Vec<&Node>> {
         let mut shards = BTreeMap::<_, Vec<_>>::new();
         for member in self.of(Role::Catalog) {
-            shards.entry(member.shard.unwrap_or(0)).or_default().push(member);
+            shards.entry(member.shard.unwrap_or(ShardId(0))).or_default().push(member);
         }
         shards
     }
@@ -186,10 +187,11 @@ impl Topology {
         let last_staying = self.staying(Role::Catalog).filter_map(|member| member.shard).max();
         for (expected, (shard, members)) in (0..).zip(shards) {
             ensure!(
-                shard > last_staying.unwrap_or(0) || members.iter().all(|member| !member.drain),
+                shard > last_staying.unwrap_or(ShardId(0))
+                    || members.iter().all(|member| !member.drain),
                 "shard {shard} cannot be drained: only the last ones can, whole, and not the root"
             );
-            ensure!(shard == expected, "there is a shard {shard}, but no shard {expected}");
+            ensure!(shard.0 == expected, "there is a shard {shard}, but no shard {expected}");
             let size = members.len();
             let is_allowed = if self.single_process { size == 1 } else { matches!(size, 3 | 5) };
             ensure!(is_allowed, "shard {shard} needs 3 or 5 members");

@@ -7,6 +7,7 @@ use std::fs;
 
 use anyhow::{Context, ensure};
 use keelhaul_client::{Client, Config};
+use keelhaul_model::ShardId;
 use keelhaul_node::{Role, Shutdown, files};
 use rustix::process::Signal;
 
@@ -39,7 +40,8 @@ impl Cluster {
                     Part::Keeper => vec![next_node(topology, Role::Keeper)],
                     Part::Shard => {
                         let shards = topology.shards();
-                        plan::members(shards.len() as u32, shards[&0].len()).collect()
+                        plan::members(ShardId(shards.len() as u32), shards[&ShardId(0)].len())
+                            .collect()
                     }
                 });
             }
@@ -162,7 +164,7 @@ fn next_node(topology: &Topology, role: Role) -> Node {
 
 fn is_part_of(node: &Node, name: &str) -> bool {
     match node.role {
-        Role::Catalog => name == format!("shard-{}", node.shard.unwrap_or(0)),
+        Role::Catalog => name == format!("shard-{}", node.shard.unwrap_or(ShardId(0))),
         _ => name == node.name,
     }
 }

@@ -16,6 +16,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use keelhaul_model::ShardId;
 use keelhaul_node::{Role, Shutdown, config, files};
 use rustix::process::Signal;
 
@@ -164,7 +165,8 @@ impl Cluster {
     /// other node for a majority of the root shard.
     fn could_serve(&self, unit: &Unit) -> bool {
         let runs = |unit: &Unit| matches!(unit.pid.state(), State::Running(_));
-        let members = self.units.iter().filter(|it| it.shard == Some(unit.shard.unwrap_or(0)));
+        let members =
+            self.units.iter().filter(|it| it.shard == Some(unit.shard.unwrap_or(ShardId(0))));
         let size = members.clone().count();
         let others = members.filter(|it| it.name != unit.name && runs(it)).count();
         runs(unit) && (self.topology.single_process || others > size / 2)

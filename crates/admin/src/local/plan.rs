@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::ensure;
+use keelhaul_model::ShardId;
 use keelhaul_node::{Role, machine};
 
 use super::ports;
@@ -52,7 +53,7 @@ impl Shape {
             |role, count| (0..count).map(move |n| node(format!("{role}-{n}"), role, None));
         let mut nodes: Vec<_> = numbered(Role::Gateway, gateways)
             .chain(numbered(Role::Storage, storage))
-            .chain((0..).take(shards).flat_map(|shard| members(shard, size)))
+            .chain((0..).map(ShardId).take(shards).flat_map(|shard| members(shard, size)))
             .chain(numbered(Role::Keeper, keepers))
             .collect();
         let ports = ports::claim(dir, nodes.len())?;
@@ -90,7 +91,7 @@ impl Shape {
                 differs(gateways, topology.of(Role::Gateway).count())
                     || differs(storage, topology.of(Role::Storage).count())
                     || differs(shards, topology.shards().len())
-                    || differs(members, topology.shards()[&0].len())
+                    || differs(members, topology.shards()[&ShardId(0)].len())
             }
             Self::SingleProcess { listen } => listen.is_some_and(|listen| {
                 topology.of(Role::Gateway).all(|node| topology.address(node) != listen.to_string())
@@ -107,12 +108,12 @@ impl Shape {
     }
 }
 
-pub(super) fn members(shard: u32, size: usize) -> impl Iterator<Item = Node> {
+pub(super) fn members(shard: ShardId, size: usize) -> impl Iterator<Item = Node> {
     (0..size).map(move |n| node(format!("catalog-{shard}-{n}"), Role::Catalog, Some(shard)))
 }
 
 /// Here processes fail one by one, so each is a failure domain.
-pub(super) fn node(name: String, role: Role, shard: Option<u32>) -> Node {
+pub(super) fn node(name: String, role: Role, shard: Option<ShardId>) -> Node {
     let (machine, domain) = (MACHINE.into(), Some(name.clone()));
     Node {
         name,

@@ -9,6 +9,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use keelhaul_model::ShardId;
 use keelhaul_node::Role;
 use serde::Serialize;
 
@@ -25,7 +26,7 @@ const LOG_TAIL_BYTES: u64 = 2000;
 pub struct Unit {
     pub(super) name: String,
     pub(super) role: Role,
-    pub(super) shard: Option<u32>,
+    pub(super) shard: Option<ShardId>,
     pub(super) pid: PidFile,
     arguments: Vec<PathBuf>,
     address: String,
@@ -77,7 +78,7 @@ impl Unit {
         Self {
             name: node.name.clone(),
             role: node.role,
-            shard: is_member.then(|| node.shard.unwrap_or(0)),
+            shard: is_member.then(|| node.shard.unwrap_or(ShardId(0))),
             pid: PidFile::new(home.join("pid")),
             arguments: vec![node.role.as_str().into(), "--config".into(), config],
             address: topology.address(node),

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use keelhaul_gateway::view::{
     Connection, Disk, HotName, Memory, Second, Stream, Tally, Tenant, View, Wait,
 };
+use keelhaul_model::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::findings::{self, Finding};
@@ -60,7 +61,7 @@ pub(super) struct Report {
 #[derive(Clone, Default, Deserialize, Serialize)]
 #[serde(default)]
 pub(super) struct Shard {
-    pub(super) shard: u32,
+    pub(super) shard: ShardId,
     pub(super) leader: Option<String>,
     pub(super) members: u64,
     pub(super) members_up: u64,

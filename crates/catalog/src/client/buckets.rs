@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use keelhaul_model::BucketId;
 use keelhaul_model::object::{BucketInfo, BucketPage, List};
 use parking_lot::RwLock;
 
@@ -37,13 +38,13 @@ impl BucketName<'_> {
 
 /// Bucket ids by their names' tuples. An entry may be stale, but never silently.
 #[derive(Default)]
-pub(super) struct Cache(RwLock<HashMap<Bytes, u64>>);
+pub(super) struct Cache(RwLock<HashMap<Bytes, BucketId>>);
 
 /// A bucket that existed when this process last looked.
 #[derive(Debug)]
 pub(super) struct Known {
     name: Bytes,
-    pub(super) id: u64,
+    pub(super) id: BucketId,
 }
 
 /// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
@@ -101,7 +102,7 @@ impl Buckets<'_> {
                 }
                 Reply::Bucket(Bucket { id, .. }) => {
                     let is_empty = self.is_empty(id).await;
-                    is_empty.map(|empty| (begin.examined, begin.was_empty) = (Some(id), empty))
+                    is_empty.map(|empty| (begin.examined, begin.was_empty) = (Some(id.0), empty))
                 }
                 other => Err(other.unexpected()),
             };
@@ -128,8 +129,8 @@ impl Buckets<'_> {
     /// The tenant and the name of each bucket whose id is `wanted`. It reads every bucket's record.
     pub async fn names(
         self,
-        wanted: impl Fn(u64) -> bool,
-    ) -> Result<HashMap<u64, (String, String)>> {
+        wanted: impl Fn(BucketId) -> bool,
+    ) -> Result<HashMap<BucketId, (String, String)>> {
         let parse = |position: &[u8]| {
             let tenant = keys::unescape(position)?;
             let name = keys::unescape(&position[keys::tuple(&[tenant.as_bytes()]).len()..])?;
@@ -270,7 +271,7 @@ impl Buckets<'_> {
         self.router.execute(Destination::At(position), action, retry).await?.is_done().map(drop)
     }
 
-    async fn is_empty(self, bucket_id: u64) -> Result<bool> {
+    async fn is_empty(self, bucket_id: BucketId) -> Result<bool> {
         let first = List { limit: 1, ..List::default() };
         let (aged, _) =
             list::page(self.router, bucket_id, &first, &mut self.router.retry()).await?;

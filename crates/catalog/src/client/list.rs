@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use keelhaul_model::BucketId;
 use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
 use keelhaul_model::object::list_page::Entry;
 use keelhaul_model::object::{List, ListPage, ObjectInfo};
@@ -34,7 +35,7 @@ pub struct AgedPage {
 /// Also says whether the bucket was closed anywhere.
 pub(super) async fn page(
     router: &Router,
-    bucket_id: u64,
+    bucket_id: BucketId,
     request: &List,
     retry: &mut Retry,
 ) -> Result<(AgedPage, bool)> {
@@ -116,7 +117,7 @@ fn past(directory: &str) -> Vec<u8> {
 /// One stripe's part of a list.
 struct Stripe {
     number: u8,
-    bucket_id: u64,
+    bucket_id: BucketId,
     /// Objects, and their ages.
     buffer: VecDeque<(Entry, Duration)>,
     /// The position to read from next, unless all has been read.
@@ -128,7 +129,7 @@ struct Stripe {
 }
 
 impl Stripe {
-    fn new(number: u8, bucket_id: u64, prefix: &str, from: &[u8]) -> Self {
+    fn new(number: u8, bucket_id: BucketId, prefix: &str, from: &[u8]) -> Self {
         Self {
             number,
             bucket_id,

@@ -25,6 +25,7 @@ use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_model::ShardId;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
@@ -188,7 +189,7 @@ impl Catalog {
     }
 
     /// How each member of each shard is, by shard id.
-    pub async fn probe_members(&self) -> Vec<(u32, MemberStatus)> {
+    pub async fn probe_members(&self) -> Vec<(ShardId, MemberStatus)> {
         self.router.maps.probe_members().await
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::BucketId;
 use keelhaul_queue::RequestContext;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -106,7 +107,7 @@ impl Router {
 
     pub(crate) async fn position(
         &self,
-        bucket_id: u64,
+        bucket_id: BucketId,
         name: &str,
         retry: &mut Retry,
     ) -> Result<Position> {
@@ -174,7 +175,7 @@ impl Router {
     pub(crate) async fn scan(
         &self,
         bounds: Bounds<'_>,
-        bucket_id: Option<u64>,
+        bucket_id: Option<BucketId>,
         retry: &mut Retry,
     ) -> Result<Scan> {
         let Bounds { space, from, until, limit } = bounds;

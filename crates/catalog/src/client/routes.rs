@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
+use keelhaul_model::{Epoch, ShardId};
 
 use super::shard::{self, Shard};
 use crate::format::commands::{Action, Command};
@@ -14,12 +15,12 @@ pub(crate) struct Routes {
     pub(crate) stripes: u32,
     /// In order. The first starts at the empty position.
     pub(crate) ranges: Vec<Arc<Range>>,
-    shards: Vec<(u32, Shard)>,
+    shards: Vec<(ShardId, Shard)>,
 }
 
 impl Routes {
     /// Checks `map`. `shards` are its shards, by id.
-    pub(crate) fn new(map: &ClusterMap, shards: Vec<(u32, Shard)>) -> Result<Self> {
+    pub(crate) fn new(map: &ClusterMap, shards: Vec<(ShardId, Shard)>) -> Result<Self> {
         let invalid = |what| Error::Invalid(format!("a cluster map must have {what}"));
         if !(1..=256).contains(&map.stripes) {
             return Err(invalid("1 to 256 stripes"));
@@ -30,7 +31,7 @@ impl Routes {
             return Err(invalid("key ranges in order, from the empty key"));
         }
         let range = |(index, range): (usize, &KeyRange)| {
-            let owner = shards.iter().find(|(id, _)| *id == range.shard && range.epoch > 0);
+            let owner = shards.iter().find(|(id, _)| *id == range.shard && range.epoch > Epoch(0));
             let (_, shard) = owner.ok_or_else(|| invalid("a shard and an epoch for each range"))?;
             let end = map.ranges.get(index + 1).map(|next| next.start.clone());
             Ok(Arc::new(Range::new(shard.clone(), range.start.clone().into(), end, range.epoch)))
@@ -43,7 +44,7 @@ impl Routes {
         &self.ranges[self.ranges.partition_point(|range| *range.start <= *position) - 1]
     }
 
-    pub(crate) fn shard(&self, id: u32) -> Option<&Shard> {
+    pub(crate) fn shard(&self, id: ShardId) -> Option<&Shard> {
         self.shards.iter().find(|(known, _)| *known == id).map(|(_, shard)| shard)
     }
 }
@@ -54,12 +55,12 @@ pub(crate) struct Range {
     pub(crate) shard: Shard,
     pub(crate) start: Bytes,
     pub(crate) end: Option<Vec<u8>>,
-    pub(crate) epoch: u64,
+    pub(crate) epoch: Epoch,
     pub(crate) guard_key: Bytes,
 }
 
 impl Range {
-    pub(crate) fn new(shard: Shard, start: Bytes, end: Option<Vec<u8>>, epoch: u64) -> Self {
+    pub(crate) fn new(shard: Shard, start: Bytes, end: Option<Vec<u8>>, epoch: Epoch) -> Self {
         Self { guard_key: keys::guard(&start, epoch), shard, start, end, epoch }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_model::now_ms;
+use keelhaul_model::{Epoch, now_ms};
 use prost::Message;
 use tokio::time::Instant;
 
@@ -90,7 +90,7 @@ impl Shard {
     /// Says whether the checks held. They may have failed because an earlier attempt of this very
     /// call was applied, so a caller that reads again must be able to recognise its own work.
     pub(crate) async fn swap(&self, swap: Swap, retry: &mut Retry) -> Result<bool> {
-        self.execute(&command(Bytes::new(), 0, Action::Swap(swap)), retry).await?.is_done()
+        self.execute(&command(Bytes::new(), Epoch(0), Action::Swap(swap)), retry).await?.is_done()
     }
 }
 
@@ -101,6 +101,6 @@ impl std::fmt::Debug for Shard {
 }
 
 /// A command for the range that starts at `range`.
-pub(crate) fn command(range: Bytes, epoch: u64, action: Action) -> Command {
+pub(crate) fn command(range: Bytes, epoch: Epoch, action: Action) -> Command {
     Command { range, epoch, sent_ms: now_ms(), action: Some(action) }
 }

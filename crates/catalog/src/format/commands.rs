@@ -1,6 +1,7 @@
 //! What a client can ask a shard to change. Each has a rule in [`crate::rules`].
 
 use bytes::Bytes;
+use keelhaul_model::Epoch;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
 use keelhaul_model::object::{Condition, Metadata, Tag};
 use prost::{Message, Oneof};
@@ -10,13 +11,14 @@ use super::keys::Position;
 use super::records::{Bucket, Outcome, Progress};
 
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Command {
     /// The first position of the range that the command is for.
     #[prost(bytes = "bytes", tag = "1")]
     pub(crate) range: Bytes,
     /// That range's, by the sender's map. It is 0 for the records that belong to no range.
-    #[prost(uint64, tag = "2")]
-    pub(crate) epoch: u64,
+    #[prost(message, required, tag = "2")]
+    pub(crate) epoch: Epoch,
     /// The sender's wall clock. It is only shown to people, as the time of a change.
     #[prost(uint64, tag = "3")]
     pub(crate) sent_ms: u64,
@@ -407,10 +409,11 @@ pub(crate) struct PurgeLimits {
 
 /// Gives the departing positions up, if the destination has every entry of the move's log.
 #[derive(Clone, Copy, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Release {
     /// The move's.
-    #[prost(uint64, tag = "1")]
-    pub(crate) epoch: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) epoch: Epoch,
     /// How many entries the destination has.
     #[prost(uint64, tag = "2")]
     pub(crate) delivered: u64,

@@ -7,17 +7,19 @@
 
 use std::time::Duration;
 
+use keelhaul_model::Epoch;
 use prost::Message;
 
 use super::records::Receipt;
 use crate::evaluate::Clock;
 
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Guard {
     /// Equals the map's epoch for the range only while this shard owns it. A shard that gives a
     /// range away must change its guard, not remove it: a slow creator would write it again.
-    #[prost(uint64, tag = "1")]
-    pub(crate) epoch: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) epoch: Epoch,
     /// The range's time, less its shard's clock. It lets the range keep its time through a move.
     #[prost(sint64, tag = "2")]
     pub(crate) offset_ms: i64,
@@ -68,10 +70,11 @@ impl Guard {
 
 /// A move of the end of a range, or all of it, as its source shard sees it.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Departure {
     /// The move's, which tells it from every other.
-    #[prost(uint64, tag = "1")]
-    pub(crate) epoch: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) epoch: Epoch,
     /// Changes from this position on are logged.
     #[prost(bytes = "vec", tag = "2")]
     pub(crate) start: Vec<u8>,

@@ -18,6 +18,7 @@
 use bytes::{BufMut, Bytes};
 use keelhaul_model::checksum::crc32c;
 use keelhaul_model::chunk::{ChunkId, Owner, UploadId};
+use keelhaul_model::{BucketId, Epoch};
 use prost::Message;
 
 use super::commands::KeySpan;
@@ -105,8 +106,8 @@ impl Space {
 }
 
 /// The key of a range's guard. Epoch 0 stands for the records that belong to no range.
-pub(crate) fn guard(range_start: &[u8], epoch: u64) -> Bytes {
-    if epoch == 0 { ROOT_GUARD } else { Space::Guard.key(range_start) }
+pub(crate) fn guard(range_start: &[u8], epoch: Epoch) -> Bytes {
+    if epoch == Epoch(0) { ROOT_GUARD } else { Space::Guard.key(range_start) }
 }
 
 /// What the keys of a range's closures and generations begin with.
@@ -118,20 +119,20 @@ pub(crate) fn closures(range_start: &[u8]) -> Vec<u8> {
     prefix
 }
 
-pub(crate) fn closure(range_start: &[u8], bucket_id: u64) -> Bytes {
+pub(crate) fn closure(range_start: &[u8], bucket_id: BucketId) -> Bytes {
     let mut key = closures(range_start);
-    key.put_u64(bucket_id);
+    key.put_u64(bucket_id.0);
     key.into()
 }
 
 /// It lies beside the closure's key, so that a move carries both.
-pub(crate) fn generation(range_start: &[u8], bucket_id: u64) -> Bytes {
+pub(crate) fn generation(range_start: &[u8], bucket_id: BucketId) -> Bytes {
     [&closure(range_start, bucket_id)[..], b"g"].concat().into()
 }
 
 /// The keys of the move that has this epoch.
 #[derive(Clone, Copy)]
-pub(crate) struct MoveKeys(pub(crate) u64);
+pub(crate) struct MoveKeys(pub(crate) Epoch);
 
 impl MoveKeys {
     /// On the destination: the epoch of the last move that began to arrive there.
@@ -139,27 +140,27 @@ impl MoveKeys {
 
     /// On the destination: how far the move has come.
     pub(crate) fn arrival(self) -> Bytes {
-        Space::Move.suffixed(b"arrival", &self.0.to_be_bytes())
+        Space::Move.suffixed(b"arrival", &self.0.0.to_be_bytes())
     }
 
     /// On the source, from the release until its stale copy of the range has been removed.
     pub(crate) fn leftovers(self) -> Bytes {
-        Space::Move.suffixed(b"leftovers", &self.0.to_be_bytes())
+        Space::Move.suffixed(b"leftovers", &self.0.0.to_be_bytes())
     }
 
     /// On the source, for ever, if the move was given up.
     pub(crate) fn called_off(self) -> Bytes {
-        Space::Move.suffixed(b"called off", &self.0.to_be_bytes())
+        Space::Move.suffixed(b"called off", &self.0.0.to_be_bytes())
     }
 
     /// On the source: how many entries the log has.
     pub(crate) fn log_length(self) -> Bytes {
-        Space::Log.key(&self.0.to_be_bytes())
+        Space::Log.key(&self.0.0.to_be_bytes())
     }
 
     /// On the source. The first has the number 0.
     pub(crate) fn log_entry(self, number: u64) -> Bytes {
-        Space::Log.suffixed(&self.0.to_be_bytes(), &number.to_be_bytes())
+        Space::Log.suffixed(&self.0.0.to_be_bytes(), &number.to_be_bytes())
     }
 
     /// The log's length and all its entries.
@@ -186,7 +187,7 @@ pub(crate) enum Note {
 pub(crate) struct Position(#[prost(bytes = "bytes", tag = "1")] Bytes);
 
 impl Position {
-    pub(crate) fn new(stripes: u32, bucket_id: u64, name: &str) -> Self {
+    pub(crate) fn new(stripes: u32, bucket_id: BucketId, name: &str) -> Self {
         let mut position = name_prefix(stripe_of(name, stripes), bucket_id, name.as_bytes());
         position.push(0);
         Self(position.into())
@@ -197,8 +198,8 @@ impl Position {
     }
 
     /// A malformed position gets 0, which no bucket has.
-    pub(crate) fn bucket_id(&self) -> u64 {
-        bucket_id_at(&self.0).unwrap_or(0)
+    pub(crate) fn bucket_id(&self) -> BucketId {
+        bucket_id_at(&self.0).unwrap_or_default()
     }
 
     pub(crate) fn object(&self) -> Bytes {
@@ -243,8 +244,8 @@ impl Position {
     }
 }
 
-fn bucket_id_at(position: &[u8]) -> Option<u64> {
-    Some(u64::from_be_bytes(position.get(1..NAME_OFFSET)?.try_into().ok()?))
+fn bucket_id_at(position: &[u8]) -> Option<BucketId> {
+    Some(BucketId(u64::from_be_bytes(position.get(1..NAME_OFFSET)?.try_into().ok()?)))
 }
 
 /// The name that a stored position belongs to.
@@ -258,10 +259,10 @@ pub(crate) fn owner_at(position: &[u8]) -> Result<Owner> {
 
 /// What the positions of a stripe's names that begin with `prefix` begin with. It is also a lower
 /// bound for exactly those names that are not less than `prefix`.
-pub(crate) fn name_prefix(stripe: u8, bucket_id: u64, prefix: &[u8]) -> Vec<u8> {
+pub(crate) fn name_prefix(stripe: u8, bucket_id: BucketId, prefix: &[u8]) -> Vec<u8> {
     let mut position = Vec::with_capacity(NAME_OFFSET + prefix.len() + 1);
     position.push(stripe);
-    position.put_u64(bucket_id);
+    position.put_u64(bucket_id.0);
     escape(prefix, &mut position);
     position
 }
@@ -338,19 +339,19 @@ mod tests {
     proptest! {
         #[test]
         fn positions_keep_order_prefixes_and_names(a in AWKWARD, b in AWKWARD) {
-            let (at_a, at_b) = (Position::new(1, 255, &a), Position::new(1, 255, &b));
+            let (at_a, at_b) = (Position::new(1, BucketId(255), &a), Position::new(1, BucketId(255), &b));
             prop_assert_eq!(at_a.0.cmp(&at_b.0), a.cmp(&b));
             prop_assert_eq!(at_a.0.starts_with(&at_b.0), a == b);
             // A suffix, such as a version, keeps the order of names.
             prop_assert_eq!(at_a.receipt(&[u8::MAX; 8]) < at_b.receipt(&[]), a < b);
 
-            let bound = name_prefix(0, 255, b.as_bytes());
+            let bound = name_prefix(0, BucketId(255), b.as_bytes());
             prop_assert_eq!(at_a.0 >= bound, a >= b);
             let within = at_a.0 >= bound && at_a.0 < successor(&bound).unwrap();
             prop_assert_eq!(within, a.starts_with(&b));
 
             let owner = owner_at(&at_a.receipt(&[0, 1, 2])[1..]).unwrap();
-            prop_assert_eq!(owner, Owner { bucket_id: 255, name: a });
+            prop_assert_eq!(owner, Owner { bucket_id: BucketId(255), name: a });
         }
     }
 

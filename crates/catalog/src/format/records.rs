@@ -1,6 +1,7 @@
 //! The stored records. [`super::guard`] explains their two kinds of time, stamps and dates.
 
 use bytes::Bytes;
+use keelhaul_model::BucketId;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{Metadata, ObjectInfo, PartInfo, Tag};
 use prost::{Enumeration, Message};
@@ -290,9 +291,10 @@ pub(crate) struct GarbageRecord {
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Bucket {
-    #[prost(uint64, tag = "1")]
-    pub(crate) id: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) id: BucketId,
     #[prost(uint64, tag = "2")]
     pub(crate) created_ms: u64,
     /// How many deletes have begun.

@@ -10,6 +10,7 @@ use crate::format::commands::{BeginBucketDelete, BucketRequest, DecideBucketDele
 use crate::format::keys::{LAST_BUCKET_ID, Space};
 use crate::format::records::{Bucket, CREATE_BUCKET, Counter, DELETE_BUCKET, Outcome, Receipt};
 use crate::format::replies::Reply;
+use keelhaul_model::BucketId;
 
 pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Reply> {
     if let Break(reply) = admit(view, request)? {
@@ -25,7 +26,7 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
         None => {
             let id = view.count(&LAST_BUCKET_ID)?.saturating_add(1);
             view.put(LAST_BUCKET_ID, &Counter { value: id });
-            Bucket { id, ..Bucket::default() }
+            Bucket { id: BucketId(id), ..Bucket::default() }
         }
     };
     view.put(Space::Bucket.key(name), &Bucket { created_ms: view.sent_ms, ..record });
@@ -43,7 +44,7 @@ pub(super) fn begin_delete(view: &mut View<'_>, command: &BeginBucketDelete) -> 
     let Some(mut record) = view.get::<Bucket>(&Space::Bucket.key(name))? else {
         return Ok(decide(view, name, key, DELETE_BUCKET, Outcome::BucketNotFound));
     };
-    if record.deleter.is_none() && command.examined == Some(record.id) {
+    if record.deleter.is_none() && command.examined == Some(record.id.0) {
         if !command.was_empty {
             return Ok(decide(view, name, key, DELETE_BUCKET, Outcome::BucketNotEmpty));
         }

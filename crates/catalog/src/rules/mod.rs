@@ -15,6 +15,7 @@ mod view;
 mod write;
 
 use bytes::Bytes;
+use keelhaul_model::Epoch;
 
 use self::view::View;
 pub use self::write::holds;
@@ -70,9 +71,9 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::ClearParts(clear) => multipart::clear_parts(view, &clear),
         Action::Purge(purge) => purge::purge(view, purge),
         Action::BeginMove(departure) => Ok(moves::begin(view, departure)),
-        Action::Freeze(epoch) => Ok(moves::freeze(view, epoch)),
+        Action::Freeze(epoch) => Ok(moves::freeze(view, Epoch(epoch))),
         Action::Thaw(frozen) => Ok(moves::thaw(view, &frozen)),
         Action::Release(release) => moves::release(view, release),
-        Action::CallOff(epoch) => Ok(moves::call_off(view, epoch)),
+        Action::CallOff(epoch) => Ok(moves::call_off(view, Epoch(epoch))),
     }
 }

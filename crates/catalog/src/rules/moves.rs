@@ -8,6 +8,7 @@ use crate::format::guard::Departure;
 use crate::format::keys::{MoveKeys, Space};
 use crate::format::records::Counter;
 use crate::format::replies::Reply;
+use keelhaul_model::Epoch;
 
 /// Whether `action` is one of these steps, which a freeze does not stop.
 pub(super) fn is_step(action: &Action) -> bool {
@@ -48,7 +49,7 @@ pub(super) fn begin(view: &mut View<'_>, departure: Departure) -> Reply {
     set_departure(view, Some(departure))
 }
 
-pub(super) fn freeze(view: &mut View<'_>, epoch: u64) -> Reply {
+pub(super) fn freeze(view: &mut View<'_>, epoch: Epoch) -> Reply {
     match view.guard.departure.clone() {
         Some(old) if old.epoch == epoch && !old.frozen => {
             let freezes = old.freezes.saturating_add(1);
@@ -79,7 +80,7 @@ pub(super) fn release(view: &mut View<'_>, Release { epoch, delivered }: Release
 }
 
 /// It leaves a record for ever, so that a mover which wakes late cannot begin the move again.
-pub(super) fn call_off(view: &mut View<'_>, epoch: u64) -> Reply {
+pub(super) fn call_off(view: &mut View<'_>, epoch: Epoch) -> Reply {
     let keys = MoveKeys(epoch);
     if view.has(&keys.called_off()) {
         return Reply::DECLINED;

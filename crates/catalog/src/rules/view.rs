@@ -1,6 +1,7 @@
 //! One range of a shard, as a rule sees it.
 
 use bytes::Bytes;
+use keelhaul_model::BucketId;
 use prost::Message;
 
 use crate::evaluate::{Context, Effect, Keys};
@@ -79,11 +80,11 @@ impl<'a> View<'a> {
         if is_expired { Err(Error::KeyExpired) } else { Ok(()) }
     }
 
-    pub(super) fn closure_key(&self, bucket_id: u64) -> Bytes {
+    pub(super) fn closure_key(&self, bucket_id: BucketId) -> Bytes {
         keys::closure(self.range_start(), bucket_id)
     }
 
-    pub(super) fn generation_key(&self, bucket_id: u64) -> Bytes {
+    pub(super) fn generation_key(&self, bucket_id: BucketId) -> Bytes {
         keys::generation(self.range_start(), bucket_id)
     }
 

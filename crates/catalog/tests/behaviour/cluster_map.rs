@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::Error;
 use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::{Epoch, NodeId};
 use tokio::time::timeout;
 
 use crate::harness::{BUCKET, World, new_key};
@@ -18,13 +19,13 @@ async fn the_map_changes_only_by_compare_and_swap() {
     let mut watcher = follower.watch_map().await;
     maps.write_quorum = 2;
     keeper.tap.lose_next_answer();
-    assert_eq!(keeper.update_map(maps.clone()).await.unwrap().epoch, 2);
+    assert_eq!(keeper.update_map(maps.clone()).await.unwrap().epoch, Epoch(2));
     assert_eq!(
         rival.update_map(ClusterMap { write_quorum: 3, ..maps }).await,
         Err(Error::Conflict)
     );
-    assert_eq!(watcher.wait_for(|map| map.epoch == 2).await.unwrap().write_quorum, 2);
-    assert_eq!(rival.create_map(world.map()).await.unwrap().epoch, 2);
+    assert_eq!(watcher.wait_for(|map| map.epoch == Epoch(2)).await.unwrap().write_quorum, 2);
+    assert_eq!(rival.create_map(world.map()).await.unwrap().epoch, Epoch(2));
 }
 
 /// The commits are: draft, two guards, publish.
@@ -55,10 +56,10 @@ async fn a_follower_reads_only_the_changes_unless_it_is_far_behind() {
     let world = World::start().await;
     let (keeper, follower) = (world.gateway(), world.gateway());
     let mut map = keeper.refresh_map().await.unwrap().as_ref().clone();
-    map.groups = (0..2000).map(|epoch| Group { epoch, ..Group::default() }).collect();
+    map.groups = (0..2000).map(Epoch).map(|epoch| Group { epoch, ..Group::default() }).collect();
     for (changes, whole) in [(1, true), (1, false), (10, false), (70, true)] {
         for group in 0..changes {
-            map.groups[group].members.push(1);
+            map.groups[group].members.push(NodeId(1));
             map = keeper.update_map(map).await.unwrap().as_ref().clone();
         }
         assert_eq!(*follower.refresh_map().await.unwrap(), map);

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
+use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, RangeMove, Shard};
 use keelhaul_model::object::List;
 
@@ -31,7 +32,8 @@ pub(crate) async fn begin(keeper: &Gateway, stripe: u8) {
     let begin = |map: &mut ClusterMap| {
         let start = vec![stripe];
         let source = map.ranges.iter().rfind(|range| range.start <= start).cloned();
-        let (destination, epoch) = (1 - source.as_ref().unwrap().shard, map.epoch + 1);
+        let (destination, epoch) =
+            (ShardId(1 - source.as_ref().unwrap().shard.0), map.epoch.next());
         map.range_move = Some(RangeMove { source, start, destination, epoch });
     };
     edit_map(keeper, begin).await;
@@ -344,7 +346,7 @@ async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_ano
     assert_eq!(step, Ok(Some(Step::Overtaken)));
 
     finish(&keeper).await;
-    assert_eq!(keeper.map().await.ranges[1].shard, 2);
+    assert_eq!(keeper.map().await.ranges[1].shard, ShardId(2));
     let found = join_all(names.iter().map(|name| keeper.version(name))).await;
     assert_eq!(found, Vec::from_iter(versions.into_iter().map(Some)));
 }

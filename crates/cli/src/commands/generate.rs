@@ -45,7 +45,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         for node in topology.nodes.iter().filter(|node| node.machine == *name) {
             let config = deploy::config_path(&args.dir, &node.name);
             let command = format!("keelhaul {} --config {}", node.role, config.display());
-            let is_new = node.shard.unwrap_or(0) as usize >= known_shards && !node.drain;
+            let is_new = node.shard.unwrap_or_default().0 as usize >= known_shards && !node.drain;
             if node.role == Role::Catalog && is_new {
                 println!("    {command} --create    # only this once");
             }

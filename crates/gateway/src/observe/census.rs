@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::{BLOCK_SIZE, NodeId};
 use keelhaul_mux::StreamSnapshot;
 
 use super::Activity;
@@ -26,7 +26,7 @@ pub(super) struct Census {
     connections: Vec<(Arc<Client>, Tally)>,
     streams: Vec<Sighting>,
     /// Streams, by the id of the storage node that they wait for.
-    disk_queues: HashMap<u32, u64>,
+    disk_queues: HashMap<NodeId, u64>,
 }
 
 struct Sighting {
@@ -34,7 +34,7 @@ struct Sighting {
     activity: Arc<Activity>,
     memory_bytes: u64,
     wait: Wait,
-    disk: Option<u32>,
+    disk: Option<NodeId>,
     waited: Duration,
     is_stalled: bool,
 }

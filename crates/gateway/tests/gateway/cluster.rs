@@ -11,6 +11,7 @@ use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::object::Hello;
 use keelhaul_model::units::{Size, Time};
+use keelhaul_model::{Epoch, NodeId};
 use keelhaul_mux::Budget;
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
@@ -115,10 +116,8 @@ impl Cluster {
             let storage = Storage::start(config).await.unwrap();
             let relay = Relay::to(storage.address()).await;
             let address = relay.address.to_string();
-            nodes.push((
-                storage,
-                StorageNode { id, domain: name.clone(), name, address, ..StorageNode::default() },
-            ));
+            let (id, domain) = (NodeId(id), name.clone());
+            nodes.push((storage, StorageNode { id, domain, name, address, ..Default::default() }));
             relays.push(relay);
         }
         let member = provision(Role::Catalog, "catalog");
@@ -194,7 +193,7 @@ impl Cluster {
     /// Whether storage node `id` has sealed `chunk`, whatever state its relay is in.
     pub(crate) async fn has(&self, id: u32, chunk: &Chunk) -> bool {
         let lease = self.inspector.budget().account(TENANT).child().lease(1).await;
-        self.replicas().await.read_from(id, chunk, 0, lease).await.is_ok()
+        self.replicas().await.read_from(NodeId(id), chunk, 0, lease).await.is_ok()
     }
 
     async fn replicas(&self) -> Replicas {
@@ -254,7 +253,11 @@ fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {
     let mut groups = Vec::new();
     for a in 0..count {
         for b in a + 1..count {
-            let group = |c| Group { epoch: 1, members: vec![a, b, c], ..Group::default() };
+            let group = |c| Group {
+                epoch: Epoch(1),
+                members: [a, b, c].map(NodeId).into(),
+                ..Group::default()
+            };
             groups.extend((b + 1..count).map(group));
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keelhaul_model::chunk::Chunk;
 use keelhaul_model::units::{Size, Time};
-use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind, NodeId};
 
 use crate::cluster::{Cluster, Plan, eventually};
 use crate::peer::{MIB, get, put, random_bytes, sum};
@@ -70,7 +70,7 @@ async fn p5_e_new_chunks_avoid_a_paused_node_until_it_is_back() {
     let map = cluster.catalog.map().await;
     let next_uses_node_0 = async || {
         peer.put("a", b"bytes").await.unwrap();
-        map.groups[cluster.chunks("a").await[0].group as usize].members.contains(&0)
+        map.groups[cluster.chunks("a").await[0].group.index()].members.contains(&NodeId(0))
     };
     eventually("node 0 is used", &next_uses_node_0).await;
     cluster.relays[0].set(State::Paused);
@@ -129,9 +129,9 @@ async fn uploads_outlast_a_change_of_their_group() {
 
     // The storage nodes hear of the new epoch first, and refuse the gateway's seals.
     let mut next = (*cluster.catalog.map().await).clone();
-    next.groups[0].epoch += 1;
+    next.groups[0].epoch.0 += 1;
     let mut ahead = next.clone();
-    ahead.epoch += 1;
+    ahead.epoch = ahead.epoch.next();
     cluster.storage_map.send_replace(Arc::new(ahead));
     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     let catch_up = async {

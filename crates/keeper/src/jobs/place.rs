@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::chunk::Health;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use keelhaul_model::{Epoch, NodeId};
 use tokio::time::Instant;
 
 use super::Job;
@@ -20,7 +21,7 @@ pub(super) struct Placement {
     observations: Observations,
     /// The nodes whose disks are failing, or did so for too long: which run of the process, and
     /// since when. An idle disk has nothing to fail at, so only a restart clears a node's name.
-    failing: HashMap<u32, (u64, Instant)>,
+    failing: HashMap<NodeId, (u64, Instant)>,
     /// The edition of the last observation, if it left nothing to wait for.
     settled: Option<u64>,
 }
@@ -67,7 +68,7 @@ impl Placement {
         }
         if node.broken || node.draining {
             Standing::Draining
-        } else if status.map_epoch > 0 && status.health() == Health::Good {
+        } else if status.map_epoch > Epoch(0) && status.health() == Health::Good {
             Standing::Fit
         } else {
             Standing::Unfit

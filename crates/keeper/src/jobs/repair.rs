@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_model::GroupId;
 use tokio::task::{self, JoinSet};
 use tokio::time::Instant;
 
@@ -26,9 +27,9 @@ pub(super) struct Repair {
     waiting: Vec<GroupSurvey>,
     /// Each says whether it made its group whole.
     tasks: JoinSet<bool>,
-    running: HashMap<task::Id, u32>,
+    running: HashMap<task::Id, GroupId>,
     /// Groups to leave alone, and until when.
-    resting: HashMap<u32, Instant>,
+    resting: HashMap<GroupId, Instant>,
     /// The edition of the last observation, if no group needed work.
     settled: Option<u64>,
 }
@@ -76,7 +77,7 @@ impl Job for Repair {
             let task = self.tasks.spawn(async move {
                 let whole = restore.run().await;
                 whole
-                    .inspect_err(|error| tracing::warn!(group, %error, "repair failed"))
+                    .inspect_err(|error| tracing::warn!(%group, %error, "repair failed"))
                     .unwrap_or(false)
             });
             self.running.insert(task.id(), group);
@@ -101,26 +102,27 @@ fn spares(sighting: &GroupSurvey) -> usize {
 mod tests {
     use keelhaul_model::chunk::GroupDigest;
     use keelhaul_model::cluster::Group;
+    use keelhaul_model::{Epoch, NodeId};
 
     use super::*;
     use crate::walk::tests::copies_on;
 
     /// Members 1 to 3 and then leavers, each with its count of chunks, or `None` if it is silent.
     fn sighting(nodes: &[Option<u64>]) -> GroupSurvey {
-        let ids: Vec<_> = (1..).take(nodes.len()).collect();
+        let ids: Vec<_> = (1..).map(NodeId).take(nodes.len()).collect();
         let digest = |chunks| GroupDigest { chunks, digest: chunks, ..GroupDigest::default() };
         let seen = ids
             .iter()
             .zip(nodes)
-            .filter_map(|(&id, &chunks)| Some((copies_on(id), digest(chunks?))));
-        let (members, leavers) = seen.partition(|(holder, _)| holder.node <= 3);
+            .filter_map(|(&id, &chunks)| Some((copies_on(id.0), digest(chunks?))));
+        let (members, leavers) = seen.partition(|(holder, _)| holder.node <= NodeId(3));
         let group = Group {
-            epoch: 2,
+            epoch: Epoch(2),
             members: ids[..3].into(),
             leavers: ids[3..].into(),
             ..Group::default()
         };
-        GroupSurvey { number: 0, group, members, leavers, strays: Vec::new() }
+        GroupSurvey { number: GroupId(0), group, members, leavers, strays: Vec::new() }
     }
 
     #[test]

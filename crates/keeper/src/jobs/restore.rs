@@ -74,7 +74,7 @@ impl Restore {
         let fence = async |holder: Holder| {
             let fenced = self.keeper.fleet.fence(holder.node, *number, group.epoch).await;
             fenced
-                .inspect_err(|error| tracing::warn!(group = number, %error, "cannot fence"))
+                .inspect_err(|error| tracing::warn!(group = %number, %error, "cannot fence"))
                 .ok()?;
             Some(holder)
         };
@@ -137,7 +137,7 @@ impl Restore {
         // Damaged copies are sources too: between them they may have every block.
         let mut sources = Vec::from_iter(batch.sources);
         // A different first source for each group spreads the reads.
-        let first = self.sighting.number as usize % sources.len().max(1);
+        let first = self.sighting.number.index() % sources.len().max(1);
         sources.rotate_left(first);
         let position = |holder: &Holder| holder.column.position.map(u32::from);
         let fetch = Fetch {
@@ -157,9 +157,7 @@ impl Restore {
             Some(first) => {
                 let (group, count) = (self.sighting.number, failures.len());
                 tracing::warn!(
-                    group,
-                    member.node,
-                    count,
+                    %group, %member.node, count,
                     first.reason,
                     "chunks could not be copied"
                 );
@@ -176,13 +174,13 @@ impl Restore {
         let retire = self.keeper.edit_map(|map| {
             for (&number, &epoch) in &*self.keeper.moved.lock() {
                 if let Some(group) =
-                    map.groups.get_mut(number as usize).filter(|it| it.epoch == epoch)
+                    map.groups.get_mut(number.index()).filter(|it| it.epoch == epoch)
                 {
                     group.leavers.clear();
                     group.leaver_positions.clear();
                 }
             }
-            let now = map.groups.get(*number as usize);
+            let now = map.groups.get(number.index());
             now.filter(|group| group.epoch == sighted.epoch).map(drop).ok_or(Error::Moved)
         });
         retire.await

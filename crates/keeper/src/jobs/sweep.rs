@@ -55,7 +55,7 @@ impl Job for Sweep {
         let mut room = MAX_NOTES;
         for sighting in sightings.iter().filter(|sighting| sighting.chunks() > 0) {
             if let Err(error) = sweep_group(keeper, sighting, is_suspect, &mut room).await {
-                tracing::warn!(group = sighting.number, %error, "a group was not swept");
+                tracing::warn!(group = %sighting.number, %error, "a group was not swept");
             }
         }
         let groups = sightings.iter().filter(|sighting| sighting.chunks() > 0).count() as u64;

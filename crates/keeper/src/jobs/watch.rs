@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_model::NodeId;
 use keelhaul_model::chunk::Status;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -24,7 +25,7 @@ const UNSETTLED_MS: u64 = 2000;
 /// The latest survey, and for how long each node that missed it has been silent.
 pub(super) struct Observation {
     pub(super) survey: Survey,
-    pub(super) silences: HashMap<u32, Duration>,
+    pub(super) silences: HashMap<NodeId, Duration>,
     /// Stays the same while surveys only repeat each other. What needed no work then needs none.
     pub(super) edition: u64,
 }
@@ -49,7 +50,7 @@ impl Observations {
 
 pub(super) struct Watch {
     latest: watch::Sender<Option<Arc<Observation>>>,
-    silences: HashMap<u32, Duration>,
+    silences: HashMap<NodeId, Duration>,
     last_round: Instant,
 }
 

@@ -43,7 +43,7 @@ pub(super) struct Consensus<L: LogReader> {
 
 impl<L: LogReader> Consensus<L> {
     pub(super) fn new(settings: &Settings, run: u64, mut log: Log<L>, applied: u64) -> Self {
-        let rank = (settings.id.0 as usize + settings.shard as usize) % settings.size;
+        let rank = (settings.id.0 as usize + settings.shard.0 as usize) % settings.size;
         let timeout = ELECTION_TICKS + STAGGER_TICKS * (rank + 1);
         let config = raft::Config {
             id: settings.id.0,

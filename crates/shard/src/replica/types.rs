@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Context, Effect, Evaluated, Keys};
+use keelhaul_model::ShardId;
 use keelhaul_model::checksum::crc32c;
 use raft::eraftpb::Entry;
 
@@ -22,7 +23,7 @@ pub struct Settings {
     pub size: usize,
     /// Decides which member stands for election first, so that shards which share machines get
     /// different leaders.
-    pub shard: u32,
+    pub shard: ShardId,
     /// How long a follower goes on trusting a leader that it does not hear from.
     pub election_timeout: Duration,
     /// How often the shard's logical clock advances.

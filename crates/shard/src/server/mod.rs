@@ -238,6 +238,7 @@ async fn blocking<T: Send + 'static>(
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_model::ShardId;
     use keelhaul_node::Role;
     use keelhaul_node::pki::Authority;
 
@@ -248,7 +249,7 @@ mod tests {
         let authority = Authority::generate("test").unwrap();
         let node = authority.provision(folder, Role::Catalog, name, address.parse().unwrap());
         let members = vec![Member { name: name.into(), address: address.into() }];
-        Config::new(node.unwrap(), 0, folder.join("data"), members)
+        Config::new(node.unwrap(), ShardId(0), folder.join("data"), members)
     }
 
     fn open(config: &Config) -> Result<(), Error> {

@@ -15,7 +15,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, Fetch, FetchFailure, Fetched, Holding, Owner, Read, Request, RowSums,
 };
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId};
 use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
 use keelhaul_queue::RequestContext;
 use prost::Message;
@@ -42,14 +42,14 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node to copy from. It is dialled at most once for a request.
 pub(super) struct Source {
-    node: u32,
+    node: NodeId,
     link: OnceCell<Result<Connection, Error>>,
     /// Set by the first read that times out, so that the request waits for it only once.
     is_hung: AtomicBool,
 }
 
 impl Source {
-    pub(super) fn new(node: u32) -> Self {
+    pub(super) fn new(node: NodeId) -> Self {
         Self { node, link: OnceCell::new(), is_hung: false.into() }
     }
 }
@@ -90,7 +90,7 @@ impl StorageService {
         &self,
         chunk: Option<Chunk>,
         owner: Option<Owner>,
-        epoch: u64,
+        epoch: Epoch,
         sources: &[Source],
         terms: FetchLimits,
     ) -> Result<(), Error> {
@@ -176,7 +176,7 @@ impl StorageService {
         let dial = || self.dial(source.node);
         let link = source.link.get_or_init(dial).await.clone()?;
         let count = lease.pages();
-        let read = Read { id: chunk.id, group: chunk.group, first_block, blocks: count };
+        let read = Read { id: chunk.id, group: chunk.column_id(), first_block, blocks: count };
         let request = Request { operation: Some(Operation::Read(read)), ..Request::default() };
         let (end, credit) = (Some(Bytes::new()), Credit::Exactly(lease));
         let open = Open { end, credit, ..Open::new(request.encode_to_vec()) };

@@ -16,7 +16,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, time_left};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, ServerStream, Service};
 use keelhaul_node::{Node, Peer, Role, Shutdown};
 use keelhaul_queue::{FairQueue, RequestContext, Tenant};
@@ -97,7 +97,7 @@ impl StorageService {
     }
 
     /// Opens a bulk link to another storage node.
-    async fn dial(&self, id: u32) -> Result<Connection, Error> {
+    async fn dial(&self, id: NodeId) -> Result<Connection, Error> {
         let node = self.map.lock().storage_nodes.iter().find(|node| node.id == id).cloned();
         let unknown = || Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map"));
         let node = node.ok_or_else(unknown)?;

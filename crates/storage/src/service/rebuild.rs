@@ -81,8 +81,7 @@ impl StorageService {
     pub(crate) async fn check_some_parity(&self) -> Result<(), Error> {
         let Some((coded, index)) = self.store.sample_parity().await? else { return Ok(()) };
         let (map, group) = (self.map.lock().clone(), coded.chunk().group);
-        let members =
-            map.groups.get(group as usize).into_iter().flat_map(|it| it.members_of(group));
+        let members = map.groups.get(group.index()).into_iter().flat_map(|it| it.members_of(group));
         let indexed = members.filter_map(|it| Some((coded.index_at(it.column.position?), it.node)));
         let sources: Vec<_> = indexed.map(|(index, node)| (index, Source::new(node))).collect();
         let sources = sources.iter().map(|(index, source)| (*index, source));

@@ -5,11 +5,10 @@ use std::fmt;
 
 use bytes::{Buf, BufMut};
 use keelhaul_coding::CodedChunk;
-use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::{Chunk, ChunkId, Owner, Piece, UploadId};
-use keelhaul_model::column::Column;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_NAME_BYTES};
+use keelhaul_model::{BLOCK_SIZE, ColumnId};
 
 use super::Error;
 use super::index::Sealed;
@@ -88,7 +87,7 @@ impl fmt::Debug for Key {
 pub(crate) struct Label {
     pub(crate) key: Key,
     /// The number of its column.
-    pub(crate) group: u32,
+    pub(crate) group: ColumnId,
     /// These three are of the blocks that are kept here.
     pub(crate) size: u32,
     pub(crate) checksum: u64,
@@ -121,7 +120,7 @@ impl Label {
         if owner.name.len() > MAX_NAME_BYTES {
             return Err(Error::Invalid("the owner's name is too long"));
         }
-        if Column::from_number(chunk.group).position.is_some() {
+        if chunk.column_id().column().position.is_some() {
             return Err(Error::Invalid("there is no such group"));
         }
         let role = Role::new(chunk.scheme, piece.as_ref().map_or(0, |piece| piece.index));
@@ -139,7 +138,7 @@ impl Label {
         };
         Ok(Self {
             key: kept.id.try_into()?,
-            group: kept.group,
+            group: kept.column_id(),
             size: kept.size,
             checksum: kept.checksum,
             position: Position { salt: kept.salt, offset: kept.origin },

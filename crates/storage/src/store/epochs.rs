@@ -1,10 +1,11 @@
-//! Who may seal: each group's latest known epoch, and the seals that are under way.
+//! Who may seal: each group's latest known epoch, and the seals that are under way. The columns of
+//! a coded group share its epoch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::column::Column;
+use keelhaul_model::{Epoch, GroupId};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 
@@ -22,10 +23,10 @@ pub(super) struct Epochs {
 struct State {
     /// `None` until a map has been read. Until then the node may have missed any number of
     /// changes, and a disk that was swapped for an older one has lost its fences too.
-    map_epoch: Option<u64>,
-    known: FxHashMap<u32, u64>,
+    map_epoch: Option<Epoch>,
+    known: FxHashMap<GroupId, Epoch>,
     /// The group and epoch of each chunk that is being sealed.
-    claims: FxHashMap<Key, (u32, u64)>,
+    claims: FxHashMap<Key, (GroupId, Epoch)>,
 }
 
 /// The sole right to seal one chunk.
@@ -35,7 +36,7 @@ pub(super) struct Claim {
 }
 
 impl Epochs {
-    pub(super) fn new(fences: &BTreeMap<u32, u64>) -> Self {
+    pub(super) fn new(fences: &BTreeMap<GroupId, Epoch>) -> Self {
         let known = fences.iter().map(|(&group, &epoch)| (group, epoch)).collect();
         let state = State { map_epoch: None, known, claims: FxHashMap::default() };
         Self { state: Mutex::new(state), released: Condvar::new() }
@@ -44,25 +45,25 @@ impl Epochs {
     pub(super) fn learn(&self, map: &ClusterMap) {
         let mut state = self.state.lock();
         state.map_epoch = state.map_epoch.max(Some(map.epoch));
-        for (group, number) in map.groups.iter().zip(0..) {
-            state.raise(number, group.epoch);
+        for (id, group) in map.groups_by_id() {
+            state.raise(id, group.epoch);
         }
     }
 
-    pub(super) fn map_epoch(&self) -> Option<u64> {
+    pub(super) fn map_epoch(&self) -> Option<Epoch> {
         self.state.lock().map_epoch
     }
 
     /// Fails unless `epoch` is the group's latest, as far as this node can tell.
-    pub(super) fn check(&self, group: u32, epoch: u64) -> Result<(), Error> {
+    pub(super) fn check(&self, group: GroupId, epoch: Epoch) -> Result<(), Error> {
         self.state.lock().check(group, epoch)
     }
 
     pub(super) fn claim(
         self: &Arc<Self>,
         key: Key,
-        group: u32,
-        epoch: u64,
+        group: GroupId,
+        epoch: Epoch,
     ) -> Result<Claim, Error> {
         let mut state = self.state.lock();
         state.check(group, epoch)?;
@@ -75,38 +76,32 @@ impl Epochs {
         // The writer may have seen a newer map than this node has. From now on, an order to drop
         // the group that was given under an older one must not take this chunk with it.
         state.raise(group, epoch);
-        state.claims.insert(key, (placement_group(group), epoch));
+        state.claims.insert(key, (group, epoch));
         Ok(Claim { epochs: Arc::clone(self), key })
     }
 
     /// Refuses seals with earlier epochs, and blocks until those under way have ended.
-    pub(super) fn shut_out(&self, fences: &BTreeMap<u32, u64>) {
+    pub(super) fn shut_out(&self, fences: &BTreeMap<GroupId, Epoch>) {
         let mut state = self.state.lock();
         fences.iter().for_each(|(&group, &epoch)| state.raise(group, epoch));
-        let is_fenced = |(group, epoch): &(u32, u64)| fences.get(group) > Some(epoch);
+        let is_fenced = |(group, epoch): &(GroupId, Epoch)| fences.get(group) > Some(epoch);
         self.released.wait_while(&mut state, |state| state.claims.values().any(is_fenced));
     }
 }
 
 impl State {
-    fn check(&self, group: u32, epoch: u64) -> Result<(), Error> {
+    fn check(&self, group: GroupId, epoch: Epoch) -> Result<(), Error> {
         self.map_epoch.ok_or(Error::NoMap)?;
-        let group = placement_group(group);
         match self.known.get(&group) {
             Some(&known) if known > epoch => Err(Error::StaleEpoch { group, known }),
             _ => Ok(()),
         }
     }
 
-    fn raise(&mut self, group: u32, epoch: u64) {
-        let known = self.known.entry(placement_group(group)).or_default();
+    fn raise(&mut self, group: GroupId, epoch: Epoch) {
+        let known = self.known.entry(group).or_default();
         *known = epoch.max(*known);
     }
-}
-
-/// The columns of a coded group share its epoch.
-pub(super) fn placement_group(column: u32) -> u32 {
-    Column::from_number(column).group
 }
 
 impl Drop for Claim {

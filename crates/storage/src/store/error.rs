@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use keelhaul_model::ErrorKind;
+use keelhaul_model::{Epoch, ErrorKind, GroupId};
 
 /// Why a data folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +48,7 @@ pub(crate) enum Error {
     #[error("it cannot be read back as it was written")]
     Damaged,
     #[error("group {group} is at epoch {known} or later")]
-    StaleEpoch { group: u32, known: u64 },
+    StaleEpoch { group: GroupId, known: Epoch },
     #[error("this node has not read the cluster map yet")]
     NoMap,
     #[error("{0}")]

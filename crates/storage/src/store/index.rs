@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use keelhaul_model::chunk::{Chunk, GroupDigest};
-use keelhaul_model::column::Column;
+use keelhaul_model::{ColumnId, Epoch};
 
 use super::chunk::{Key, SMALL_BYTES};
 use super::files::{FileId, Kind};
@@ -41,9 +41,9 @@ impl Sealed {
     }
 
     /// What the index knows of the chunk, given that it is in column `group`.
-    pub(super) fn chunk(&self, group: u32) -> Chunk {
+    pub(super) fn chunk(&self, group: ColumnId) -> Chunk {
         let Self { key, size, checksum, role, .. } = *self;
-        let (group, scheme) = (Column::from_number(group).group, role.scheme().into());
+        let (group, scheme) = (group.column().group, role.scheme().into());
         Chunk { id: Some(key.into()), group, size, checksum, scheme, salt: 0, origin: 0 }
     }
 
@@ -82,7 +82,7 @@ pub(super) struct SegmentUse {
 
 #[derive(Default)]
 pub(super) struct Index {
-    groups: BTreeMap<u32, Group>,
+    groups: BTreeMap<ColumnId, Group>,
     pub(super) segments: BTreeMap<FileId, SegmentUse>,
 }
 
@@ -119,19 +119,19 @@ impl Totals {
 }
 
 impl Index {
-    pub(super) fn get(&self, group: u32, key: Key) -> Option<Sealed> {
+    pub(super) fn get(&self, group: ColumnId, key: Key) -> Option<Sealed> {
         self.groups.get(&group)?.chunks.get(key).copied()
     }
 
     /// The chunk must be new to the group.
-    pub(super) fn insert(&mut self, group: u32, sealed: Sealed) {
+    pub(super) fn insert(&mut self, group: ColumnId, sealed: Sealed) {
         self.segments.entry(sealed.file()).or_default().live += sealed.footprint();
         let group = self.groups.entry(group).or_default();
         group.good.add(&sealed);
         group.chunks.insert(sealed);
     }
 
-    pub(super) fn remove(&mut self, number: u32, key: Key) {
+    pub(super) fn remove(&mut self, number: ColumnId, key: Key) {
         let Some(group) = self.groups.get_mut(&number) else { return };
         let Some(sealed) = group.chunks.remove(key) else { return };
         if !group.damaged.remove(&key) {
@@ -144,7 +144,7 @@ impl Index {
     }
 
     /// Points a chunk at a copy of its record.
-    pub(super) fn relocate(&mut self, group: u32, moved: Sealed) {
+    pub(super) fn relocate(&mut self, group: ColumnId, moved: Sealed) {
         let found = self.groups.get_mut(&group).and_then(|group| group.chunks.get_mut(moved.key));
         let Some(sealed) = found else { return };
         self.segments.entry(sealed.file()).or_default().live -= sealed.footprint();
@@ -154,7 +154,7 @@ impl Index {
 
     /// Stops counting a chunk as a copy. Returns false if it has been moved or removed since
     /// `sealed` was looked up, for then the damage says nothing about it.
-    pub(super) fn mark_damaged(&mut self, group: u32, sealed: &Sealed) -> bool {
+    pub(super) fn mark_damaged(&mut self, group: ColumnId, sealed: &Sealed) -> bool {
         let Some(group) = self.groups.get_mut(&group) else { return false };
         let is_current = group.chunks.get(sealed.key) == Some(sealed);
         if is_current && group.damaged.insert(sealed.key) {
@@ -163,24 +163,24 @@ impl Index {
         is_current
     }
 
-    pub(super) fn is_damaged(&self, group: u32, key: Key) -> bool {
+    pub(super) fn is_damaged(&self, group: ColumnId, key: Key) -> bool {
         self.groups.get(&group).is_some_and(|group| group.damaged.contains(&key))
     }
 
-    pub(super) fn damaged(&self) -> impl Iterator<Item = (u32, Key)> {
+    pub(super) fn damaged(&self) -> impl Iterator<Item = (ColumnId, Key)> {
         self.groups
             .iter()
             .flat_map(|(&number, group)| group.damaged.iter().map(move |&key| (number, key)))
     }
 
     /// Up to `limit` of a group's chunks, in order.
-    pub(super) fn page(&self, group: u32, after: Option<Key>, limit: usize) -> Vec<Sealed> {
+    pub(super) fn page(&self, group: ColumnId, after: Option<Key>, limit: usize) -> Vec<Sealed> {
         let chunks = self.groups.get(&group).into_iter().flat_map(|g| g.chunks.after(after));
         chunks.take(limit).copied().collect()
     }
 
     /// The groups that have any chunk.
-    pub(super) fn groups(&self) -> Vec<u32> {
+    pub(super) fn groups(&self) -> Vec<ColumnId> {
         self.groups.keys().copied().collect()
     }
 
@@ -190,13 +190,13 @@ impl Index {
     }
 
     /// When the uploads of a group's first and last chunks began.
-    pub(super) fn times(&self, group: u32) -> Option<(u64, u64)> {
+    pub(super) fn times(&self, group: ColumnId) -> Option<(u64, u64)> {
         let chunks = &self.groups.get(&group)?.chunks;
         Some((chunks.after(None).next()?.key.started_ms(), chunks.last()?.key.started_ms()))
     }
 
     /// Sums up a group, leaving out the chunks whose uploads began within `skipped_ms`.
-    pub(super) fn digest(&self, number: u32, skipped_ms: Range<u64>) -> GroupDigest {
+    pub(super) fn digest(&self, number: ColumnId, skipped_ms: Range<u64>) -> GroupDigest {
         let Some(group) = self.groups.get(&number) else {
             return GroupDigest { group: number, ..GroupDigest::default() };
         };
@@ -211,7 +211,7 @@ impl Index {
             bytes: tally.bytes,
             digest: tally.fingerprints,
             damaged_chunks: group.damaged.len() as u64,
-            fence: 0,
+            fence: Epoch(0),
         }
     }
 }

@@ -164,7 +164,7 @@ impl Store {
         let core = Arc::new(Core {
             tuning: options.tuning,
             disk_id: superblock.disk_id,
-            epochs: Arc::new(Epochs::new(&superblock.fences)),
+            epochs: Arc::new(Epochs::new(&superblock.fences())),
             superblock: Mutex::new(superblock),
             files: Files::new(disk),
             space: Space::new(options.capacity_bytes),

@@ -8,9 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keelhaul_coding::{CodedChunk, Geometry};
-use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::{Chunk, Scheme};
-use keelhaul_model::column::Column;
+use keelhaul_model::{BLOCK_SIZE, ColumnId};
 use keelhaul_queue::RequestContext;
 use rand::seq::IteratorRandom;
 
@@ -77,13 +76,13 @@ impl Store {
     /// The sums of some rows, if what is kept under `key` is a piece of parity.
     pub(crate) async fn row_sums(
         &self,
-        group: u32,
+        group: ColumnId,
         key: Key,
         rows: Range<u32>,
         context: &RequestContext,
     ) -> Result<Option<Vec<u32>>, Error> {
         let has_sums = |sealed: Sealed| sealed.role.row_sums(sealed.size) > 0;
-        if Column::from_number(group).position.is_none()
+        if group.column().position.is_none()
             || !self.core.index.read().get(group, key).is_some_and(has_sums)
         {
             return Ok(None);
@@ -114,7 +113,7 @@ impl Store {
         row: u32,
         expected: (u32, u32),
     ) -> Result<(), Error> {
-        let (group, key) = (piece.group, Key::try_from(piece.id)?);
+        let (group, key) = (piece.column_id(), Key::try_from(piece.id)?);
         self.blocking(move |core| {
             core.with_chunk(group, key, |sealed| {
                 let filled =
@@ -142,9 +141,9 @@ impl Core {
         Ok(sums.skip(rows.start as usize).take(rows.len()).collect())
     }
 
-    fn draw_parity(&self) -> Option<(u32, Sealed)> {
+    fn draw_parity(&self) -> Option<(ColumnId, Sealed)> {
         let (index, rng) = (self.index.read(), &mut rand::rng());
-        let is_coded = |group: &u32| Column::from_number(*group).position.is_some();
+        let is_coded = |group: &ColumnId| group.column().position.is_some();
         let group = index.groups().into_iter().filter(is_coded).choose(rng)?;
         let (oldest, newest) = index.times(group)?;
         let from_ms = rand::random_range(oldest..=newest);

@@ -5,7 +5,7 @@ use std::io::{self, IoSliceMut};
 use std::sync::Arc;
 
 use keelhaul_model::defect::Defect;
-use keelhaul_model::{BLOCK_SIZE, Priority};
+use keelhaul_model::{BLOCK_SIZE, ColumnId, Priority};
 use keelhaul_queue::{FairQueue, RequestContext};
 use prometheus_client::metrics::counter::Counter;
 use rustix::io::Errno;
@@ -40,7 +40,7 @@ pub(crate) struct Filled {
 }
 
 impl Store {
-    pub(crate) fn size_of(&self, group: u32, key: Key) -> Result<u32, Error> {
+    pub(crate) fn size_of(&self, group: ColumnId, key: Key) -> Result<u32, Error> {
         Ok(self.core.index.read().get(group, key).ok_or(Error::Missing)?.stored_size())
     }
 
@@ -48,7 +48,7 @@ impl Store {
     /// its other copies may be damaged elsewhere.
     pub(crate) async fn read<B: Buffer>(
         &self,
-        group: u32,
+        group: ColumnId,
         key: Key,
         first_block: u32,
         buffers: Vec<B>,
@@ -72,7 +72,7 @@ impl Core {
     /// index then shows that, and it is tried again.
     pub(super) fn with_chunk<T>(
         &self,
-        group: u32,
+        group: ColumnId,
         key: Key,
         mut read: impl FnMut(&Sealed) -> io::Result<T>,
     ) -> io::Result<Result<T, Error>> {
@@ -83,7 +83,7 @@ impl Core {
             match read(&sealed) {
                 Err(error) if is_damage(&error) => {
                     if self.index.write().mark_damaged(group, &sealed) {
-                        tracing::warn!(chunk = ?key, group, %error, "a chunk is damaged");
+                        tracing::warn!(chunk = ?key, %group, %error, "a chunk is damaged");
                         self.metrics.damage_found.inc();
                         return Ok(Err(Error::Damaged));
                     }

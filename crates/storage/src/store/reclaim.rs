@@ -13,6 +13,7 @@ use super::index::{Sealed, SegmentUse};
 use super::record::{self, Record};
 use super::segment::{ENTRY_BYTES, SegmentWriter};
 use super::{Core, Error, Store};
+use keelhaul_model::ColumnId;
 
 /// Padding adds up to 6% to the heap's live bytes.
 const HEAP_GARBAGE_PERCENT: u64 = 15;
@@ -145,7 +146,7 @@ impl Core {
     }
 
     /// Asks the index rather than the segments' tables, which may have been damaged since the start.
-    fn chunks_in(&self, segments: &BTreeSet<FileId>) -> Vec<(u32, Sealed)> {
+    fn chunks_in(&self, segments: &BTreeSet<FileId>) -> Vec<(ColumnId, Sealed)> {
         let mut found = Vec::new();
         let groups = self.index.read().groups();
         for group in groups {
@@ -162,7 +163,7 @@ impl Core {
     }
 
     /// Moves all of the chunks to a new segment, or none.
-    fn copy(self: &Arc<Self>, kind: Kind, chunks: &[(u32, Sealed)]) -> Result<(), Error> {
+    fn copy(self: &Arc<Self>, kind: Kind, chunks: &[(ColumnId, Sealed)]) -> Result<(), Error> {
         let size = SegmentWriter::size_for(chunks.iter().map(|(_, s)| s.footprint()).sum());
         self.space.overdraw(size);
         let mut segment = SegmentWriter::create(self, self.files.next_id(kind), size)?;
@@ -190,7 +191,7 @@ impl Core {
     }
 
     /// Punches out the gaps between a segment's live records, which are in order of offset.
-    fn punch_around(&self, id: FileId, chunks: &[(u32, Sealed)]) -> Result<(), Error> {
+    fn punch_around(&self, id: FileId, chunks: &[(ColumnId, Sealed)]) -> Result<(), Error> {
         let file = self.files.writer(id)?;
         let live = || chunks.iter().map(|(_, sealed)| sealed).filter(|sealed| sealed.file() == id);
         // Entries past the last live one are of no more use either.

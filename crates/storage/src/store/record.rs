@@ -14,9 +14,9 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
-use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::{Position, crc32c};
 use keelhaul_model::chunk::Owner;
+use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId};
 
 use super::chunk::{self, Key, Label, block_count};
 use super::heap::Slot;
@@ -34,7 +34,7 @@ pub(super) struct Row {
 
 /// A record that has no place yet.
 pub(super) struct Record {
-    pub(super) group: u32,
+    pub(super) group: ColumnId,
     pub(super) sealed: Sealed,
     /// The record is these, end to end. Having two saves copying a small chunk's data.
     pub(super) parts: [Vec<u8>; 2],
@@ -51,7 +51,7 @@ impl Record {
         bytes.put_u64(0);
         bytes.put_u64(position.salt);
         bytes.put_u64(position.offset);
-        bytes.put_u64(owner.bucket_id);
+        bytes.put_u64(owner.bucket_id.0);
         row_sums.iter().for_each(|&sum| bytes.put_u32(sum));
         bytes.put_slice(owner.name.as_bytes());
         for row in rows {
@@ -73,7 +73,7 @@ impl Record {
 pub(super) struct Head<'a> {
     table_crc: u32,
     pub(super) position: Position,
-    bucket_id: u64,
+    bucket_id: BucketId,
     row_sums: &'a [u8],
     name: &'a [u8],
 }
@@ -88,7 +88,7 @@ impl<'a> Head<'a> {
         Some(Self {
             table_crc: rest.get_u32(),
             position: Position { salt: rest.get_u64(), offset: rest.get_u64() },
-            bucket_id: rest.get_u64(),
+            bucket_id: BucketId(rest.get_u64()),
             row_sums: rest.split_off(..size_of::<u32>() * sealed.role.row_sums(sealed.size))?,
             name: rest,
         })

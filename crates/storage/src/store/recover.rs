@@ -5,6 +5,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
+use keelhaul_model::ColumnId;
 use parking_lot::Mutex;
 
 use super::Core;
@@ -21,8 +22,8 @@ const THREADS: usize = 8;
 /// What the segments hold. A chunk may be here twice.
 #[derive(Default)]
 struct Findings {
-    groups: BTreeMap<u32, Vec<Sealed>>,
-    damaged: Vec<(u32, Sealed)>,
+    groups: BTreeMap<ColumnId, Vec<Sealed>>,
+    damaged: Vec<(ColumnId, Sealed)>,
     /// The segments that could not be read in full.
     unreadable: Vec<FileId>,
 }
@@ -171,7 +172,7 @@ fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
         }
     }
     for (group, sealed) in findings.damaged {
-        tracing::warn!(chunk = ?sealed.key, group, "a chunk is damaged");
+        tracing::warn!(chunk = ?sealed.key, %group, "a chunk is damaged");
         core.metrics.damage_found.inc_by(index.mark_damaged(group, &sealed).into());
     }
     // Left alone, a second record would bring its chunk back after it had been deleted.

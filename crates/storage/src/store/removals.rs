@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use keelhaul_model::ColumnId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -19,14 +20,14 @@ const BATCH_CHUNKS: usize = 8192;
 pub(super) type Removals = Mutex<VecDeque<Removal>>;
 
 pub(super) struct Removal {
-    group: u32,
+    group: ColumnId,
     keys: Vec<Key>,
     done: oneshot::Sender<Result<(), Error>>,
 }
 
 impl Store {
     /// Durably deletes those of the chunks that are here.
-    pub(crate) async fn remove(&self, group: u32, keys: Vec<Key>) -> Result<(), Error> {
+    pub(crate) async fn remove(&self, group: ColumnId, keys: Vec<Key>) -> Result<(), Error> {
         let (done, mut result) = oneshot::channel();
         {
             let mut waiting = self.core.removals.lock();

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::{BLOCK_SIZE, ColumnId};
 
 use super::chunk::{Key, block_count};
 use super::index::Sealed;
@@ -19,7 +19,7 @@ const STEP_BLOCKS: u32 = 64;
 
 /// One pass over the chunks.
 pub(crate) struct Scrub {
-    groups: VecDeque<u32>,
+    groups: VecDeque<ColumnId>,
     /// The last chunk that is done with, in the first of `groups`.
     after: Option<Key>,
     /// How far the pass has got in the chunk that follows it.

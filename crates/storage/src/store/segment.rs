@@ -24,6 +24,7 @@ use std::io::{self, IoSlice};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
+use keelhaul_model::ColumnId;
 use keelhaul_model::checksum::crc32c;
 
 use super::chunk::Key;
@@ -135,7 +136,7 @@ impl SegmentWriter {
     /// mark is true as soon as it is written, and nothing is lost without it, so it is not synced.
     fn write_closing_entry(&self) -> io::Result<()> {
         let sealed = Sealed { segment: self.id.number, entry: self.entries, ..Sealed::default() };
-        let entry = Entry { kind: TYPE_CLOSING, group: 0, sealed, synced: self.entries };
+        let entry = Entry { kind: TYPE_CLOSING, group: ColumnId(0), sealed, synced: self.entries };
         self.file.write_slice(&entry.encode(self.core.disk_id), entry_offset(self.entries))
     }
 }
@@ -170,7 +171,7 @@ pub(super) fn is_listed(file: &dyn File, disk_id: u64, sealed: &Sealed) -> io::R
 #[derive(Default)]
 pub(super) struct Table {
     /// The chunks that are not dead, with their groups.
-    pub(super) chunks: Vec<(u32, Sealed)>,
+    pub(super) chunks: Vec<(ColumnId, Sealed)>,
     /// Entries from this one on may belong to a write that was torn.
     pub(super) synced: u32,
     /// How many entries that were once durable can no longer be read.
@@ -211,7 +212,7 @@ impl Table {
 
 struct Entry {
     kind: u16,
-    group: u32,
+    group: ColumnId,
     sealed: Sealed,
     synced: u32,
 }
@@ -221,7 +222,7 @@ impl Entry {
         let mut bytes = [0; ENTRY_BYTES];
         let mut rest = &mut bytes[..];
         rest.put_slice(&self.sealed.key.0);
-        rest.put_u32(self.group);
+        rest.put_u32(self.group.0);
         rest.put_u32(self.sealed.size);
         rest.put_u64(self.sealed.checksum);
         rest.put_u32(self.sealed.offset);
@@ -248,7 +249,7 @@ impl Entry {
             && (spare == 0 && synced <= entry)
             && crc == entry_crc(bytes, disk_id, segment, entry);
         let sealed = Sealed { key, size, checksum, role, segment, entry, offset, head_length };
-        is_valid.then_some(Self { kind, group, sealed, synced })
+        is_valid.then_some(Self { kind, group: ColumnId(group), sealed, synced })
     }
 }
 

@@ -12,6 +12,7 @@ use std::io;
 
 use bytes::{Buf, BufMut};
 use keelhaul_model::checksum::crc32c;
+use keelhaul_model::{Epoch, GroupId};
 use prost::Message;
 
 use super::OpenError;
@@ -34,13 +35,22 @@ pub(super) struct Superblock {
     pub(super) disk_id: u64,
     /// For each fenced group, the earliest epoch at which it may be sealed into.
     #[prost(btree_map = "uint32, uint64", tag = "4")]
-    pub(super) fences: BTreeMap<u32, u64>,
+    fences: BTreeMap<u32, u64>,
     /// The node has read a cluster map, so a catalog that has none is not new, but lost.
     #[prost(bool, tag = "5")]
     pub(super) has_served: bool,
 }
 
 impl Superblock {
+    pub(super) fn fences(&self) -> BTreeMap<GroupId, Epoch> {
+        self.fences.iter().map(|(&group, &epoch)| (GroupId(group), Epoch(epoch))).collect()
+    }
+
+    pub(super) fn raise_fence(&mut self, group: GroupId, epoch: Epoch) {
+        let fence = self.fences.entry(group.0).or_default();
+        *fence = epoch.0.max(*fence);
+    }
+
     /// Reads the superblock and checks that it is this node's, or formats a folder that has no data.
     pub(super) fn claim(
         disk: &dyn Disk,

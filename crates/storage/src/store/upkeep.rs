@@ -9,9 +9,11 @@ use keelhaul_coding::chunk_salt;
 use keelhaul_model::chunk::{
     Chunk, Damage, GroupDigest, Health, Holding, InventoryPage, NodeStatus,
 };
+use keelhaul_model::column::Column;
+use keelhaul_model::{ColumnId, Epoch, GroupId};
 
 use super::chunk::Key;
-use super::epochs::placement_group;
+
 use super::files::FileId;
 use super::heap::Slot;
 use super::index::Sealed;
@@ -52,7 +54,7 @@ impl Store {
         NodeStatus {
             disk_id: core.disk_id,
             has_served: core.superblock.lock().has_served,
-            map_epoch: core.epochs.map_epoch().unwrap_or(0),
+            map_epoch: core.epochs.map_epoch().unwrap_or_default(),
             capacity_bytes: core.space.limit(),
             used_bytes: core.space.used(),
             live_bytes,
@@ -71,17 +73,17 @@ impl Store {
     /// within `skipped_ms`.
     pub(crate) async fn digests(
         &self,
-        groups: BTreeSet<u32>,
+        groups: BTreeSet<ColumnId>,
         skipped_ms: Range<u64>,
     ) -> Result<Vec<GroupDigest>, Error> {
         let core = Arc::clone(&self.core);
         let digests = self.status_blocking_pool.run(move || {
-            let fences = core.superblock.lock().fences.clone();
+            let fences = core.superblock.lock().fences();
             let mut numbers = BTreeSet::from_iter(core.index.read().groups());
-            numbers.extend(fences.keys());
+            numbers.extend(fences.keys().map(|&group| Column { group, position: None }.id()));
             numbers.retain(|group| groups.is_empty() || groups.contains(group));
-            let digest = |group| GroupDigest {
-                fence: fences.get(&placement_group(group)).copied().unwrap_or(0),
+            let digest = |group: ColumnId| GroupDigest {
+                fence: fences.get(&group.column().group).copied().unwrap_or_default(),
                 ..core.index.read().digest(group, skipped_ms.clone())
             };
             numbers.into_iter().map(digest).collect()
@@ -91,7 +93,7 @@ impl Store {
 
     pub(crate) async fn inventory(
         &self,
-        group: u32,
+        group: ColumnId,
         after: Option<Key>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
@@ -101,7 +103,7 @@ impl Store {
     /// An inventory of what the index alone knows.
     pub(crate) fn brief_inventory(
         &self,
-        group: u32,
+        group: ColumnId,
         after: Option<Key>,
         limit: usize,
     ) -> InventoryPage {
@@ -122,10 +124,11 @@ impl Store {
     pub(crate) fn find(&self, chunks: &[Chunk]) -> Vec<bool> {
         let index = self.core.index.read();
         let holds = |chunk: &Chunk| {
-            let sealed = Key::try_from(chunk.id).ok().and_then(|key| index.get(chunk.group, key));
+            let sealed =
+                Key::try_from(chunk.id).ok().and_then(|key| index.get(chunk.column_id(), key));
             sealed.is_some_and(|Sealed { key, size, checksum, .. }| {
                 (size, checksum) == (chunk.size, chunk.checksum)
-                    && !index.is_damaged(chunk.group, key)
+                    && !index.is_damaged(chunk.column_id(), key)
             })
         };
         chunks.iter().map(holds).collect()
@@ -134,11 +137,11 @@ impl Store {
     /// Durably refuses seals from before each group's epoch, and waits for those under way.
     pub(crate) async fn fence(
         &self,
-        fences: impl IntoIterator<Item = (u32, u64)>,
+        fences: impl IntoIterator<Item = (GroupId, Epoch)>,
     ) -> Result<(), Error> {
         let mut by_group = BTreeMap::new();
-        for (column, epoch) in fences {
-            let fence = by_group.entry(placement_group(column)).or_default();
+        for (group, epoch) in fences {
+            let fence = by_group.entry(group).or_default();
             *fence = epoch.max(*fence);
         }
         self.blocking(move |core| core.fence(&by_group)).await
@@ -153,9 +156,9 @@ impl Store {
     }
 
     /// Fences a group and deletes its chunks, for as long as `epoch` is its latest.
-    pub(crate) async fn drop_group(&self, group: u32, epoch: u64) -> Result<(), Error> {
-        self.core.epochs.check(group, epoch)?;
-        self.fence([(group, epoch)]).await?;
+    pub(crate) async fn drop_group(&self, group: ColumnId, epoch: Epoch) -> Result<(), Error> {
+        self.core.epochs.check(group.column().group, epoch)?;
+        self.fence([(group.column().group, epoch)]).await?;
         while self.blocking(move |core| core.drop_some(group, epoch)).await? {}
         Ok(())
     }
@@ -164,7 +167,7 @@ impl Store {
 impl Core {
     fn inventory(
         &self,
-        group: u32,
+        group: ColumnId,
         mut after: Option<Key>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
@@ -184,7 +187,11 @@ impl Core {
     }
 
     /// `None` if the chunk has just been removed.
-    pub(super) fn holding(&self, group: u32, sealed: &Sealed) -> Result<Option<Holding>, Error> {
+    pub(super) fn holding(
+        &self,
+        group: ColumnId,
+        sealed: &Sealed,
+    ) -> Result<Option<Holding>, Error> {
         let (key, mut chunk) = (sealed.key, sealed.chunk(group));
         let owner = self.with_chunk(group, key, |sealed| {
             let bytes = self.read_record(sealed, sealed.head_length.into())?;
@@ -202,12 +209,11 @@ impl Core {
         Ok(Some(Holding { chunk: Some(chunk), owner: owner.ok(), damaged }))
     }
 
-    fn fence(&self, fences: &BTreeMap<u32, u64>) -> Result<(), Error> {
+    fn fence(&self, fences: &BTreeMap<GroupId, Epoch>) -> Result<(), Error> {
         self.epochs.shut_out(fences);
         self.edit_superblock(|next| {
             for (&group, &epoch) in fences {
-                let fence = next.fences.entry(group).or_default();
-                *fence = epoch.max(*fence);
+                next.raise_fence(group, epoch);
             }
         })
     }
@@ -225,30 +231,30 @@ impl Core {
     }
 
     /// Returns whether there may be more.
-    fn drop_some(&self, group: u32, epoch: u64) -> Result<bool, Error> {
+    fn drop_some(&self, group: ColumnId, epoch: Epoch) -> Result<bool, Error> {
         let _alone = self.alone()?;
         let page = self.index.read().page(group, None, DROP_BATCH);
         // A later seal raises the epoch before its chunk is listed, so none of these is from one.
-        self.epochs.check(group, epoch)?;
+        self.epochs.check(group.column().group, epoch)?;
         self.delete(page.iter().map(|&sealed| (group, sealed)))?;
         Ok(!page.is_empty())
     }
 
-    pub(super) fn remove(&self, group: u32, key: Key) -> Result<(), Error> {
+    pub(super) fn remove(&self, group: ColumnId, key: Key) -> Result<(), Error> {
         let _alone = self.alone()?;
         self.delete_present(BTreeSet::from([(group, key)]))
     }
 
     /// Deletes those of the chunks that are here, by group and key. The caller must be [alone](Self::alone).
-    pub(super) fn delete_present(&self, chunks: BTreeSet<(u32, Key)>) -> Result<(), Error> {
+    pub(super) fn delete_present(&self, chunks: BTreeSet<(ColumnId, Key)>) -> Result<(), Error> {
         let find = |(group, key)| Some((group, self.index.read().get(group, key)?));
         self.delete(chunks.into_iter().filter_map(find))
     }
 
-    fn delete(&self, chunks: impl Iterator<Item = (u32, Sealed)>) -> Result<(), Error> {
+    fn delete(&self, chunks: impl Iterator<Item = (ColumnId, Sealed)>) -> Result<(), Error> {
         // A compaction that failed half way may have left second records of these chunks.
         self.remove_empty_segments()?;
-        let mut by_segment: BTreeMap<FileId, Vec<(u32, Sealed)>> = BTreeMap::new();
+        let mut by_segment: BTreeMap<FileId, Vec<(ColumnId, Sealed)>> = BTreeMap::new();
         chunks.for_each(|chunk| by_segment.entry(chunk.1.file()).or_default().push(chunk));
         for (id, chunks) in by_segment {
             let entries = chunks.iter().map(|(_, sealed)| sealed.entry);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Priority};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Priority};
 use keelhaul_queue::{Permit, RequestContext};
 
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
@@ -95,7 +95,7 @@ impl Store {
         &self,
         draft: Draft,
         label: &Label,
-        epoch: u64,
+        epoch: Epoch,
         staged: Staged,
         context: &RequestContext,
     ) -> Result<(), Error> {
@@ -123,7 +123,7 @@ impl Store {
         &self,
         draft: Draft,
         label: &Label,
-        epoch: u64,
+        epoch: Epoch,
         context: &RequestContext,
     ) -> Result<(), Error> {
         let claim = self.claim(label, epoch)?;
@@ -165,12 +165,12 @@ impl Store {
     }
 
     /// Fails if a seal of this chunk at `epoch` would be refused for that.
-    pub(crate) fn check_epoch(&self, label: &Label, epoch: u64) -> Result<(), Error> {
+    pub(crate) fn check_epoch(&self, label: &Label, epoch: Epoch) -> Result<(), Error> {
         self.claim(label, epoch).map(drop)
     }
 
-    fn claim(&self, label: &Label, epoch: u64) -> Result<Claim, Error> {
-        self.core.epochs.claim(label.key, label.group, epoch)
+    fn claim(&self, label: &Label, epoch: Epoch) -> Result<Claim, Error> {
+        self.core.epochs.claim(label.key, label.group.column().group, epoch)
     }
 
     /// Reads a small chunk back from the heap, or from the buffer in front of it.

@@ -13,7 +13,7 @@ use keelhaul_model::chunk::{
 };
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::units::Size;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId, Epoch, Error, ErrorKind, GroupId, NodeId};
 use keelhaul_mux::{Account, Block, Connection, Credit, Open};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::{Node, Role, Shutdown};
@@ -32,7 +32,7 @@ pub(crate) struct Site {
 }
 
 pub(crate) struct Running {
-    pub(crate) id: u32,
+    pub(crate) id: NodeId,
     pub(crate) data_dir: PathBuf,
     name: String,
     address: String,
@@ -60,13 +60,18 @@ impl Site {
         let id = self.map.borrow().storage_nodes.len() as u32;
         self.map.send_modify(|map| {
             let (name, address, map) = (name.clone(), address.clone(), Arc::make_mut(map));
-            map.epoch += 1;
-            map.storage_nodes.push(StorageNode { id, name, address, ..StorageNode::default() });
+            map.epoch = map.epoch.next();
+            map.storage_nodes.push(StorageNode {
+                id: NodeId(id),
+                name,
+                address,
+                ..StorageNode::default()
+            });
         });
         let shutdown = Shutdown::new();
         let maps = std::future::ready(self.map.subscribe());
         let task = tokio::spawn(storage.serve(maps, shutdown.clone()));
-        Running { id, data_dir, name, address, shutdown, task }
+        Running { id: NodeId(id), data_dir, name, address, shutdown, task }
     }
 
     pub(crate) async fn call(&self, role: Role, node: &Running) -> Caller {
@@ -138,7 +143,7 @@ impl Sample {
                 upload: Some(UploadId { started_ms: number, random: 1 }),
                 sequence: 2,
             }),
-            group: 3,
+            group: GroupId(3),
             size: bytes.len() as u32,
             checksum: sum.0,
             salt: position.salt,
@@ -152,7 +157,7 @@ impl Sample {
     }
 
     pub(crate) fn holding(&self) -> Holding {
-        let owner = Owner { bucket_id: 4, name: format!("thumbs/{}", self.chunk.salt) };
+        let owner = Owner { bucket_id: BucketId(4), name: format!("thumbs/{}", self.chunk.salt) };
         Holding { chunk: Some(self.chunk), owner: Some(owner), damaged: false }
     }
 
@@ -173,7 +178,7 @@ impl Caller {
         &self,
         sample: &Sample,
         blocks: Range<u32>,
-        epoch: Option<u64>,
+        epoch: Option<Epoch>,
     ) -> Result<(), ErrorKind> {
         let Chunk { id, salt, origin, .. } = sample.chunk;
         let Holding { chunk, owner, .. } = sample.holding();
@@ -194,13 +199,13 @@ impl Caller {
         for first in (0..last).step_by(64) {
             self.append(sample, first..first + 64, None).await?;
         }
-        self.append(sample, last..sample.blocks(), Some(1)).await
+        self.append(sample, last..sample.blocks(), Some(Epoch(1))).await
     }
 
     /// Reads up to 64 blocks. An error is passed on, and a wrong byte panics.
     pub(crate) async fn read(&self, sample: &Sample, blocks: Range<u32>) -> Result<(), ErrorKind> {
         let (Chunk { id, group, .. }, count) = (sample.chunk, blocks.len() as u32);
-        let read = Read { id, group, first_block: blocks.start, blocks: count };
+        let read = Read { id, group: ColumnId(group.0), first_block: blocks.start, blocks: count };
         let mut lease = self.account.empty_lease();
         while lease.pages() < count {
             lease.merge(self.account.child().lease(count - lease.pages()).await);

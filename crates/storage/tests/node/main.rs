@@ -16,7 +16,7 @@ use keelhaul_model::chunk::{
     Inventory, InventoryPage, NodeStatus, Remove, Request, Seal, Status,
 };
 use keelhaul_model::units::{Size, Time};
-use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, ColumnId, Epoch, ErrorKind, GroupId, NodeId};
 use keelhaul_mux::Open;
 use keelhaul_node::{Role, Shutdown};
 use keelhaul_storage::{Config, Error, OpenError, Storage};
@@ -58,8 +58,8 @@ async fn until(keeper: &Caller, condition: impl Fn(&NodeStatus) -> bool) {
 async fn fetch(
     keeper: &Caller,
     samples: &[&Sample],
-    sources: &[u32],
-    epoch: u64,
+    sources: &[NodeId],
+    epoch: Epoch,
 ) -> Vec<ErrorKind> {
     let holdings = samples.iter().map(|sample| sample.holding()).collect();
     let fetch =
@@ -100,13 +100,19 @@ async fn p2_c_an_open_chunk_is_never_served_and_can_be_abandoned() {
     let [kept, abandoned] = [1, 2].map(|number| Sample::new(number, 60 * KIB));
     for sample in [&kept, &abandoned] {
         gateway.append(sample, 2..4, None).await.unwrap();
-        assert_eq!(gateway.append(sample, 0..1, Some(1)).await, Err(ErrorKind::ChunkMissing));
+        assert_eq!(
+            gateway.append(sample, 0..1, Some(Epoch(1))).await,
+            Err(ErrorKind::ChunkMissing)
+        );
         gateway.append(sample, 1..2, None).await.unwrap();
         assert_eq!(gateway.get(sample).await, Err(ErrorKind::ChunkMissing));
     }
     gateway.ask::<()>(Operation::Abandon(Abandon { id: abandoned.chunk.id })).await.unwrap();
-    assert_eq!(gateway.append(&abandoned, 0..0, Some(1)).await, Err(ErrorKind::ChunkMissing));
-    gateway.append(&kept, 0..0, Some(1)).await.unwrap();
+    assert_eq!(
+        gateway.append(&abandoned, 0..0, Some(Epoch(1))).await,
+        Err(ErrorKind::ChunkMissing)
+    );
+    gateway.append(&kept, 0..0, Some(Epoch(1))).await.unwrap();
     gateway.get(&kept).await.unwrap();
 }
 
@@ -120,7 +126,7 @@ async fn p6_d_a_seal_whose_time_has_run_out_is_not_made() {
 
     let Holding { chunk, owner, .. } = sample.holding();
     let Chunk { id, salt, origin, .. } = sample.chunk;
-    let seal = Some(Seal { chunk, owner, epoch: 1, piece: None });
+    let seal = Some(Seal { chunk, owner, epoch: Epoch(1), piece: None });
     let operation = Some(Operation::Append(Append { id, first_block: 0, salt, origin, seal }));
     let request = Request { id: 1, tenant: 0, time_left_ms: 1, operation }.encode_to_vec();
     let stream = gateway.link.open(Open::new(request)).await.unwrap();
@@ -150,10 +156,10 @@ async fn callers_may_do_only_what_their_role_allows() {
     assert_eq!(site.try_call(Role::Catalog, &node).await.err(), Some(ErrorKind::Unauthenticated));
     for role in [Role::Gateway, Role::Storage] {
         let caller = site.call(role, &node).await;
-        let order = Operation::DropGroup(DropGroup { group: 3, epoch: 1 });
+        let order = Operation::DropGroup(DropGroup { group: ColumnId(3), epoch: Epoch(1) });
         assert_eq!(caller.ask::<()>(order).await, Err(ErrorKind::Forbidden));
-        let relay = Operation::Status(Status::default());
-        assert_eq!(caller.ask::<()>(relay).await, Err(ErrorKind::Forbidden));
+        let status = Operation::Status(Status::default());
+        assert_eq!(caller.ask::<()>(status).await, Err(ErrorKind::Forbidden));
         for (request, expected) in [
             (&b"\xff\xff"[..], ErrorKind::Invalid),
             (b"", ErrorKind::Unsupported),
@@ -217,11 +223,11 @@ async fn p4_f_repair_makes_a_good_copy_out_of_damaged_ones() {
     }
     assert_eq!(keepers[0].get(&small).await, Err(ErrorKind::ChunkDamaged));
 
-    let sources = [99, nodes[0].id, nodes[1].id];
-    let failures = fetch(&keepers[2], &[&small, &large, &doomed], &sources, 1).await;
+    let sources = [NodeId(99), nodes[0].id, nodes[1].id];
+    let failures = fetch(&keepers[2], &[&small, &large, &doomed], &sources, Epoch(1)).await;
     assert_eq!(failures, [ErrorKind::ChunkDamaged]);
     assert_eq!(keepers[2].get(&doomed).await, Err(ErrorKind::ChunkMissing));
-    assert_eq!(fetch(&keepers[0], &[&small, &large], &[nodes[2].id], 1).await, []);
+    assert_eq!(fetch(&keepers[0], &[&small, &large], &[nodes[2].id], Epoch(1)).await, []);
     for keeper in [&keepers[0], &keepers[2]] {
         keeper.get(&small).await.unwrap();
         keeper.get(&large).await.unwrap();
@@ -239,7 +245,8 @@ async fn the_keeper_lists_fences_removes_and_drops() {
     let samples: Vec<_> = (0..1001).map(|number| Sample::new(number, 100)).collect();
     try_join_all(samples.iter().map(|sample| keeper.put(sample))).await.unwrap();
     let list = async |after| {
-        let inventory = Operation::Inventory(Inventory { group: 3, after, limit: 0, brief: false });
+        let inventory =
+            Operation::Inventory(Inventory { group: ColumnId(3), after, limit: 0, brief: false });
         keeper.ask::<InventoryPage>(inventory).await.unwrap()
     };
     let holdings: Vec<_> = samples.iter().map(Sample::holding).collect();
@@ -247,18 +254,21 @@ async fn the_keeper_lists_fences_removes_and_drops() {
     let last_page = list(samples[999].chunk.id).await;
     assert_eq!(last_page, InventoryPage { holdings: holdings[1000..].to_vec(), more: false });
 
-    let groups = vec![GroupEpoch { group: 3, epoch: 2 }];
+    let groups = vec![GroupEpoch { group: GroupId(3), epoch: Epoch(2) }];
     keeper.ask::<()>(Operation::Fence(Fence { groups })).await.unwrap();
     assert_eq!(keeper.put(&Sample::new(2000, 1)).await, Err(ErrorKind::StaleEpoch));
-    assert_eq!(fetch(&keeper, &[&samples[0]], &[], 1).await, [ErrorKind::StaleEpoch]);
+    assert_eq!(fetch(&keeper, &[&samples[0]], &[], Epoch(1)).await, [ErrorKind::StaleEpoch]);
 
     let ids = [0, 0, 7].map(|number| samples[number].chunk.id.unwrap()).to_vec();
-    keeper.ask::<()>(Operation::Remove(Remove { group: 3, ids })).await.unwrap();
+    keeper.ask::<()>(Operation::Remove(Remove { group: ColumnId(3), ids })).await.unwrap();
     assert_eq!(keeper.get(&samples[7]).await, Err(ErrorKind::ChunkMissing));
     let digest = keeper.status().await.digests[0];
-    assert_eq!((digest.chunks, digest.bytes, digest.fence), (999, 99_900, 2));
+    assert_eq!((digest.chunks, digest.bytes, digest.fence), (999, 99_900, Epoch(2)));
 
-    keeper.ask::<()>(Operation::DropGroup(DropGroup { group: 3, epoch: 2 })).await.unwrap();
+    keeper
+        .ask::<()>(Operation::DropGroup(DropGroup { group: ColumnId(3), epoch: Epoch(2) }))
+        .await
+        .unwrap();
     assert_eq!(list(None).await, InventoryPage::default());
 }
 
@@ -282,7 +292,7 @@ async fn p1_e_a_full_node_refuses_and_gets_real_space_back_by_deleting() {
 
     let (kept, removed): (Vec<_>, Vec<_>) = samples.iter().partition(|s| s.chunk.salt % 4 == 0);
     let ids = removed.iter().map(|sample| sample.chunk.id.unwrap()).collect();
-    keeper.ask::<()>(Operation::Remove(Remove { group: 3, ids })).await.unwrap();
+    keeper.ask::<()>(Operation::Remove(Remove { group: ColumnId(3), ids })).await.unwrap();
     until(&keeper, |status| status.used_bytes < 17 << 20).await;
     assert!(disk_usage(&node) < 17 << 20);
     try_join_all(kept.iter().map(|sample| keeper.get(sample))).await.unwrap();

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::{is_confirmed, protocol};
+use keelhaul_model::ShardId;
 use keelhaul_shard::replica::{Call, CallError, Prefetched, Status};
 use prost::Message as _;
 
@@ -273,7 +274,13 @@ impl World {
 
     fn on_the_wire(&self, seat: Seat, status: Status) -> protocol::Status {
         let (shard, member, size) = (self.plan.shard, seat as u64 + 1, self.plan.size as u32);
-        protocol::Status { shard, member, size, term: status.term, ..Default::default() }
+        protocol::Status {
+            shard: ShardId(shard),
+            member,
+            size,
+            term: status.term,
+            ..Default::default()
+        }
     }
 
     fn try_to_finish_read(&mut self, call: CallId) -> Verdict {

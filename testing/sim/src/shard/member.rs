@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use keelhaul_model::ShardId;
 use keelhaul_shard::replica::{
     Action, Call, DiskError, DiskUsage, LogWrite, MemberId, Message, Replica, Settings, Status,
 };
@@ -107,7 +108,7 @@ impl World {
         Settings {
             id: MemberId(seat as u64 + 1),
             size: self.plan.size,
-            shard: self.plan.shard,
+            shard: ShardId(self.plan.shard),
             election_timeout: self.plan.timeout,
             clock_period: self.plan.clock_period,
             rules: rules::observed,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::cluster::{ClusterMap, Shard};
-use keelhaul_model::now_ms;
+use keelhaul_model::{Epoch, ShardId, now_ms};
 
 use super::file::{Reader, Row};
 use super::{BATCH_ROWS, BackupError, inspect};
@@ -44,7 +44,7 @@ pub(crate) async fn restore(
     if old.cluster_id != cluster_id {
         return Err(BackupError::OtherCluster(old.cluster_id));
     }
-    if restored_ms <= backup_ms || leap <= highest_version.max(old.epoch) {
+    if restored_ms <= backup_ms || leap <= highest_version.max(old.epoch.0) {
         return Err(BackupError::SlowClock);
     }
     let map = map_after_restore(old, shards, leap);
@@ -59,7 +59,7 @@ pub(crate) async fn restore(
     // These refuse the retries whose receipts are lost, and fence every earlier upload.
     let (expired_keys, expired_uploads) = (Dates::up_to(restored_ms), Dates::up_to(restored_ms));
     let root_guard = Guard { expired_keys, expired_uploads, ..Guard::default() };
-    let guard = Guard { epoch: leap, floor: leap, ..root_guard.clone() };
+    let guard = Guard { epoch: Epoch(leap), floor: leap, ..root_guard.clone() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &guard))).await?;
 
     let mut writes = Vec::from(map::entries(&map));
@@ -94,7 +94,7 @@ async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Erro
     loop {
         let mut answer = range.shard.read(Query::keys([key.clone()]), retry).await?;
         let offset_ms = START_MS.wrapping_sub(answer.clock.stamp_ms()).cast_signed();
-        let offset_ms = if guard.epoch == 0 { 0 } else { offset_ms };
+        let offset_ms = if guard.epoch == Epoch(0) { 0 } else { offset_ms };
         let checks = vec![Entry { key: key.clone(), value: answer.values.pop().flatten() }];
         let writes = vec![Entry::new(key.clone(), Some(&Guard { offset_ms, ..guard.clone() }))];
         if range.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
@@ -157,10 +157,10 @@ fn after_restore(
 /// Groups that have moved since the backup are found on their new nodes, as strays, and repaired.
 fn map_after_restore(mut map: ClusterMap, shards: &[Vec<String>], leap: u64) -> ClusterMap {
     let shard = |(id, endpoints)| Shard { id, endpoints, leaving: false };
-    map.shards = (0..).zip(shards.iter().cloned()).map(shard).collect();
+    map.shards = (0..).map(ShardId).zip(shards.iter().cloned()).map(shard).collect();
     (map.ranges, map.range_move) = (Vec::new(), None);
-    let mut map = ClusterMap { epoch: leap, ..map::complete(map) };
-    map.ranges.iter_mut().for_each(|range| range.epoch = leap);
-    map.groups.iter_mut().for_each(|group| group.epoch = leap);
+    let mut map = ClusterMap { epoch: Epoch(leap), ..map::complete(map) };
+    map.ranges.iter_mut().for_each(|range| range.epoch = Epoch(leap));
+    map.groups.iter_mut().for_each(|group| group.epoch = Epoch(leap));
     map
 }

@@ -73,12 +73,17 @@ fn fields(message: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 #[cfg(test)]
 mod tests {
     use keelhaul_model::cluster::{ClusterMap, Group};
+    use keelhaul_model::{Epoch, NodeId};
     use proptest::prelude::*;
 
     use super::*;
 
     fn encoded(groups: impl IntoIterator<Item = u32>) -> Vec<u8> {
-        let group = |n| Group { epoch: 1, members: vec![n, n + 1, n + 2], ..Group::default() };
+        let group = |n| Group {
+            epoch: Epoch(1),
+            members: [n, n + 1, n + 2].map(NodeId).into(),
+            ..Group::default()
+        };
         let groups = groups.into_iter().map(group).collect();
         ClusterMap { groups, stripes: 16, ..ClusterMap::default() }.encode_to_vec()
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
 use prost::Message;
 
@@ -57,8 +58,8 @@ async fn create_guard(maps: &Maps, range: &Range) -> Result<()> {
 }
 
 pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<ClusterMap>> {
-    let old_epoch = Counter { value: next.epoch };
-    next.epoch += 1;
+    let old_epoch = Counter { value: next.epoch.0 };
+    next.epoch = next.epoch.next();
     maps.plan(&next)?;
     let (root, retry) = (&maps.root.shard, &mut maps.retry());
     loop {
@@ -66,7 +67,7 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
         if stored.as_ref() == Some(&next) {
             break;
         }
-        let Some(stored) = stored.filter(|stored| stored.epoch == old_epoch.value) else {
+        let Some(stored) = stored.filter(|stored| stored.epoch.next() == next.epoch) else {
             return Err(retry.failure(Error::Conflict));
         };
         if stored.stripes != next.stripes {
@@ -87,12 +88,12 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
 
 /// The records that put `map` in force.
 pub(crate) fn entries(map: &ClusterMap) -> [Entry; 2] {
-    [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&Counter { value: map.epoch }))]
+    [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&Counter { value: map.epoch.0 }))]
 }
 
 /// Gives each shard one range of whole stripes.
 pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
-    map.epoch = 1;
+    map.epoch = Epoch(1);
     if map.shards.is_empty() {
         map.shards.push(Shard::default());
     }
@@ -104,7 +105,7 @@ pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
         let range = |(index, shard): (u32, &Shard)| {
             let stripe = (index.saturating_mul(map.stripes) / shards) as u8;
             let start = if index == 0 { Vec::new() } else { vec![stripe] };
-            KeyRange { start, shard: shard.id, epoch: 1 }
+            KeyRange { start, shard: shard.id, epoch: Epoch(1) }
         };
         map.ranges = (0..).zip(&map.shards).map(range).collect();
     }

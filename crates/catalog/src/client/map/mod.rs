@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{Epoch, ShardId};
 use parking_lot::RwLock;
 use prost::Message;
 use tokio::sync::{Mutex, watch};
@@ -48,7 +49,7 @@ pub(crate) struct Maps {
 
 impl Maps {
     pub(crate) fn new(cluster: Arc<dyn Cluster>, options: Options) -> Self {
-        let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, 0));
+        let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, Epoch(0)));
         let (routes, latest, fetching) = Default::default();
         Self { cluster, options, root, routes, latest, fetching, polling: Once::new() }
     }
@@ -66,7 +67,7 @@ impl Maps {
         self.polling.call_once(|| drop(tokio::spawn(poll(Arc::downgrade(self)))));
         let mut maps = self.latest.subscribe();
         // `self` holds the sender, so the wait cannot fail.
-        let _ = maps.wait_for(|map| map.epoch > 0).await;
+        let _ = maps.wait_for(|map| map.epoch > Epoch(0)).await;
         maps
     }
 
@@ -79,7 +80,7 @@ impl Maps {
         Ok(self.root.shard.get::<Counter>(MAP_EPOCH, &mut self.retry()).await?.is_some())
     }
 
-    pub(crate) async fn probe_members(self: &Arc<Self>) -> Vec<(u32, MemberStatus)> {
+    pub(crate) async fn probe_members(self: &Arc<Self>) -> Vec<(ShardId, MemberStatus)> {
         let map = self.latest().await;
         let probes = map.shards.iter().map(|shard| async move {
             let members = self.cluster.shard(shard).members().await;
@@ -110,7 +111,7 @@ impl Maps {
 
     /// Makes sure that the latest map is no older than the one in force now.
     pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
-        let epoch = self.read::<Counter>(MAP_EPOCH, retry).await?.value;
+        let epoch = Epoch(self.read::<Counter>(MAP_EPOCH, retry).await?.value);
         let _fetching = self.fetching.lock().await;
         let known = self.latest.borrow().clone();
         if known.epoch < epoch {
@@ -124,11 +125,11 @@ impl Maps {
     }
 
     /// The map of `epoch`, if the deltas lead to it from `known`.
-    async fn catch_up(&self, known: &ClusterMap, epoch: u64, terms: Terms) -> Option<ClusterMap> {
-        if known.epoch == 0 || epoch - known.epoch > DELTAS {
+    async fn catch_up(&self, known: &ClusterMap, epoch: Epoch, terms: Terms) -> Option<ClusterMap> {
+        if known.epoch == Epoch(0) || epoch.0 - known.epoch.0 > DELTAS {
             return None;
         }
-        let query = Query::keys((known.epoch + 1..=epoch).map(delta_key));
+        let query = Query::keys((known.epoch.0 + 1..=epoch.0).map(Epoch).map(delta_key));
         let deltas = self.root.shard.0.read(query, terms).await.ok()?.values;
         let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
             format::decode::<Delta>(&delta?).ok()?.apply(&map)
@@ -158,8 +159,8 @@ impl Maps {
 }
 
 /// The change that led to `epoch`. The keys are used in rotation.
-fn delta_key(epoch: u64) -> Bytes {
-    Space::MapDelta.key(&(epoch % DELTAS).to_be_bytes())
+fn delta_key(epoch: Epoch) -> Bytes {
+    Space::MapDelta.key(&(epoch.0 % DELTAS).to_be_bytes())
 }
 
 async fn poll(maps: Weak<Maps>) {

@@ -1,6 +1,7 @@
 //! Which keys a move takes, and how they get from one shard to the other.
 
 use bytes::Bytes;
+use keelhaul_model::Epoch;
 
 use super::Mover;
 use crate::engine::{Answer, Query};
@@ -125,10 +126,10 @@ impl Mover<'_> {
         let (shard, retry) = (&self.destination, &mut self.maps.retry());
         let latest = shard.get::<Counter>(MoveKeys::LATEST, retry).await?;
         if let Some(Counter { value: epoch }) = latest {
-            if epoch >= self.plan.epoch {
+            if Epoch(epoch) >= self.plan.epoch {
                 return Err(Error::Conflict);
             }
-            let arrival = shard.get::<Arrival>(MoveKeys(epoch).arrival(), retry).await?;
+            let arrival = shard.get::<Arrival>(MoveKeys(Epoch(epoch)).arrival(), retry).await?;
             if !arrival.is_some_and(|arrival| arrival.active) {
                 return Err(Error::Invalid(format!(
                     "shard {} has part of a move that was called off: make it anew, on empty folders",
@@ -138,7 +139,7 @@ impl Mover<'_> {
         }
         Ok(Swap {
             checks: vec![Entry::new(MoveKeys::LATEST, latest.as_ref())],
-            writes: vec![Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch }))],
+            writes: vec![Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch.0 }))],
             ..Swap::default()
         })
     }

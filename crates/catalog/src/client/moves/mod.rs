@@ -161,7 +161,7 @@ impl<'a> Mover<'a> {
         if called_off.is_some() {
             self.finish().await
         } else if self.is_unwanted() && guard.epoch == self.source.epoch {
-            self.tell_source(Action::CallOff(self.plan.epoch)).await.map(|()| Step::CalledOff)
+            self.tell_source(Action::CallOff(self.plan.epoch.0)).await.map(|()| Step::CalledOff)
         } else {
             self.carry().await
         }
@@ -209,7 +209,7 @@ impl<'a> Mover<'a> {
                 break;
             }
         }
-        self.tell_source(Action::Freeze(self.plan.epoch)).await?;
+        self.tell_source(Action::Freeze(self.plan.epoch.0)).await?;
         Ok(Step::Frozen)
     }
 

@@ -1,6 +1,7 @@
 //! Chooses the next move: half of the heaviest range to a shard that has none, or a range off a
 //! shard that is to leave.
 
+use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
 use super::median::median;
@@ -26,7 +27,7 @@ pub(super) async fn plan(router: &Router) -> Result<bool> {
     // Finding the median takes a while, and only these parts of the map went into the choice.
     let mut next = ClusterMap::clone(&*maps.refresh().await?);
     if next.range_move.is_none() && (&next.ranges, &next.shards) == (&map.ranges, &map.shards) {
-        let (source, epoch) = (Some(range.clone()), next.epoch + 1);
+        let (source, epoch) = (Some(range.clone()), next.epoch.next());
         next.range_move = Some(RangeMove { source, start, destination, epoch });
         map::update(maps, next).await?;
     }
@@ -34,9 +35,9 @@ pub(super) async fn plan(router: &Router) -> Result<bool> {
 }
 
 /// The range that is to lose positions, and the shard that is to get them.
-fn choose(map: &ClusterMap) -> Option<(usize, u32)> {
+fn choose(map: &ClusterMap) -> Option<(usize, ShardId)> {
     let weights = weights(map);
-    let load = |shard: u32| -> u64 {
+    let load = |shard: ShardId| -> u64 {
         map.ranges.iter().zip(&weights).filter(|(it, _)| it.shard == shard).map(|(_, w)| w).sum()
     };
     let staying = map.shards.iter().filter(|shard| !shard.leaving).map(|shard| shard.id);

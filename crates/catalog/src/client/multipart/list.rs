@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use keelhaul_model::BucketId;
 use keelhaul_model::object::{ListMultiparts, MultipartInfo, MultipartPage};
 
 use crate::client::router::{Bounds, Router};
@@ -32,7 +33,7 @@ pub(super) async fn page(
 async fn stripe_uploads(
     router: &Router,
     stripe: u8,
-    bucket_id: u64,
+    bucket_id: BucketId,
     request: &ListMultiparts,
 ) -> Result<Rows> {
     let start = keys::name_prefix(stripe, bucket_id, request.prefix.as_bytes());

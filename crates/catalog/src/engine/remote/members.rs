@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::ShardId;
 use keelhaul_mux::{Connection, Dialer, Health};
 use parking_lot::Mutex;
 use prost::Message;
@@ -74,7 +75,7 @@ impl Member {
 }
 
 impl Members {
-    pub(super) fn new(shard: u32, addresses: &[String], dialer: Dialer) -> Arc<Self> {
+    pub(super) fn new(shard: ShardId, addresses: &[String], dialer: Dialer) -> Arc<Self> {
         let member = |address: &String| Member {
             address: address.clone(),
             health: Health::new(COOLDOWNS),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use keelhaul_model::cluster;
+use keelhaul_model::{ShardId, cluster};
 use keelhaul_mux::{Budget, Dialer};
 use keelhaul_queue::RequestContext;
 use parking_lot::{Mutex, RwLock};
@@ -29,7 +29,7 @@ use super::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Role, Terms, Wo
 use crate::evaluate::Clock;
 
 /// The root shard's number.
-const ROOT: u32 = 0;
+const ROOT: ShardId = ShardId(0);
 
 const READS: Limits = Limits { batches: 2, operations: 256 };
 /// Spans are apart from single keys, which should not wait for a list.
@@ -50,7 +50,7 @@ pub struct Remote {
     timings: Timings,
     configured: Vec<String>,
     root: Arc<Root>,
-    others: Mutex<HashMap<u32, Arc<Shard>>>,
+    others: Mutex<HashMap<ShardId, Arc<Shard>>>,
 }
 
 impl Remote {
@@ -138,8 +138,8 @@ struct Shard {
 }
 
 impl Shard {
-    fn new(number: u32, endpoints: Vec<String>, dialer: &Dialer, timings: &Timings) -> Arc<Self> {
-        let members = Members::new(number, &endpoints, dialer.clone());
+    fn new(id: ShardId, endpoints: Vec<String>, dialer: &Dialer, timings: &Timings) -> Arc<Self> {
+        let members = Members::new(id, &endpoints, dialer.clone());
         let reader =
             |limits| Batcher::new(Reader { members: members.clone() }, members.clone(), limits);
         let commands = Batcher::new(Executor(members.clone()), members.clone(), COMMANDS);

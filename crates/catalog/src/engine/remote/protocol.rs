@@ -8,6 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::ShardId;
 use keelhaul_mux::{
     BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, ServerStream, Stream,
 };
@@ -34,10 +35,11 @@ pub fn transport() -> keelhaul_mux::Config {
 
 /// How any node but a member introduces itself.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub struct Hello {
     /// The shard that it is looking for. An address may have passed to a member of another.
-    #[prost(uint32, tag = "4")]
-    pub shard: u32,
+    #[prost(message, required, tag = "4")]
+    pub shard: ShardId,
 }
 
 /// One request to a member.
@@ -158,10 +160,11 @@ pub struct Failure {
 
 /// Who a member is, and what it knows of its shard.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub struct Status {
     /// The shard's number.
-    #[prost(uint32, tag = "1")]
-    pub shard: u32,
+    #[prost(message, required, tag = "1")]
+    pub shard: ShardId,
     /// The member's number within the shard, from 1.
     #[prost(uint64, tag = "2")]
     pub member: u64,

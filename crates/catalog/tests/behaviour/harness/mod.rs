@@ -16,6 +16,7 @@ use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
     Sample, Write, WriteKey, WriteRequest,
 };
+use keelhaul_model::GroupId;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
@@ -223,7 +224,7 @@ impl Upload {
         let (size, checksum, salt) = (bytes.len() as u32, rand::random(), rand::random());
         let chunk = Chunk {
             id: Some(id),
-            group: 200,
+            group: GroupId(200),
             size,
             checksum,
             salt,

@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use keelhaul_catalog::engine::{Cluster, Remote, Role};
+use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_mux::tls;
@@ -73,7 +74,8 @@ impl Shards {
             let role = keelhaul_node::Role::Catalog;
             let mut node = self.authority.provision(folder, role, name, addresses[index]).unwrap();
             node.memory = Some(Size::mib(256));
-            let mut config = Config::new(node, id as u32, folder.join(name), listed.clone());
+            let mut config =
+                Config::new(node, ShardId(id as u32), folder.join(name), listed.clone());
             config.clock_period = CLOCK_PERIOD;
             fill(&keelhaul_shard::create(&config).unwrap());
             Member {
@@ -91,7 +93,7 @@ impl Shards {
         let endpoints = self.members.iter().map(|members| members.iter().map(address).collect());
         (0..)
             .zip(endpoints)
-            .map(|(id, endpoints)| Shard { id, endpoints, leaving: false })
+            .map(|(id, endpoints)| Shard { id: ShardId(id), endpoints, leaving: false })
             .collect()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use keelhaul_model::BucketId;
 use keelhaul_model::chunk::Owner;
 use keelhaul_model::cluster::{ClusterMap, LostObject};
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ struct Lost {
     chunks: u64,
     /// By bucket id and name. Keeping the first in that order, and not the first that were found,
     /// gives each pass the same list, so that the map does not change for nothing.
-    objects: BTreeSet<(u64, String)>,
+    objects: BTreeSet<(BucketId, String)>,
 }
 
 impl Findings {
@@ -55,7 +56,10 @@ impl Findings {
     }
 }
 
-async fn list(keeper: &Keeper, objects: BTreeSet<(u64, String)>) -> Result<Vec<LostObject>, Error> {
+async fn list(
+    keeper: &Keeper,
+    objects: BTreeSet<(BucketId, String)>,
+) -> Result<Vec<LostObject>, Error> {
     let ids: HashSet<_> = objects.iter().map(|(id, _)| *id).collect();
     let buckets = keeper.catalog.buckets().names(|id| ids.contains(&id)).await?;
     let named = objects.into_iter().map(|(id, name)| {

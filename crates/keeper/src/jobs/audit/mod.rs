@@ -102,7 +102,7 @@ impl Audit {
 fn incarnations(map: &ClusterMap, survey: &Survey) -> BTreeMap<u32, u64> {
     let incarnation = |node: &StorageNode| {
         let now = survey.status(node.id).map(|status| status.incarnation);
-        (node.id, now.or(map.audited_incarnations.get(&node.id).copied()).unwrap_or(0))
+        (node.id.0, now.or(map.audited_incarnations.get(&node.id.0).copied()).unwrap_or(0))
     };
     map.storage_nodes.iter().map(incarnation).collect()
 }

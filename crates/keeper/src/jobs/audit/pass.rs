@@ -152,7 +152,7 @@ impl<'a> Pass<'a> {
             // Passes that only look at known losses again would fill the log.
             if self.follows_event || !self.follows_loss {
                 tracing::error!(
-                    owner.bucket_id,
+                    %owner.bucket_id,
                     owner.name,
                     "no copy is left of part of an object"
                 );

@@ -33,7 +33,7 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
     let map = keeper.map();
     let down: HashSet<_> = map.storage_nodes.iter().filter(|it| it.down).map(|it| it.id).collect();
     let members = |chunk: &Chunk| {
-        let group = map.groups.get(chunk.group as usize);
+        let group = map.groups.get(chunk.group.index());
         let members = group.into_iter().flat_map(|group| group.members_of(chunk.group));
         let mut nodes: Vec<_> = members.filter(|member| !down.contains(&member.node)).collect();
         let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
@@ -47,7 +47,7 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
     if !doubtful.is_empty() {
         let chunks: Vec<_> = doubtful.iter().map(|&at| chunks[at]).collect();
         let holders = all_holders(keeper, keeper.catalog.refresh_map().await?).await;
-        let holders = |it: &Chunk| holders.get(it.group as usize).cloned().unwrap_or_default();
+        let holders = |it: &Chunk| holders.get(it.group.index()).cloned().unwrap_or_default();
         let second_look = ask_in_turn(&keeper.fleet, &chunks, holders).await;
         doubtful.into_iter().zip(second_look).for_each(|(at, presence)| presences[at] = presence);
     }

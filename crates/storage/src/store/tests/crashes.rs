@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use keelhaul_model::chunk::Health;
+use keelhaul_model::{Epoch, GroupId};
 use proptest::prelude::*;
 
 use super::*;
@@ -14,16 +15,16 @@ async fn p1_e_a_failed_write_or_sync_is_no_success_and_the_store_carries_on() {
         for step in 0.. {
             let (disk, store) = fresh();
             let [before, struck, after] = [1, 2, 3].map(|number| Sample::new(number, size));
-            before.put(&store, 1).await.unwrap();
+            before.put(&store, Epoch(1)).await.unwrap();
             disk.plan(Fault::Error, step);
-            if struck.put(&store, 1).await.is_ok() {
+            if struck.put(&store, Epoch(1)).await.is_ok() {
                 assert!(step >= 3, "two writes and a sync must each be able to fail it");
                 break;
             }
             assert_eq!(store.status().health(), Health::Failing);
             assert!(matches!(struck.read_all(&store).await, Err(Error::Missing)));
-            after.put(&store, 1).await.unwrap();
-            struck.put(&store, 1).await.unwrap();
+            after.put(&store, Epoch(1)).await.unwrap();
+            struck.put(&store, Epoch(1)).await.unwrap();
             kill(&disk, store);
             let store = cut_power(&disk, open(&disk));
             for sample in [before, struck, after] {
@@ -41,9 +42,9 @@ async fn p1_e_a_failed_sync_dooms_every_open_chunk_that_it_covered() {
     first.append_all(&store).await.unwrap();
     write_out(&store).await;
     disk.plan(Fault::Error, 0);
-    assert!(matches!(first.seal(&store, 1).await, Err(Error::Unsynced)));
-    Sample::new(3, 300 * KIB).put(&store, 1).await.unwrap();
-    assert!(matches!(bystander.seal(&store, 1).await, Err(Error::Unsynced)));
+    assert!(matches!(first.seal(&store, Epoch(1)).await, Err(Error::Unsynced)));
+    Sample::new(3, 300 * KIB).put(&store, Epoch(1)).await.unwrap();
+    assert!(matches!(bystander.seal(&store, Epoch(1)).await, Err(Error::Unsynced)));
 }
 
 #[tokio::test]
@@ -56,10 +57,10 @@ async fn p1_e_a_write_that_fails_after_its_append_was_answered_fails_the_seal() 
         struck.append_all(&store).await.unwrap();
         disk.plan(Fault::Error, 0);
         write_out(&store).await;
-        assert!(matches!(struck.seal(&store, 1).await, Err(Error::Unsynced)));
-        earlier.seal(&store, 1).await.unwrap();
+        assert!(matches!(struck.seal(&store, Epoch(1)).await, Err(Error::Unsynced)));
+        earlier.seal(&store, Epoch(1)).await.unwrap();
         later.append_all(&store).await.unwrap();
-        later.seal(&store, 1).await.unwrap();
+        later.seal(&store, Epoch(1)).await.unwrap();
         let store = cut_power(&disk, store);
         earlier.read_all(&store).await.unwrap();
         later.read_all(&store).await.unwrap();
@@ -75,11 +76,11 @@ async fn p1_e_a_failed_seal_that_a_restart_finds_is_whole_and_stays() {
             let disk = SimulatedDisk::new(seed);
             let store = open(&disk);
             let [neighbour, struck] = [Sample::new(1, neighbour), Sample::new(2, size)];
-            neighbour.put(&store, 1).await.unwrap();
+            neighbour.put(&store, Epoch(1)).await.unwrap();
             struck.append_all(&store).await.unwrap();
             write_out(&store).await;
             disk.plan(Fault::Error, step);
-            assert!(struck.seal(&store, 1).await.is_err());
+            assert!(struck.seal(&store, Epoch(1)).await.is_err());
             // Punch out every free slot, but keep compaction from removing the failed record.
             store.core.space.note_refusal();
             store.core.index.write().segments.values_mut().for_each(|usage| usage.pinned = true);
@@ -87,7 +88,7 @@ async fn p1_e_a_failed_seal_that_a_restart_finds_is_whole_and_stays() {
 
             kill(&disk, store);
             let store = open(&disk);
-            if list(&store, 0).await.len() == 2 {
+            if list(&store, ColumnId(0)).await.len() == 2 {
                 struck.read_all(&cut_power(&disk, store)).await.unwrap();
                 found += 1;
             }
@@ -102,12 +103,12 @@ async fn p2_f_a_failed_seal_and_its_retry_leave_one_set_of_blocks() {
         let disk = SimulatedDisk::new(seed);
         let store = open(&disk);
         let [neighbour, struck] = [1, 2].map(|number| Sample::new(number, 17 * BLOCK_SIZE));
-        neighbour.put(&store, 1).await.unwrap();
+        neighbour.put(&store, Epoch(1)).await.unwrap();
         struck.append_all(&store).await.unwrap();
         write_out(&store).await;
         disk.plan(Fault::Error, 3);
-        assert!(struck.seal(&store, 1).await.is_err());
-        struck.put(&store, 1).await.unwrap();
+        assert!(struck.seal(&store, Epoch(1)).await.is_err());
+        struck.put(&store, Epoch(1)).await.unwrap();
 
         let store = cut_power(&disk, store);
         assert_eq!(store.core.heap.usage().0, 2 * 17 * BLOCK_SIZE as u64);
@@ -124,11 +125,11 @@ async fn a_compaction_cut_short_at_any_step_loses_nothing_and_revives_nothing() 
             let mut store = open(&disk);
             let samples: Vec<_> = (0..36).map(|number| Sample::new(number, 5 * KIB)).collect();
             for sample in &samples {
-                sample.put(&store, 1).await.unwrap();
+                sample.put(&store, Epoch(1)).await.unwrap();
             }
             let every_third = |first| samples.iter().skip(first).step_by(3);
             let keys = |first| every_third(first).map(|sample| sample.label.key).collect();
-            store.remove(0, keys(0)).await.unwrap();
+            store.remove(ColumnId(0), keys(0)).await.unwrap();
             store = cut_power(&disk, store);
             // A spare may or may not have been begun, and removing it would shift the steps.
             store.core.remove_empty_segments().unwrap();
@@ -140,9 +141,9 @@ async fn a_compaction_cut_short_at_any_step_loses_nothing_and_revives_nothing() 
                 kill(&disk, store);
                 store = open(&disk);
             }
-            store.remove(0, keys(1)).await.unwrap();
+            store.remove(ColumnId(0), keys(1)).await.unwrap();
             let store = cut_power(&disk, store);
-            assert!(list(&store, 0).await.iter().map(key_of).eq::<Vec<_>>(keys(2)));
+            assert!(list(&store, ColumnId(0)).await.iter().map(key_of).eq::<Vec<_>>(keys(2)));
             for sample in every_third(2) {
                 sample.read_all(&store).await.unwrap();
             }
@@ -199,7 +200,7 @@ struct Tracked {
 #[derive(Default)]
 struct Model {
     chunks: Vec<Tracked>,
-    epoch: u64,
+    epoch: Epoch,
     fence: u64,
 }
 
@@ -224,7 +225,7 @@ impl Model {
         let chosen = self.chunks.iter_mut().enumerate().filter(|(n, _)| mask >> (n % 64) & 1 == 1);
         let chosen: Vec<_> = chosen.map(|(_, chunk)| chunk).collect();
         let keys = chosen.iter().map(|chunk| chunk.sample.label.key).collect();
-        let (outcome, _) = tokio::join!(store.remove(0, keys), store.reclaim());
+        let (outcome, _) = tokio::join!(store.remove(ColumnId(0), keys), store.reclaim());
         for chunk in chosen.into_iter().filter(|chunk| chunk.promise != Some(false)) {
             chunk.promise = (outcome.is_ok() && !chunk.may_return).then_some(false);
         }
@@ -241,10 +242,12 @@ impl Model {
             (*promise, *may_return) = (Some(is_there), false);
         }
         let present = self.chunks.iter().filter(|chunk| chunk.promise == Some(true));
-        let listed = list(store, 0).await;
+        let listed = list(store, ColumnId(0)).await;
         assert!(listed.iter().map(key_of).eq(present.map(|chunk| chunk.sample.label.key)));
         assert_eq!(store.status().damaged_chunks, 0);
-        assert!(self.fence == 0 || store.core.epochs.check(0, self.fence - 1).is_err());
+        assert!(
+            self.fence == 0 || store.core.epochs.check(GroupId(0), Epoch(self.fence - 1)).is_err()
+        );
     }
 }
 
@@ -285,9 +288,9 @@ async fn play(seed: u64, steps: Vec<Step>) {
             Step::Remove(mask) => model.remove(&store, mask).await,
             Step::Reclaim => while matches!(store.reclaim().await, Ok(true)) {},
             Step::Fence => {
-                model.epoch += 1;
-                if store.fence(BTreeMap::from([(0, model.epoch)])).await.is_ok() {
-                    model.fence = model.epoch;
+                model.epoch = model.epoch.next();
+                if store.fence(BTreeMap::from([(GroupId(0), model.epoch)])).await.is_ok() {
+                    model.fence = model.epoch.0;
                 }
             }
             Step::Plan(fault, after) => disk.plan(fault, after),
@@ -297,7 +300,7 @@ async fn play(seed: u64, steps: Vec<Step>) {
             }
         }
     }
-    store.drop_group(0, model.epoch).await.unwrap();
+    store.drop_group(ColumnId(0), model.epoch).await.unwrap();
     reclaim_all(&store).await;
     assert_eq!(store.status().used_bytes, 0);
     assert!(disk.names().unwrap().iter().all(|name| name.starts_with(superblock::NAME)));

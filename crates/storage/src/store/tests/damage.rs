@@ -6,7 +6,7 @@ use super::*;
 async fn stock(store: &Store, size: usize) -> Vec<Sample> {
     let samples: Vec<_> = (1..=3).map(|number| Sample::new(number, size)).collect();
     for sample in &samples {
-        sample.put(store, 1).await.unwrap();
+        sample.put(store, Epoch(1)).await.unwrap();
     }
     samples
 }
@@ -37,10 +37,10 @@ async fn p4_f_a_flipped_bit_is_never_served_and_a_good_copy_replaces_it() {
         victim.read(&store, 2..3).await.unwrap();
         assert_eq!(counts(&store), (2, 1));
         assert_eq!(store.status().damage[0].id, Some(victim.label.key.into()));
-        assert!(list(&store, 0).await[1].damaged);
-        assert!(matches!(victim.seal(&store, 1).await, Err(Error::Incomplete)));
+        assert!(list(&store, ColumnId(0)).await[1].damaged);
+        assert!(matches!(victim.seal(&store, Epoch(1)).await, Err(Error::Incomplete)));
 
-        victim.put(&store, 1).await.unwrap();
+        victim.put(&store, Epoch(1)).await.unwrap();
         assert_eq!(counts(&store), (3, 0));
         let store = cut_power(&disk, store);
         victim.read_all(&store).await.unwrap();
@@ -118,7 +118,7 @@ async fn chunks_whose_heap_file_is_gone_do_not_count_as_copies() {
     disk.remove(&disk.find(&samples[0].blocks[0].0[..32]).0).unwrap();
     let store = open(&disk);
     assert_eq!(counts(&store), (0, 3));
-    samples[0].put(&store, 1).await.unwrap();
+    samples[0].put(&store, Epoch(1)).await.unwrap();
     samples[1].remove(&store).await.unwrap();
     assert_eq!(counts(&store), (1, 1));
 }
@@ -128,7 +128,7 @@ async fn an_unreadable_sector_of_a_table_costs_only_the_entries_in_its_page() {
     let (disk, store) = fresh();
     let samples: Vec<_> = (1..=100).map(|number| Sample::new(number, 40)).collect();
     for sample in &samples {
-        sample.put(&store, 1).await.unwrap();
+        sample.put(&store, Epoch(1)).await.unwrap();
     }
     drop(store);
     let (name, offset) = disk.find(&samples[0].label.key.0);
@@ -139,7 +139,7 @@ async fn an_unreadable_sector_of_a_table_costs_only_the_entries_in_its_page() {
     samples[99].read_all(&store).await.unwrap();
 
     // This is what repair does.
-    samples[0].put(&store, 1).await.unwrap();
+    samples[0].put(&store, Epoch(1)).await.unwrap();
     samples[0].read_all(&cut_power(&disk, store)).await.unwrap();
 }
 

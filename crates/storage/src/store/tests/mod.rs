@@ -11,7 +11,7 @@ use std::time::Duration;
 use keelhaul_model::checksum::{ChunkSum, Position};
 use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{BLOCK_SIZE, Priority};
+use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId, Epoch, Priority};
 use keelhaul_queue::RequestContext;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -40,7 +40,7 @@ fn open(disk: &SimulatedDisk) -> Store {
 }
 
 fn ready(store: Store) -> Store {
-    store.learn(&ClusterMap { epoch: 1, ..ClusterMap::default() });
+    store.learn(&ClusterMap { epoch: Epoch(1), ..ClusterMap::default() });
     store
 }
 
@@ -83,7 +83,7 @@ async fn until(condition: impl Fn() -> bool) {
     panic!("it never came to pass");
 }
 
-async fn list(store: &Store, group: u32) -> Vec<Holding> {
+async fn list(store: &Store, group: ColumnId) -> Vec<Holding> {
     let mut holdings: Vec<Holding> = Vec::new();
     loop {
         let after = holdings.last().map(key_of);
@@ -129,12 +129,12 @@ impl Sample {
         });
         let blocks = blocks.collect();
         let id = ChunkId { upload: Some(UploadId { started_ms: number, random: 7 }), sequence: 0 };
-        let owner = Owner { bucket_id: 9, name: format!("object number {number}.") };
+        let owner = Owner { bucket_id: BucketId(9), name: format!("object number {number}.") };
         let key = Some(id).try_into().unwrap();
         Self {
             label: Label {
                 key,
-                group: 0,
+                group: ColumnId(0),
                 size: size as u32,
                 checksum: sum.0,
                 position,
@@ -165,12 +165,12 @@ impl Sample {
         Ok(())
     }
 
-    async fn seal(&self, store: &Store, epoch: u64) -> Result<(), Error> {
+    async fn seal(&self, store: &Store, epoch: Epoch) -> Result<(), Error> {
         store.seal(self.draft(), &self.label, epoch, &context(Priority::Bulk)).await
     }
 
     /// Writes and seals it by the quickest way.
-    async fn put(&self, store: &Store, epoch: u64) -> Result<(), Error> {
+    async fn put(&self, store: &Store, epoch: Epoch) -> Result<(), Error> {
         let Some(mut staged) = store.stage(self.label.size, &context(Priority::Small)) else {
             self.append_all(store).await?;
             return self.seal(store, epoch).await;

@@ -5,6 +5,7 @@ use std::pin::pin;
 
 use futures::future::{join_all, try_join_all};
 use futures::poll;
+use keelhaul_model::GroupId;
 use keelhaul_model::chunk::Health;
 use keelhaul_model::cluster::Group;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
@@ -20,12 +21,12 @@ async fn p1_g_sizes_around_every_boundary_survive_a_power_cut() {
     let mut samples = Vec::new();
     for (size, number) in sizes.chain([MAX_CHUNK_BYTES as usize]).zip(0..) {
         let sample = Sample::new(number, size);
-        sample.put(&store, 1).await.unwrap();
+        sample.put(&store, Epoch(1)).await.unwrap();
         samples.push(sample);
         if size <= SMALL {
             let in_pieces = Sample::new(number + 100, size);
             in_pieces.append_all(&store).await.unwrap();
-            in_pieces.seal(&store, 1).await.unwrap();
+            in_pieces.seal(&store, Epoch(1)).await.unwrap();
             samples.push(in_pieces);
         }
     }
@@ -46,11 +47,11 @@ async fn p2_c_only_the_exact_chunk_is_sealed_and_nothing_shows_before() {
         let count = sample.blocks.len();
         sample.append(&store, 0..1).await.unwrap();
         sample.append(&store, 2..count).await.unwrap();
-        assert!(matches!(sample.seal(&store, 1).await, Err(Error::Incomplete)));
+        assert!(matches!(sample.seal(&store, Epoch(1)).await, Err(Error::Incomplete)));
         sample.append(&store, 0..2).await.unwrap();
 
         let seal_as = async |label: Label| {
-            store.seal(sample.draft(), &label, 1, &context(Priority::Bulk)).await
+            store.seal(sample.draft(), &label, Epoch(1), &context(Priority::Bulk)).await
         };
         let Label { size, checksum, .. } = sample.label;
         let shorter = Label { size: size - 1, ..sample.label.clone() };
@@ -62,8 +63,8 @@ async fn p2_c_only_the_exact_chunk_is_sealed_and_nothing_shows_before() {
         assert!(matches!(sample.read_all(&store).await, Err(Error::Missing)));
         assert_eq!(store.status().chunks, 0);
 
-        sample.seal(&store, 1).await.unwrap();
-        sample.seal(&store, 1).await.unwrap();
+        sample.seal(&store, Epoch(1)).await.unwrap();
+        sample.seal(&store, Epoch(1)).await.unwrap();
         assert!(matches!(seal_as(other_bytes).await, Err(Error::Conflict)));
         store.abandon(sample.draft());
         sample.read_all(&store).await.unwrap();
@@ -80,7 +81,7 @@ async fn p4_g_a_block_that_is_damaged_or_out_of_place_is_refused() {
     sample.blocks.swap(0, 1);
     sample.blocks[2].0[5] ^= 1;
     assert!(matches!(sample.append(&store, 1..3).await, Err(Error::BadBlock(2))));
-    assert!(matches!(sample.put(&store, 1).await, Err(Error::BadBlock(2))));
+    assert!(matches!(sample.put(&store, Epoch(1)).await, Err(Error::BadBlock(2))));
 }
 
 #[tokio::test]
@@ -93,8 +94,8 @@ async fn an_idle_or_abandoned_chunk_is_forgotten() {
     store.forget_idle_chunks(Duration::from_secs(3600));
     assert_eq!(store.status().open_chunks, 1);
     store.forget_idle_chunks(Duration::ZERO);
-    assert!(matches!(abandoned.seal(&store, 1).await, Err(Error::Incomplete)));
-    assert!(matches!(idle.seal(&store, 1).await, Err(Error::Incomplete)));
+    assert!(matches!(abandoned.seal(&store, Epoch(1)).await, Err(Error::Incomplete)));
+    assert!(matches!(idle.seal(&store, Epoch(1)).await, Err(Error::Incomplete)));
     assert_eq!(store.core.heap.usage().0, 0);
 }
 
@@ -102,18 +103,21 @@ async fn an_idle_or_abandoned_chunk_is_forgotten() {
 async fn p4_h_a_restarted_node_seals_nothing_before_it_has_a_map() {
     let (disk, store) = fresh();
     let [old, new] = [1, 2].map(|number| Sample::new(number, KIB));
-    old.put(&store, 1).await.unwrap();
+    old.put(&store, Epoch(1)).await.unwrap();
     drop(store);
     let store = try_open(&disk, u64::MAX).unwrap();
     old.read_all(&store).await.unwrap();
-    assert!(matches!(new.put(&store, 1).await, Err(Error::NoMap)));
-    assert!(matches!(store.drop_group(0, 1).await, Err(Error::NoMap)));
+    assert!(matches!(new.put(&store, Epoch(1)).await, Err(Error::NoMap)));
+    assert!(matches!(store.drop_group(ColumnId(0), Epoch(1)).await, Err(Error::NoMap)));
 
-    let groups = vec![Group { epoch: 4, ..Group::default() }];
-    store.learn(&ClusterMap { epoch: 9, groups, ..ClusterMap::default() });
-    assert!(matches!(new.seal(&store, 3).await, Err(Error::StaleEpoch { known: 4, .. })));
+    let groups = vec![Group { epoch: Epoch(4), ..Group::default() }];
+    store.learn(&ClusterMap { epoch: Epoch(9), groups, ..ClusterMap::default() });
+    assert!(matches!(
+        new.seal(&store, Epoch(3)).await,
+        Err(Error::StaleEpoch { known: Epoch(4), .. })
+    ));
     // The blocks that came with the refused seal need not be sent again.
-    new.seal(&store, 4).await.unwrap();
+    new.seal(&store, Epoch(4)).await.unwrap();
     new.read_all(&store).await.unwrap();
 }
 
@@ -123,34 +127,34 @@ async fn a_fence_waits_for_seals_under_way_and_outlives_a_power_cut() {
     let [early, late] = [1, 2].map(|number| Sample::new(number, KIB));
     {
         disk.stall_syncs(Some(".small"));
-        let mut sealing = pin!(early.put(&store, 1));
+        let mut sealing = pin!(early.put(&store, Epoch(1)));
         assert!(poll!(&mut sealing).is_pending());
-        let mut fencing = pin!(store.fence(BTreeMap::from([(0, 2)])));
+        let mut fencing = pin!(store.fence(BTreeMap::from([(GroupId(0), Epoch(2))])));
         let waited = tokio::time::timeout(Duration::from_millis(100), &mut fencing).await;
         disk.stall_syncs(None);
         assert!(waited.is_err());
         fencing.await.unwrap();
-        assert_eq!(list(&store, 0).await.len(), 1);
+        assert_eq!(list(&store, ColumnId(0)).await.len(), 1);
     }
     let store = cut_power(&disk, store);
-    assert!(matches!(late.put(&store, 1).await, Err(Error::StaleEpoch { .. })));
-    late.put(&store, 2).await.unwrap();
+    assert!(matches!(late.put(&store, Epoch(1)).await, Err(Error::StaleEpoch { .. })));
+    late.put(&store, Epoch(2)).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_late_order_to_drop_a_group_spares_it() {
     let (disk, store) = fresh();
     let [first, mut elsewhere] = [1, 2].map(|number| Sample::new(number, KIB));
-    elsewhere.label.group = 1;
-    elsewhere.put(&store, 1).await.unwrap();
-    first.put(&store, 3).await.unwrap();
-    assert!(matches!(store.drop_group(0, 2).await, Err(Error::StaleEpoch { .. })));
+    elsewhere.label.group = ColumnId(1);
+    elsewhere.put(&store, Epoch(1)).await.unwrap();
+    first.put(&store, Epoch(3)).await.unwrap();
+    assert!(matches!(store.drop_group(ColumnId(0), Epoch(2)).await, Err(Error::StaleEpoch { .. })));
     first.read_all(&store).await.unwrap();
 
-    store.drop_group(0, 4).await.unwrap();
+    store.drop_group(ColumnId(0), Epoch(4)).await.unwrap();
     let store = cut_power(&disk, store);
     assert!(matches!(first.read_all(&store).await, Err(Error::Missing)));
-    assert!(matches!(first.put(&store, 3).await, Err(Error::StaleEpoch { .. })));
+    assert!(matches!(first.put(&store, Epoch(3)).await, Err(Error::StaleEpoch { .. })));
     elsewhere.read_all(&store).await.unwrap();
 }
 
@@ -161,8 +165,8 @@ async fn digests_agree_exactly_when_the_chunks_do() {
         async |store: &Store, skipped| store.digests(BTreeSet::new(), skipped).await.unwrap();
     let samples: Vec<_> = (0..20).map(|number| Sample::new(number, 100)).collect();
     for (forwards, backwards) in samples.iter().zip(samples.iter().rev()) {
-        forwards.put(&one, 1).await.unwrap();
-        backwards.put(&other, 1).await.unwrap();
+        forwards.put(&one, Epoch(1)).await.unwrap();
+        backwards.put(&other, Epoch(1)).await.unwrap();
     }
     assert_eq!(digest(&one, 0..0).await, digest(&other, 0..0).await);
 
@@ -173,7 +177,8 @@ async fn digests_agree_exactly_when_the_chunks_do() {
     {
         assert_eq!(digest(&one, skipped.clone()).await == digest(&other, skipped).await, agree);
     }
-    let owners: Vec<_> = list(&one, 0).await.into_iter().map(|h| h.owner.unwrap()).collect();
+    let owners: Vec<_> =
+        list(&one, ColumnId(0)).await.into_iter().map(|h| h.owner.unwrap()).collect();
     let expected = samples.iter().enumerate().filter(|&(number, _)| number != 5);
     assert!(owners.iter().eq(expected.map(|(_, sample)| &sample.label.owner)));
 }
@@ -190,17 +195,17 @@ async fn pass_a_heap_that_cannot_sync(tuning: Tuning, full_at: u64) {
     let options = Options { cluster_id: "c", node_name: "n", capacity_bytes: u64::MAX, tuning };
     let store = ready(Store::open(Arc::new(disk.clone()), &options).unwrap());
     let [earlier, bulk] = [Sample::new(1, 300 * KIB), Sample::new(2, 24 << 20)];
-    earlier.put(&store, 1).await.unwrap();
+    earlier.put(&store, Epoch(1)).await.unwrap();
     disk.stall_syncs(Some(".heap"));
-    let mut writing = pin!(bulk.put(&store, 1));
+    let mut writing = pin!(bulk.put(&store, Epoch(1)));
     let small_work = async {
         until(|| disk.stalled_syncs() > 0 && store.core.heap.usage().0 > full_at).await;
         // The bulk takes whatever room came free before the sync began.
         tokio::task::yield_now().await;
         let [whole, in_pieces] = [3, 4].map(|number| Sample::new(number, SMALL));
-        whole.put(&store, 1).await.unwrap();
+        whole.put(&store, Epoch(1)).await.unwrap();
         in_pieces.append_all(&store).await.unwrap();
-        in_pieces.seal(&store, 1).await.unwrap();
+        in_pieces.seal(&store, Epoch(1)).await.unwrap();
         earlier.read_all(&store).await.unwrap();
         store.core.heap.usage().0
     };
@@ -219,7 +224,7 @@ async fn pass_a_heap_that_cannot_sync(tuning: Tuning, full_at: u64) {
 async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
     let (disk, store) = fresh();
     let samples = Vec::from_iter((0..2 * UPKEEP_THREADS as u64).map(|n| Sample::new(n, KIB)));
-    try_join_all(samples.iter().map(|sample| sample.put(&store, 1))).await.unwrap();
+    try_join_all(samples.iter().map(|sample| sample.put(&store, Epoch(1)))).await.unwrap();
     disk.stall_syncs(Some(""));
     let mut removals = pin!(try_join_all(samples.iter().map(|sample| sample.remove(&store))));
     let asking = async {
@@ -246,8 +251,8 @@ async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
 async fn removals_that_wait_together_share_a_sync_and_are_all_durable() {
     let (disk, store) = fresh();
     let mut samples = Vec::from_iter((0..40).map(|n| Sample::new(n, KIB)));
-    samples.iter_mut().zip(0..).for_each(|(sample, n)| sample.label.group = n % 2);
-    try_join_all(samples.iter().map(|sample| sample.put(&store, 1))).await.unwrap();
+    samples.iter_mut().zip(0..).for_each(|(sample, n)| sample.label.group = ColumnId(n % 2));
+    try_join_all(samples.iter().map(|sample| sample.put(&store, Epoch(1)))).await.unwrap();
     let before = disk.syncs();
     disk.stall_syncs(Some(""));
     // Each chunk is asked for twice.
@@ -260,7 +265,9 @@ async fn removals_that_wait_together_share_a_sync_and_are_all_durable() {
     assert!(results.iter().all(Result::is_ok));
     assert!(disk.syncs() - before < 10, "{} syncs", disk.syncs() - before);
     let store = cut_power(&disk, store);
-    assert!(list(&store, 0).await.is_empty() && list(&store, 1).await.is_empty());
+    assert!(
+        list(&store, ColumnId(0)).await.is_empty() && list(&store, ColumnId(1)).await.is_empty()
+    );
 }
 
 /// With no small request about, a backlog is written several runs at a time, and across files.
@@ -271,12 +278,12 @@ async fn p1_e_a_backlog_that_is_written_in_long_strides_is_whole_or_refused() {
     for steps in (0..20).chain([u32::MAX]) {
         let (disk, store) = fresh();
         disk.stall_syncs(Some(".heap"));
-        let (_, outcome) = tokio::join!(first.put(&store, 1), async {
+        let (_, outcome) = tokio::join!(first.put(&store, Epoch(1)), async {
             until(|| disk.stalled_syncs() == 1).await;
             backlog.append_all(&store).await.unwrap();
             disk.plan(Fault::Error, steps);
             disk.stall_syncs(None);
-            backlog.seal(&store, 1).await
+            backlog.seal(&store, Epoch(1)).await
         });
         let store = cut_power(&disk, store);
         if outcome.is_ok() {
@@ -291,13 +298,13 @@ async fn p1_e_a_backlog_that_is_written_in_long_strides_is_whole_or_refused() {
 async fn seals_that_wait_together_share_a_sync() {
     let (disk, store) = fresh();
     let samples: Vec<_> = (0..40).map(|number| Sample::new(number, 10)).collect();
-    samples[0].put(&store, 1).await.unwrap();
+    samples[0].put(&store, Epoch(1)).await.unwrap();
     let before = disk.syncs();
     disk.stall_syncs(Some(".small"));
     let mut sealing = pin!(try_join_all(
         samples
             .chunks(20)
-            .map(|some| { try_join_all(some.iter().map(|sample| sample.put(&store, 1))) })
+            .map(|some| { try_join_all(some.iter().map(|sample| sample.put(&store, Epoch(1)))) })
     ));
     assert!(poll!(&mut sealing).is_pending());
     until(|| disk.stalled_syncs() == 1).await;
@@ -319,6 +326,6 @@ async fn thousands_of_interleaved_uploads_share_a_few_files_and_syncs() {
     assert_eq!(store.status().open_chunks, 2000);
     assert_eq!(disk.names().unwrap().len(), 2);
     assert!(disk.syncs() < 40);
-    try_join_all(samples.iter().map(|sample| sample.seal(&store, 1))).await.unwrap();
+    try_join_all(samples.iter().map(|sample| sample.seal(&store, Epoch(1)))).await.unwrap();
     try_join_all(samples.iter().map(|sample| sample.read_all(&store))).await.unwrap();
 }

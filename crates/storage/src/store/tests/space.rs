@@ -15,7 +15,7 @@ async fn fill(store: &Store, size: usize) -> Vec<Sample> {
     let mut samples = Vec::new();
     loop {
         let sample = Sample::new(samples.len() as u64, size);
-        match sample.put(store, 1).await {
+        match sample.put(store, Epoch(1)).await {
             Ok(()) => samples.push(sample),
             Err(Error::Full) => {
                 assert!(matches!(sample.read_all(store).await, Err(Error::Missing)));
@@ -42,11 +42,14 @@ async fn p2_f_churn_gives_its_space_back_while_reads_go_on() {
         for round in 0..6 {
             let samples: Vec<_> =
                 (0..count).map(|n| Sample::new(round * count + n, size)).collect();
-            try_join_all(samples.iter().map(|sample| sample.put(&store, 1))).await.unwrap();
+            try_join_all(samples.iter().map(|sample| sample.put(&store, Epoch(1)))).await.unwrap();
             let (keep, discard): (Vec<_>, Vec<_>) =
                 samples.into_iter().zip(0..).partition(|s| s.1 % 3 == 0);
             kept.extend(keep.into_iter().map(|(sample, _)| sample));
-            store.remove(0, discard.iter().map(|(s, _)| s.label.key).collect()).await.unwrap();
+            store
+                .remove(ColumnId(0), discard.iter().map(|(s, _)| s.label.key).collect())
+                .await
+                .unwrap();
 
             let is_done = AtomicBool::new(false);
             let reclaiming = async {
@@ -67,7 +70,7 @@ async fn p2_f_churn_gives_its_space_back_while_reads_go_on() {
         }
         let store = cut_power(&disk, store);
         try_join_all(kept.iter().map(|sample| sample.read_all(&store))).await.unwrap();
-        store.drop_group(0, 1).await.unwrap();
+        store.drop_group(ColumnId(0), Epoch(1)).await.unwrap();
         reclaim_all(&store).await;
         assert_eq!((disk.used_bytes(), store.status().used_bytes), (8192, 0));
     }
@@ -78,7 +81,7 @@ async fn p2_f_blocks_that_were_open_at_a_crash_are_reclaimed() {
     let (disk, store) = fresh();
     let [sealed, unsealed] = [Sample::new(1, 300 * KIB), Sample::new(2, 4 << 20)];
     unsealed.append_all(&store).await.unwrap();
-    sealed.put(&store, 1).await.unwrap();
+    sealed.put(&store, Epoch(1)).await.unwrap();
     let store = cut_power(&disk, store);
     reclaim_all(&store).await;
     assert!(disk.used_bytes() < 400 << 10);
@@ -109,12 +112,12 @@ async fn p1_e_a_full_disk_refuses_and_can_restart_delete_and_write_again() {
         }
         let store = ready(try_open(&disk, capacity).unwrap());
         let every_other = samples.iter().step_by(2).map(|sample| sample.label.key);
-        store.remove(0, every_other.collect()).await.unwrap();
+        store.remove(ColumnId(0), every_other.collect()).await.unwrap();
         for _ in 0..100 {
             let _ = store.reclaim().await;
         }
         for number in 0..(1 << 20) / size as u64 {
-            Sample::new(10_000 + number, size).put(&store, 1).await.unwrap();
+            Sample::new(10_000 + number, size).put(&store, Epoch(1)).await.unwrap();
         }
         let store = cut_power(&disk, store);
         for sample in samples.iter().skip(1).step_by(2) {
@@ -128,7 +131,7 @@ async fn a_restart_reads_the_tables_and_not_the_data() {
     let (disk, store) = fresh();
     for number in 0..60 {
         Sample::new(number, [200 * KIB, 900 * KIB][number as usize % 2])
-            .put(&store, 1)
+            .put(&store, Epoch(1))
             .await
             .unwrap();
     }
@@ -146,7 +149,7 @@ async fn a_restart_after_a_power_cut_reads_little_more() {
     let (disk, store) = fresh();
     for number in 0..60 {
         let sample = Sample::new(number, [20 * KIB, 900 * KIB][number as usize % 2]);
-        sample.put(&store, 1).await.unwrap();
+        sample.put(&store, Epoch(1)).await.unwrap();
     }
     let before = disk.bytes_read();
     let store = cut_power(&disk, store);
