@@ -7,6 +7,7 @@ use std::time::Duration;
 use keelhaul_catalog::Catalog;
 use keelhaul_client::{Client, Config, PutOptions};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+use keelhaul_model::{Epoch, NodeId};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Node, Role, Shutdown};
@@ -26,7 +27,7 @@ pub(crate) async fn start() -> Config {
     let map = ClusterMap {
         cluster_id: "c".into(),
         storage_nodes: vec![StorageNode { name, address, ..StorageNode::default() }],
-        groups: vec![Group { epoch: 1, members: vec![0], ..Group::default() }],
+        groups: vec![Group { epoch: Epoch(1), members: vec![NodeId(0)], ..Group::default() }],
         write_quorum: 1,
         ..ClusterMap::default()
     };
