@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{BucketId, GroupId, now_ms};
+use keelhaul_model::{BucketId, GroupId, Stamp, Version, now_ms};
 
 use crate::client::map;
 use crate::format::commands::Entry;
@@ -65,12 +65,12 @@ impl Sample {
         let key = WriteKey::from_digest(rand::random(), upload.started_ms);
         let receipt = Receipt {
             request: rand::random(),
-            version: 1,
+            version: Version(1),
             size: size.into(),
             checksum: rand::random(),
             modified_ms,
             brief: true,
-            ..Receipt::lasting(&key, 0)
+            ..Receipt::lasting(&key, Stamp(0))
         };
         let record =
             Record::new(&key, &receipt, Layout { extents, ..Layout::default() }, None, None);

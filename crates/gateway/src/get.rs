@@ -9,7 +9,7 @@ use keelhaul_chunks::Reader;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::{self, Condition, Get, GetStart};
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, Version};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_queue::RequestContext;
@@ -46,7 +46,7 @@ pub(crate) async fn find(
     let bucket = call.session.object(Verb::Read, bucket, name)?;
     let catalog = &call.catalog();
     let object = match version {
-        Some(version) => catalog.objects().get_version(bucket, name, version).await?,
+        Some(version) => catalog.objects().get_version(bucket, name, Version(version)).await?,
         None => catalog.objects().get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
     };
     if !holds(condition.as_ref(), Some(&object.info)) {

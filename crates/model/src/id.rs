@@ -89,9 +89,12 @@ impl Epoch {
 }
 
 impl Version {
+    /// Stands for no version at all.
+    pub const NONE: Self = Self(0);
+
     /// The version after this one.
     #[must_use]
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use keelhaul_model::Version;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner, UploadId};
 use prost::Message;
 
@@ -29,7 +30,7 @@ use crate::{Error, Garbage, MultipartState, Result, Unfinished, format};
 const BATCH_ROWS: usize = 256;
 /// How many parts one command clears. Their garbage shares a note, of 400 KB at the most.
 const PARTS_PER_NOTE: u32 = 64;
-const ALL_VERSIONS: RangeInclusive<u64> = 0..=u64::MAX;
+const ALL_VERSIONS: RangeInclusive<Version> = Version::NONE..=Version(u64::MAX);
 
 /// The keeper's means of freeing chunks. Get it from [`Catalog::collector`](crate::Catalog::collector).
 #[derive(Clone, Copy)]
@@ -173,7 +174,7 @@ impl Collector<'_> {
         self,
         position: &Position,
         uploads: &[UploadId],
-        versions: RangeInclusive<u64>,
+        versions: RangeInclusive<Version>,
     ) -> Result<Vec<Layout>> {
         let uploads: BTreeSet<_> = uploads.iter().copied().map(keys::upload_bytes).collect();
         let matters = |extent: &Extent| match extent.chunk.and_then(|chunk| chunk.id?.upload) {
@@ -189,7 +190,7 @@ impl Collector<'_> {
         let (place, retry) = (Destination::At(position.as_bytes()), &mut self.0.retry());
         let (.., answer) = self.0.read(place, retry, |_| Query::keys([position.object()])).await?;
         layouts.extend(format::decode_value::<Record>(&answer.values[0])?.map(|it| it.layout));
-        let note_of = |version: &u64| position.garbage(Note::Version(*version))[1..].to_vec();
+        let note_of = |version: &Version| position.garbage(Note::Version(*version))[1..].to_vec();
         let notes = (note_of(versions.start()), Some(keys::just_after(&note_of(versions.end()))));
         layouts.extend(
             self.pick(Space::Garbage, notes, |it: GarbageRecord| relevant(it.layout)).await?,
@@ -233,10 +234,11 @@ fn all_of(position: &Position) -> (Vec<u8>, Option<Vec<u8>>) {
 
 /// The replaced versions that may have chunks of `notes`. A hot name has a hundred thousand
 /// waiting, but most notes know the only one, or by a result of 0, that there is none.
-fn versions_to_read(notes: &[Garbage]) -> RangeInclusive<u64> {
+fn versions_to_read(notes: &[Garbage]) -> RangeInclusive<Version> {
     if notes.iter().any(|note| note.result.is_none()) {
         return ALL_VERSIONS;
     }
-    let results = || notes.iter().filter_map(|note| note.result).filter(|version| *version != 0);
-    results().min().unwrap_or(0)..=results().max().unwrap_or(0)
+    let results =
+        || notes.iter().filter_map(|note| note.result).filter(|version| *version != Version::NONE);
+    results().min().unwrap_or_default()..=results().max().unwrap_or_default()
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use keelhaul_model::Version;
 use keelhaul_model::chunk::Layout;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::object::{Condition, Deleted, List, ListPage, ObjectInfo};
@@ -56,7 +57,7 @@ impl Objects<'_> {
         self,
         bucket: BucketName<'_>,
         name: &str,
-        version: u64,
+        version: Version,
     ) -> Result<Object> {
         self.find(bucket, name, Some(version)).await?.ok_or(Error::VersionGone)
     }
@@ -103,7 +104,7 @@ impl Objects<'_> {
         match buckets.execute_when_open(&bucket, &intent.position, action, retry).await? {
             Reply::Decided(receipt) => {
                 let version = receipt.answer(request)?.version;
-                Ok(Deleted { version: (version != 0).then_some(version) })
+                Ok(Deleted { version: (version != Version::NONE).then_some(version.0) })
             }
             other => Err(other.unexpected()),
         }
@@ -113,7 +114,7 @@ impl Objects<'_> {
         self,
         bucket: BucketName<'_>,
         name: &str,
-        version: Option<u64>,
+        version: Option<Version>,
     ) -> Result<Option<Object>> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
@@ -132,7 +133,9 @@ impl Objects<'_> {
             buckets.current_record(&bucket, retry).await?;
         }
         let current = record.as_ref().map(Object::decode).transpose()?;
-        if version.is_none() || current.as_ref().map(|object| object.info.version) == version {
+        if version.is_none()
+            || current.as_ref().map(|object| Version(object.info.version)) == version
+        {
             return Ok(current);
         }
         let note: Option<GarbageRecord> = format::decode_value(&answer.values[2])?;

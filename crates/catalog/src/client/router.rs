@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::BucketId;
+use keelhaul_model::{BucketId, Stamp};
 use keelhaul_queue::RequestContext;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -62,7 +62,7 @@ pub(crate) struct Scan {
 
 impl Scan {
     /// At least this much time has passed since one of the rows was given `stamp_ms`.
-    pub(crate) fn age(&self, stamp_ms: u64) -> Duration {
+    pub(crate) fn age(&self, stamp_ms: Stamp) -> Duration {
         self.guard.age(self.clock, stamp_ms)
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, Owner, UploadId};
+use keelhaul_model::{Stamp, Version};
 
 use super::router::{Bounds, Router, Scan};
 use super::routes::Range;
@@ -45,10 +46,10 @@ pub struct Garbage {
     /// The candidates.
     pub layout: Layout,
     /// The replaced or deleted version that they belong to, which downloads may still be reading.
-    pub version: Option<u64>,
+    pub version: Option<Version>,
     /// It was made by [`Collector::suspect`](crate::Collector::suspect), so its upload may be alive.
     pub is_suspect: bool,
-    pub(super) result: Option<u64>,
+    pub(super) result: Option<Version>,
     pub(super) brief: bool,
     pub(super) key: Bytes,
     /// Where it was found.
@@ -67,7 +68,7 @@ pub struct Unfinished {
     /// The name's position, and then the digest of the idempotency key.
     pub(super) position: Bytes,
     pub(super) holder: UploadId,
-    pub(super) stamp_ms: u64,
+    pub(super) stamp_ms: Stamp,
 }
 
 /// Where a multipart upload stands.
@@ -83,7 +84,7 @@ pub struct MultipartState {
     pub for_put: bool,
     /// It has been completed or aborted, and has only to be cleared.
     pub has_ended: bool,
-    pub(super) stamp_ms: u64,
+    pub(super) stamp_ms: Stamp,
 }
 
 /// Scans the catalog for the keeper. Get it from [`Catalog::scanner`](crate::Catalog::scanner).
@@ -117,9 +118,9 @@ impl Scanner<'_> {
                 owner,
                 age: scan.age(stamp_ms),
                 layout,
-                version: info.map(|info| info.version),
+                version: info.map(|info| Version(info.version)),
                 is_suspect: suspect,
-                result,
+                result: result.map(Version),
                 brief,
                 key: Space::Garbage.key(position),
                 range: scan.range.clone(),

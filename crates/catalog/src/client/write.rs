@@ -281,6 +281,6 @@ impl Write {
     fn written(&self, receipt: Receipt) -> Result<Written> {
         let Receipt { version, size, checksum, modified_ms, .. } =
             receipt.answer(self.0.intent.request)?;
-        Ok(Written { version, size, checksum, modified_ms })
+        Ok(Written { version: version.0, size, checksum, modified_ms })
     }
 }

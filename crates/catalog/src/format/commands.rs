@@ -1,9 +1,9 @@
 //! What a client can ask a shard to change. Each has a rule in [`crate::rules`].
 
 use bytes::Bytes;
-use keelhaul_model::Epoch;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
 use keelhaul_model::object::{Condition, Metadata, Tag};
+use keelhaul_model::{Epoch, Stamp};
 use prost::{Message, Oneof};
 
 use super::guard::Departure;
@@ -347,6 +347,7 @@ pub(crate) struct Collect {
 
 /// Turns a checkpoint into a garbage note, if it still has this holder and this stamp.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct ExpireCheckpoint {
     #[prost(message, required, tag = "1")]
     pub(crate) position: Position,
@@ -355,19 +356,20 @@ pub(crate) struct ExpireCheckpoint {
     pub(crate) digest: Bytes,
     #[prost(message, required, tag = "3")]
     pub(crate) holder: UploadId,
-    #[prost(uint64, tag = "4")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "4")]
+    pub(crate) stamp_ms: Stamp,
 }
 
 /// Ends a multipart upload, if it still has this stamp.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct ExpireMultipart {
     #[prost(message, required, tag = "1")]
     pub(crate) position: Position,
     #[prost(message, required, tag = "2")]
     pub(crate) id: UploadId,
-    #[prost(uint64, tag = "3")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "3")]
+    pub(crate) stamp_ms: Stamp,
 }
 
 /// Removes some parts of an upload that has ended, and notes the unused ones as garbage.

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use keelhaul_model::Epoch;
+use keelhaul_model::{Epoch, Stamp, Version};
 use prost::Message;
 
 use super::records::Receipt;
@@ -24,8 +24,8 @@ pub(crate) struct Guard {
     #[prost(sint64, tag = "2")]
     pub(crate) offset_ms: i64,
     /// No purged tombstone had a higher version.
-    #[prost(uint64, tag = "3")]
-    pub(crate) floor: u64,
+    #[prost(message, required, tag = "3")]
+    pub(crate) floor: Version,
     /// Set while part of the range is on its way to another shard.
     #[prost(message, optional, tag = "4")]
     pub(crate) departure: Option<Departure>,
@@ -36,11 +36,11 @@ pub(crate) struct Guard {
     #[prost(message, required, tag = "6")]
     pub(crate) expired_uploads: Dates,
     /// Brief receipts that were stamped before this have been kept for long enough.
-    #[prost(uint64, tag = "7")]
-    pub(crate) brief_before_ms: u64,
+    #[prost(message, required, tag = "7")]
+    pub(crate) brief_before_ms: Stamp,
     /// The same for the receipts that are not brief.
-    #[prost(uint64, tag = "8")]
-    pub(crate) lasting_before_ms: u64,
+    #[prost(message, required, tag = "8")]
+    pub(crate) lasting_before_ms: Stamp,
 }
 
 impl Guard {
@@ -50,13 +50,13 @@ impl Guard {
     }
 
     /// The stamp for a record that is being written.
-    pub(crate) fn stamp_ms(&self, clock: Clock) -> u64 {
-        clock.stamp_ms().saturating_add_signed(self.offset_ms)
+    pub(crate) fn stamp_ms(&self, clock: Clock) -> Stamp {
+        Stamp(clock.stamp_ms().saturating_add_signed(self.offset_ms))
     }
 
     /// At least this much real time has passed since a record was given `stamp_ms`.
-    pub(crate) fn age(&self, clock: Clock, stamp_ms: u64) -> Duration {
-        Duration::from_millis(self.now_ms(clock).saturating_sub(stamp_ms))
+    pub(crate) fn age(&self, clock: Clock, stamp_ms: Stamp) -> Duration {
+        Duration::from_millis(self.now_ms(clock).saturating_sub(stamp_ms.0))
     }
 
     /// Whether a receipt is old enough to go, and all that it would stop is refused without it.

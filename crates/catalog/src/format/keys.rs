@@ -18,7 +18,7 @@
 use bytes::{BufMut, Bytes};
 use keelhaul_model::checksum::crc32c;
 use keelhaul_model::chunk::{ChunkId, Owner, UploadId};
-use keelhaul_model::{BucketId, Epoch};
+use keelhaul_model::{BucketId, Epoch, Version};
 use prost::Message;
 
 use super::commands::KeySpan;
@@ -173,7 +173,7 @@ impl MoveKeys {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Note {
     /// This version was replaced or deleted.
-    Version(u64),
+    Version(Version),
     /// This attempt gave up, or lost to another.
     Attempt(UploadId),
     /// The checkpoint that this attempt held was removed.
@@ -232,7 +232,7 @@ impl Position {
 
     pub(crate) fn garbage(&self, note: Note) -> Bytes {
         let suffix = match note {
-            Note::Version(version) => [&b"v"[..], &version.to_be_bytes()].concat(),
+            Note::Version(version) => [&b"v"[..], &version.0.to_be_bytes()].concat(),
             Note::Attempt(upload) => [&b"a"[..], &upload_bytes(upload)].concat(),
             Note::Checkpoint(upload) => [&b"c"[..], &upload_bytes(upload)].concat(),
             Note::Suspect(ChunkId { upload, sequence }) => {

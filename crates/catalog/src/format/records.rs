@@ -1,9 +1,9 @@
 //! The stored records. [`super::guard`] explains their two kinds of time, stamps and dates.
 
 use bytes::Bytes;
-use keelhaul_model::BucketId;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{Metadata, ObjectInfo, PartInfo, Tag};
+use keelhaul_model::{BucketId, Stamp, Version};
 use prost::{Enumeration, Message};
 
 use super::commands::WriteKey;
@@ -32,6 +32,7 @@ pub(crate) struct Arrival {
 
 /// A live object, with what its write's [`Receipt`] needs beyond `info`.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Record {
     #[prost(message, required, tag = "1")]
     pub(crate) info: ObjectInfo,
@@ -43,8 +44,8 @@ pub(crate) struct Record {
     #[prost(fixed64, tag = "4")]
     pub(crate) request: u64,
     /// Of the commit.
-    #[prost(uint64, tag = "5")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "5")]
+    pub(crate) stamp_ms: Stamp,
     #[prost(bool, tag = "6")]
     brief: bool,
     /// The receipt's one date, less `info.modified_ms`, which takes fewer bytes than the date does.
@@ -64,7 +65,7 @@ impl Record {
             *receipt;
         let date_ms = receipt.started_ms.unwrap_or(receipt.issued_ms);
         Self {
-            info: ObjectInfo { version, size, checksum, modified_ms, metadata, tag },
+            info: ObjectInfo { version: version.0, size, checksum, modified_ms, metadata, tag },
             layout,
             key: Bytes::copy_from_slice(&key.digest()),
             request,
@@ -81,7 +82,7 @@ impl Record {
             stamp_ms: self.stamp_ms,
             request: self.request,
             outcome: Outcome::Done.into(),
-            version,
+            version: Version(version),
             size,
             checksum,
             modified_ms,
@@ -95,18 +96,19 @@ impl Record {
 
 /// What became of the write that had some idempotency key.
 #[derive(Clone, Copy, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Receipt {
     /// Of the commit.
-    #[prost(uint64, tag = "1")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) stamp_ms: Stamp,
     /// The digest of the operation, its conditions and its metadata.
     #[prost(fixed64, tag = "2")]
     pub(crate) request: u64,
     #[prost(enumeration = "Outcome", tag = "3")]
     pub(crate) outcome: i32,
     /// The version written or deleted; 0 for none.
-    #[prost(uint64, tag = "4")]
-    pub(crate) version: u64,
+    #[prost(message, required, tag = "4")]
+    pub(crate) version: Version,
     #[prost(uint64, tag = "5")]
     pub(crate) size: u64,
     #[prost(fixed64, tag = "6")]
@@ -129,7 +131,7 @@ pub(crate) struct Receipt {
 
 impl Receipt {
     /// A success that is kept for the whole retention, even if its key is dated.
-    pub(crate) fn lasting(key: &WriteKey, stamp_ms: u64) -> Self {
+    pub(crate) fn lasting(key: &WriteKey, stamp_ms: Stamp) -> Self {
         Self { stamp_ms, issued_ms: key.issued_ms, ..Self::default() }
     }
 
@@ -143,7 +145,7 @@ impl Receipt {
 
     /// Holds the place of a key's receipt, and so proves that none has been purged. A write that
     /// takes long needs that proof, as other keys of its date may expire meanwhile.
-    pub(crate) fn reservation(stamp_ms: u64) -> Self {
+    pub(crate) fn reservation(stamp_ms: Stamp) -> Self {
         Self { stamp_ms, outcome: Outcome::Reserved.into(), ..Self::default() }
     }
 
@@ -183,18 +185,20 @@ pub(crate) enum Outcome {
 
 /// Keeps a deleted object's version from being used again.
 #[derive(Clone, Copy, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Tombstone {
-    #[prost(uint64, tag = "1")]
-    pub(crate) stamp_ms: u64,
-    #[prost(uint64, tag = "2")]
-    pub(crate) version: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) stamp_ms: Stamp,
+    #[prost(message, required, tag = "2")]
+    pub(crate) version: Version,
 }
 
 /// Its upload may never again cause a chunk to be named.
 #[derive(Clone, Copy, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Fence {
-    #[prost(uint64, tag = "1")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) stamp_ms: Stamp,
     /// The upload's date.
     #[prost(uint64, tag = "3")]
     pub(crate) started_ms: u64,
@@ -205,12 +209,13 @@ pub(crate) struct Fence {
 
 /// The durable prefix of an unfinished upload: its checkpoint.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Progress {
     #[prost(message, required, tag = "1")]
     pub(crate) holder: UploadId,
     /// Of its last sign of life.
-    #[prost(uint64, tag = "2")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "2")]
+    pub(crate) stamp_ms: Stamp,
     #[prost(uint64, tag = "3")]
     pub(crate) size: u64,
     #[prost(fixed64, tag = "4")]
@@ -226,12 +231,13 @@ pub(crate) struct Progress {
 
 /// A multipart upload. Once it has ended, the record stays only until its parts are cleared.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Multipart {
     #[prost(message, required, tag = "1")]
     pub(crate) id: UploadId,
     /// Of the last sign of life of any part.
-    #[prost(uint64, tag = "2")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "2")]
+    pub(crate) stamp_ms: Stamp,
     /// How many times a part has been replaced.
     #[prost(uint64, tag = "3")]
     pub(crate) replacements: u64,
@@ -270,9 +276,10 @@ pub(crate) struct StoredPart {
 
 /// Chunks that are probably no longer needed.
 #[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct GarbageRecord {
-    #[prost(uint64, tag = "1")]
-    pub(crate) stamp_ms: u64,
+    #[prost(message, required, tag = "1")]
+    pub(crate) stamp_ms: Stamp,
     #[prost(message, required, tag = "2")]
     pub(crate) layout: Layout,
     /// Set for a replaced or deleted version, which can be read for as long as this note lasts.

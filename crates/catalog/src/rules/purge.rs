@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::Stamp;
 
 use super::view::View;
 use crate::evaluate::Clock;
@@ -89,7 +90,7 @@ impl Purgeable {
                     true => &mut guard.brief_before_ms,
                     false => &mut guard.lasting_before_ms,
                 };
-                *before_ms = receipt.stamp_ms.saturating_add(1).max(*before_ms);
+                *before_ms = Stamp(receipt.stamp_ms.0.saturating_add(1)).max(*before_ms);
             }
             Self::Tombstone(tombstone) => guard.floor = guard.floor.max(tombstone.version),
             Self::Fence(fence) if fence.brief => {}

@@ -1,7 +1,7 @@
 //! One range of a shard, as a rule sees it.
 
 use bytes::Bytes;
-use keelhaul_model::BucketId;
+use keelhaul_model::{BucketId, Stamp};
 use prost::Message;
 
 use crate::evaluate::{Context, Effect, Keys};
@@ -65,7 +65,7 @@ impl<'a> View<'a> {
     }
 
     /// The stamp for the records that this command writes.
-    pub(super) fn stamp_ms(&self) -> u64 {
+    pub(super) fn stamp_ms(&self) -> Stamp {
         self.guard.stamp_ms(self.context.clock)
     }
 

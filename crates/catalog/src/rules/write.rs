@@ -5,9 +5,9 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use keelhaul_model::chunk::Layout;
 use keelhaul_model::defect::Defect;
-use keelhaul_model::etag_digest;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, ObjectInfo};
+use keelhaul_model::{Version, etag_digest};
 
 use super::view::View;
 use super::{checkpoints, collect, multipart};
@@ -154,7 +154,7 @@ fn store(
         Some(old) => retire(view, position, old),
         None => remove_tombstone(view, position)?.unwrap_or(view.guard.floor),
     };
-    receipt.version = last_version.saturating_add(1);
+    receipt.version = last_version.next();
     // The receipt lives in the object's record, so a fresh upload writes one key.
     let Content { layout, metadata, tag, .. } = content;
     view.put(position.object(), &Record::new(&intent.key, &receipt, layout, metadata, tag));
@@ -192,7 +192,7 @@ fn keep(view: &mut View<'_>, intent: &Intent, receipt: Receipt) -> Receipt {
 }
 
 /// Gives the version that the name had when it was deleted, if that is still known.
-fn remove_tombstone(view: &mut View<'_>, position: &Position) -> Result<Option<u64>> {
+fn remove_tombstone(view: &mut View<'_>, position: &Position) -> Result<Option<Version>> {
     let key = position.tombstone();
     let Some(Tombstone { version, .. }) = view.get(&key)? else { return Ok(None) };
     view.remove(key);
@@ -201,7 +201,7 @@ fn remove_tombstone(view: &mut View<'_>, position: &Position) -> Result<Option<u
 
 /// Gives a version that is being replaced or deleted a garbage note, and its receipt a new home.
 /// Returns its number.
-fn retire(view: &mut View<'_>, position: &Position, old: Record) -> u64 {
+fn retire(view: &mut View<'_>, position: &Position, old: Record) -> Version {
     let receipt = old.receipt();
     if !view.guard.covers(&receipt) {
         view.put(position.receipt(&old.key), &receipt);
@@ -222,7 +222,7 @@ fn note_loser(view: &mut View<'_>, intent: &Intent, content: Content, receipt: &
     let note = GarbageRecord {
         stamp_ms: view.stamp_ms(),
         layout: content.layout,
-        result: is_known.then_some(receipt.version),
+        result: is_known.then_some(receipt.version.0),
         brief: is_known && intent.key.is_dated(),
         ..GarbageRecord::default()
     };

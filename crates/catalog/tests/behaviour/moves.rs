@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
-use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, RangeMove, Shard};
 use keelhaul_model::object::List;
+use keelhaul_model::{ShardId, Version};
 
 use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request, sample_rows};
 use crate::uploads::{checkpointed, resumed};
@@ -86,7 +86,13 @@ async fn p3_e_all_that_a_name_has_moves_with_it_and_a_stale_map_costs_a_retry() 
     for (name, first, saved, fenced, late) in attempts {
         assert_eq!(writer.put(&name, key("first"), "first").await, Ok(first));
         assert_eq!(
-            keeper.objects().get_version(BUCKET, &name, first.version).await.unwrap().info.size,
+            keeper
+                .objects()
+                .get_version(BUCKET, &name, Version(first.version))
+                .await
+                .unwrap()
+                .info
+                .size,
             5
         );
         assert_eq!(fenced.finish().await, Err(Error::Superseded));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_catalog::{Body, Error, Purged, Refusal, Retention, Source, WriteKey, WriteRequest};
+use keelhaul_model::Version;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{IdempotencyKey, Metadata};
 
@@ -306,15 +307,24 @@ async fn p4_d_a_replaced_version_is_readable_until_collected() {
     let world = World::start().await;
     let gateway = world.gateway();
     gateway.put("a", new_key(), "first").await.unwrap();
-    let first = gateway.objects().get_version(BUCKET, "a", 1).await.unwrap();
+    let first = gateway.objects().get_version(BUCKET, "a", Version(1)).await.unwrap();
     gateway.put("a", new_key(), "second").await.unwrap();
     gateway.remove("a", new_key()).await.unwrap();
-    assert_eq!(gateway.objects().get_version(BUCKET, "a", 1).await, Ok(first));
-    assert_eq!(gateway.objects().get_version(BUCKET, "a", 3).await, Err(Error::VersionGone));
+    assert_eq!(gateway.objects().get_version(BUCKET, "a", Version(1)).await, Ok(first));
+    assert_eq!(
+        gateway.objects().get_version(BUCKET, "a", Version(3)).await,
+        Err(Error::VersionGone)
+    );
 
     let notes = gateway.notes().await;
-    assert_eq!(notes.iter().map(|note| note.version).collect::<Vec<_>>(), [Some(1), Some(2)]);
+    assert_eq!(
+        notes.iter().map(|note| note.version).collect::<Vec<_>>(),
+        [1, 2].map(|it| Some(Version(it)))
+    );
     gateway.collector().remove_notes(&notes[..1]).await.unwrap();
-    assert_eq!(gateway.objects().get_version(BUCKET, "a", 1).await, Err(Error::VersionGone));
-    assert_eq!(gateway.objects().get_version(BUCKET, "a", 2).await.unwrap().info.size, 6);
+    assert_eq!(
+        gateway.objects().get_version(BUCKET, "a", Version(1)).await,
+        Err(Error::VersionGone)
+    );
+    assert_eq!(gateway.objects().get_version(BUCKET, "a", Version(2)).await.unwrap().info.size, 6);
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::cluster::{ClusterMap, Shard};
-use keelhaul_model::{Epoch, ShardId, now_ms};
+use keelhaul_model::{Epoch, ShardId, Stamp, Version, now_ms};
 
 use super::file::{Reader, Row};
 use super::{BATCH_ROWS, BackupError, inspect};
@@ -52,14 +52,14 @@ pub(crate) async fn restore(
     reserve(maps, &routes, backup_ms).await?;
 
     // Rows compare this guard, so one that arrives after the restore has ended does nothing.
-    let loading = Guard { floor: leap, ..Guard::default() };
+    let loading = Guard { floor: Version(leap), ..Guard::default() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
     backup.rewind()?;
     let objects = load(maps, Reader::start(backup)?, &routes, leap).await?;
     // These refuse the retries whose receipts are lost, and fence every earlier upload.
     let (expired_keys, expired_uploads) = (Dates::up_to(restored_ms), Dates::up_to(restored_ms));
     let root_guard = Guard { expired_keys, expired_uploads, ..Guard::default() };
-    let guard = Guard { epoch: Epoch(leap), floor: leap, ..root_guard.clone() };
+    let guard = Guard { epoch: Epoch(leap), floor: Version(leap), ..root_guard.clone() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &guard))).await?;
 
     let mut writes = Vec::from(map::entries(&map));
@@ -109,7 +109,7 @@ async fn load(
     routes: &Routes,
     leap: u64,
 ) -> Result<u64, BackupError> {
-    let loading = Guard { floor: leap, ..Guard::default() };
+    let loading = Guard { floor: Version(leap), ..Guard::default() };
     let (mut objects, mut bytes, mut writes) = (0, 0, Vec::new());
     let mut target = &routes.ranges[0];
     // The map is the last row, and so ends the last batch.
@@ -144,7 +144,7 @@ fn after_restore(
 ) -> Result<Option<Bytes>, Error> {
     if key[0] == Space::Object as u8 {
         let mut record: Record = format::decode(value)?;
-        (record.info.version, record.stamp_ms) = (leap, START_MS.saturating_sub(age_ms));
+        (record.info.version, record.stamp_ms) = (leap, Stamp(START_MS.saturating_sub(age_ms)));
         Ok(Some(format::encode(&record)))
     } else if key[0] == Space::Bucket as u8 {
         // A delete that was under way has failed. The new ranges know of no generation but 0.
