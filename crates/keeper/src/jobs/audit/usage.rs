@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
+use keelhaul_model::BucketId;
 use keelhaul_node::metrics::{NAMED_BUCKETS, NAMED_TENANTS, is_plain_label};
 use parking_lot::Mutex;
 
@@ -10,7 +11,7 @@ use crate::{Error, Keeper};
 
 /// By bucket id.
 #[derive(Default)]
-pub(super) struct Usage(Mutex<HashMap<u64, Stored>>);
+pub(super) struct Usage(Mutex<HashMap<BucketId, Stored>>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Stored {
@@ -22,7 +23,7 @@ struct Stored {
 type Labels = (String, String);
 
 impl Usage {
-    pub(super) fn add_object(&self, bucket_id: u64, bytes: u64) {
+    pub(super) fn add_object(&self, bucket_id: BucketId, bytes: u64) {
         self.0.lock().entry(bucket_id).or_default().add(Stored { bytes, objects: 1 });
     }
 
