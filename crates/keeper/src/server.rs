@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use keelhaul_env::net::TcpListener;
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
 use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Peer, Role, Shutdown};
-use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::duty::Duty;

@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use keelhaul_env::net::{TcpListener, TcpStream};
 use keelhaul_wire::{Code, Content, Frame, Side, StreamId, Violation};
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
@@ -114,7 +114,7 @@ impl Server {
     /// streams that are already running.
     pub async fn serve<S: Service>(
         &self,
-        listener: TcpListener,
+        listener: impl Into<TcpListener>,
         service: Arc<S>,
         shutdown: impl Future,
     ) {
@@ -122,7 +122,8 @@ impl Server {
         let mut handshakes = FuturesUnordered::new();
         let affordable = self.budget.usage().limit / HANDSHAKE_DIVISOR / self.handshake_bytes();
         let permits = affordable.min(self.config.max_handshakes.into()) as u32;
-        let mut incoming = Box::pin(accept(listener, permits, self.config.handshake_timeout));
+        let mut incoming =
+            Box::pin(accept(listener.into(), permits, self.config.handshake_timeout));
         let mut connections = Connections::default();
         loop {
             tokio::select! {

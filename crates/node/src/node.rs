@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
+use keelhaul_env::net::TcpListener;
 use keelhaul_model::units::Size;
 use keelhaul_mux::{Budget, Dialer, tls};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::endpoint::{self, EndpointState};
@@ -176,14 +176,7 @@ async fn follow_certificates(pem: Pem, config: Config, role: Role, tls: Arc<tls:
 
 /// Binds `address`, with a queue that is long enough for a storm of connections.
 pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        // The last process's connections linger, and must not delay a restart.
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    bind().map_err(|cause| Error::Listen { address, cause })
+    TcpListener::bind(address, BACKLOG).map_err(|cause| Error::Listen { address, cause })
 }
 
 #[cfg(test)]

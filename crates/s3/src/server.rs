@@ -14,12 +14,12 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelhaul_client::{Budget, Client};
+use keelhaul_env::net::TcpListener;
 use keelhaul_mux::{Incoming, Permit, accept};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{self, AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::net::lookup_host;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -129,10 +129,7 @@ fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
 /// The default backlog would drop the connections of a program that opens thousands at once.
 async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.min().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(4096)
+    TcpListener::bind(address, 4096)
 }
 
 /// Until it has sent a signed request, a connection may have to make room for a newer one.
@@ -143,7 +140,7 @@ async fn serve_connection(
     shutdown: CancellationToken,
 ) {
     // A stalled client may stay for as long as it likes, but a dead one must be found.
-    _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME));
+    _ = socket.keep_alive(IDLE_TIME);
     _ = socket.set_nodelay(true);
     let permit = Arc::new(permit);
     let serve = async {

@@ -5,15 +5,17 @@
 //!
 //! - [`replica`] is a member as a state machine, with no I/O: raft-rs, the rules for a member that
 //!   rejoins, and the leader's sequencer. The simulator drives it too.
-//! - `disk` keeps the log in raft-engine and the store in RocksDB.
-//! - `server` joins the two to the network.
+//! - [`engine`] is what a member needs of its disk, and `disk` provides it with raft-engine and RocksDB.
+//! - `server` joins a replica and an engine to the network.
 
 mod config;
 mod disk;
+pub mod engine;
 pub mod replica;
 mod server;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelhaul_node::{Node, Role, Shutdown, reload};
@@ -23,6 +25,7 @@ use tokio::sync::watch;
 pub use self::config::{Config, Member};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
+use self::engine::{Engine, Log};
 use self::replica::{DiskError, Store};
 use self::server::{CLOSED_POLL, Server, open_folder, start_raft_thread};
 
@@ -132,7 +135,20 @@ pub async fn run_on(
         reload::follow("members' addresses", listed, read, apply).await;
     };
     tokio::select! {
-        result = Server::new(config, node, following, raft_thread)?.serve(&shutdown) => result,
+        result = Server::new(config, node, following, raft_thread)?.serve(open_folder, &shutdown) => result,
         () = follow => Ok(()),
     }
+}
+
+/// Like [`run`], but on `engine` in place of the config's data folder, and with fixed addresses.
+pub async fn run_with(
+    config: Config,
+    node: Node,
+    engine: impl Engine + Clone,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
+    let (raft_thread, _ends_it) = start_raft_thread().map_err(DiskError::from)?;
+    let (_, members) = watch::channel(config.sorted_members());
+    let server = Server::new(config, node, members, raft_thread)?;
+    server.serve(|_| Ok(Arc::new(engine.clone())), &shutdown).await
 }

@@ -9,7 +9,7 @@
 
 mod chores;
 mod config;
-mod disk;
+pub mod disk;
 mod service;
 mod store;
 
@@ -23,19 +23,20 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::future::OptionFuture;
 use keelhaul_catalog::Catalog;
+use keelhaul_env::net::TcpListener;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_mux::Server;
 use keelhaul_node::{Node, Role, Shutdown};
-use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
-use crate::disk::{FolderLock, LocalDisk};
+use crate::disk::{Disk, FolderLock, LocalDisk};
 use crate::service::StorageService;
-pub use crate::store::OpenError;
-use crate::store::{Options, Store, Tuning};
+pub use crate::store::{OpenError, Tuning};
+use crate::store::{Options, Store};
 
 /// Why a storage node cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -78,25 +79,36 @@ pub struct Storage {
     address: SocketAddr,
     store: Arc<Store>,
     /// Last, so that it outlives the store.
-    lock: FolderLock,
+    lock: Option<FolderLock>,
 }
 
 impl Storage {
     /// Locks the data folder, and formats or recovers it.
     pub async fn start(config: Config) -> Result<Self, Error> {
         let node = Node::start(&config.node, Role::Storage).await?;
-        let opening = spawn_blocking({
-            let config = config.clone();
-            move || open_store(&config)
-        });
-        let (lock, store) = opening
-            .await
-            .unwrap_or_else(|failure| Err(io::Error::other(failure).into()))
-            .map_err(|reason| Error::Folder { path: config.data_dir.to_path_buf(), reason })?;
+        let path = config.data_dir.clone();
+        let open = move || {
+            let lock = FolderLock::take(&path)?.ok_or(OpenError::InUse)?;
+            Ok((lock, LocalDisk::new(&path)?))
+        };
+        let (lock, disk) = on_folder(&config, open).await?;
+        let storage = Self::start_on(config, node, Arc::new(disk), Tuning::default()).await?;
+        Ok(Self { lock: Some(lock), ..storage })
+    }
+
+    /// Formats or recovers `disk`, in place of the config's data folder.
+    pub async fn start_on(
+        config: Config,
+        node: Node,
+        disk: Arc<dyn Disk>,
+        tuning: Tuning,
+    ) -> Result<Self, Error> {
+        let own = config.clone();
+        let store = on_folder(&config, move || open_store(&own, disk, tuning)).await?;
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
-        Ok(Self { config, node, listener, address, store: Arc::new(store), lock })
+        Ok(Self { config, node, listener, address, store: Arc::new(store), lock: None })
     }
 
     /// Where it listens.
@@ -165,12 +177,12 @@ impl Storage {
         shutdown: Shutdown,
     ) -> Result<(), Error> {
         let path = self.config.data_dir.to_path_buf();
-        let gone = self.lock.until_gone(&path, store::SUPERBLOCK);
+        let gone = self.lock.as_ref().map(|lock| lock.until_gone(&path, store::SUPERBLOCK));
         let stop = shutdown.child_token();
         let mut serving = pin!(self.serve(catalog.watch_map(), stop.clone()));
         tokio::select! {
             () = &mut serving => Ok(()),
-            () = gone => {
+            Some(()) = OptionFuture::from(gone) => {
                 stop.cancel();
                 serving.await;
                 Err(Error::FolderGone(path))
@@ -179,18 +191,27 @@ impl Storage {
     }
 }
 
-fn open_store(config: &Config) -> Result<(FolderLock, Store), OpenError> {
+/// Runs `work`, which waits for the data folder, on a thread that may block.
+async fn on_folder<T: Send + 'static>(
+    config: &Config,
+    work: impl FnOnce() -> Result<T, OpenError> + Send + 'static,
+) -> Result<T, Error> {
+    let done = spawn_blocking(work).await;
+    done.unwrap_or_else(|failure| Err(io::Error::other(failure).into()))
+        .map_err(|reason| Error::Folder { path: config.data_dir.to_path_buf(), reason })
+}
+
+fn open_store(config: &Config, disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Store, OpenError> {
     let started = Instant::now();
-    let lock = FolderLock::take(&config.data_dir)?.ok_or(OpenError::InUse)?;
     let options = Options {
         cluster_id: &config.node.cluster_id,
         node_name: &config.node.name,
         capacity_bytes: config.capacity.map_or(u64::MAX, |capacity| capacity.0),
-        tuning: Tuning::default(),
+        tuning,
     };
-    let store = Store::open(Arc::new(LocalDisk::new(&config.data_dir)?), &options)?;
+    let store = Store::open(disk, &options)?;
     let status = store.status();
     let (chunks, used_bytes, took) = (status.chunks, status.used_bytes, started.elapsed());
     tracing::info!(chunks, used_bytes, ?took, "opened the data folder");
-    Ok((lock, store))
+    Ok(store)
 }

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use keelhaul_env::net::TcpStream;
 use keelhaul_tls::Records;
 use keelhaul_wire::{BLOCK_SIZE, Decoder, Frame};
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
 
 use crate::Loss;
 use crate::budget::Buffer;

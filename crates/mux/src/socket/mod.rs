@@ -8,13 +8,12 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use keelhaul_env::net::TcpStream;
 use keelhaul_tls::{Negotiated, Records};
 use keelhaul_wire::{ALPN, Frame};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
-use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use self::inbox::{Inbox, ReadQuota};
 pub(crate) use self::outbox::Batch;
@@ -138,13 +137,12 @@ impl Socket {
 
     /// Has the current runtime watch the socket, in place of the one that did.
     pub(crate) fn move_here(&mut self) -> io::Result<()> {
-        self.tcp = TcpStream::from_std(SockRef::from(&self.tcp).try_clone()?.into())?;
-        Ok(())
+        self.tcp.move_here()
     }
 
     /// Keeps the kernel's queue in proportion to the size of a batch.
     pub(crate) fn fit_batches(&mut self, size: usize) -> io::Result<()> {
-        limit_unsent(&self.tcp, size / 2)
+        self.tcp.limit_unsent(size / 2)
     }
 
     /// Closes this direction, and reads on until the peer closes the other. Closing with unread
@@ -161,26 +159,15 @@ impl Socket {
 
 fn tune(tcp: &TcpStream, config: &Config) -> io::Result<()> {
     tcp.set_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    if let Some(name) = config.congestion_control {
-        // A preference: the system may not have it, or may not let this user choose.
-        let _ = SockRef::from(tcp).set_tcp_congestion(name.as_bytes());
-    }
-    limit_unsent(tcp, SMALL_BATCH / 2)
-}
-
-/// Sets how much unsent data the kernel may hold. Nothing can overtake what it has been given.
-fn limit_unsent(tcp: &TcpStream, bytes: usize) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    SockRef::from(tcp).set_tcp_notsent_lowat(bytes as u32)?;
-    Ok(())
+    config.congestion_control.inspect(|name| tcp.prefer_congestion_control(name));
+    tcp.limit_unsent(SMALL_BATCH / 2)
 }
 
 #[cfg(test)]
 mod tests {
     use keelhaul_tls::{self as tls, MAX_OVERHEAD};
     use keelhaul_wire::Content;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -218,7 +205,7 @@ mod tests {
         while tcp.peek(&mut bytes).await.unwrap() < bytes.len() {}
 
         let mut socket =
-            Socket { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() };
+            Socket { tcp: tcp.into(), records, inbox: Inbox::default(), outbox: Outbox::default() };
         poll_fn(|cx| socket.poll_read(cx, &mut Vec::new(), 0)).await.unwrap();
         assert!(socket.inbox.kept.len() < 17 * 1024, "{}", socket.inbox.kept.len());
     }
@@ -241,7 +228,7 @@ mod tests {
         while tcp.peek(&mut bytes).await.unwrap() < bytes.len() {}
 
         let mut socket =
-            Socket { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() };
+            Socket { tcp: tcp.into(), records, inbox: Inbox::default(), outbox: Outbox::default() };
         let (mut read, mut polls) = (std::pin::pin!(socket.read_one()), 0);
         let counted = poll_fn(|cx| {
             polls += 1;

@@ -5,10 +5,10 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use keelhaul_env::net::TcpStream;
 use keelhaul_tls::{MAX_OVERHEAD, MAX_PLAINTEXT, Records};
 use keelhaul_wire::Frame;
 use tokio::io::AsyncWrite;
-use tokio::net::TcpStream;
 
 use crate::budget::Block;
 

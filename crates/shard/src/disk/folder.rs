@@ -13,7 +13,12 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::{DiskLog, RocksStore};
+use crate::engine::Engine;
+use crate::{Config, Error};
 
 const COMPLETE: &str = "complete";
 const SCRATCH: &str = "scratch";
@@ -105,9 +110,38 @@ impl Folder {
         self.path.join(SCRATCH).join(self.next_number().to_string())
     }
 
-    /// Leaves the member with an empty disk. If another member's disk is lost too, an operator may
-    /// still want the files, and the ones that were set aside first are the ones that had the data.
-    pub(crate) fn set_aside(&self) -> io::Result<()> {
+    fn fresh(&self, kind: &str) -> PathBuf {
+        self.path.join(format!("{kind}-{}", self.next_number()))
+    }
+
+    fn next_number(&self) -> u64 {
+        self.last_number.fetch_add(1, Ordering::Relaxed) + 1
+    }
+}
+
+impl Engine for Folder {
+    type Log = DiskLog;
+    type Database = RocksStore;
+
+    fn open_files(self: &Arc<Self>, config: &Config) -> Result<(DiskLog, RocksStore), Error> {
+        let log = DiskLog::open(self)?;
+        match log.owner() {
+            Some(owner) if owner == config.identity() => {}
+            Some(owner) => return Err(Error::OtherOwner(owner)),
+            None if config.members.len() == 1 => return Err(Error::NotCreated),
+            None => log.claim(&config.identity(), false)?,
+        }
+        let cache = rocksdb::Cache::new_lru_cache(config.cache.0 as usize);
+        Ok((log, RocksStore::open_current(self, &cache)?))
+    }
+
+    fn adopt(&self, copy: &RocksStore) -> io::Result<()> {
+        self.use_store(&copy.path())
+    }
+
+    /// If another member's disk is lost too, an operator may still want the files, and the ones that
+    /// were set aside first are the ones that had the data.
+    fn set_aside(&self) -> io::Result<()> {
         let damaged = self.path.join(DAMAGED);
         let is_first = !damaged.exists();
         create_durably(&damaged)?;
@@ -122,30 +156,17 @@ impl Folder {
         Ok(())
     }
 
-    pub(crate) fn remove_damaged(&self) -> io::Result<()> {
+    fn remove_damaged(&self) -> io::Result<()> {
         remove(&self.path.join(DAMAGED))
     }
 
-    /// Whether an operator has created [`OVERRIDE`]. It counts once.
-    pub(crate) fn take_override(&self) -> bool {
+    fn take_override(&self) -> bool {
         fs::remove_file(self.path.join(OVERRIDE)).is_ok()
     }
 
-    pub(crate) fn path(&self) -> &Path {
-        &self.path
-    }
-
-    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
+    fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::statvfs(&self.path)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
-    }
-
-    fn fresh(&self, kind: &str) -> PathBuf {
-        self.path.join(format!("{kind}-{}", self.next_number()))
-    }
-
-    fn next_number(&self) -> u64 {
-        self.last_number.fetch_add(1, Ordering::Relaxed) + 1
     }
 }
 

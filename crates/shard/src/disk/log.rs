@@ -13,6 +13,7 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use super::Folder;
 use super::log_files::LogFiles;
 use super::tally::SyncCount;
+use crate::engine::Log;
 use crate::replica::{DiskError, LogReader, LogState, LogWrite, Position, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
@@ -103,7 +104,22 @@ impl DiskLog {
         })
     }
 
-    pub(crate) fn stored(&self) -> Result<StoredLog, DiskError> {
+    fn write_batch(
+        &self,
+        fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>,
+    ) -> Result<(), DiskError> {
+        let (mut tally, mut batch) = (self.0.tally.lock(), LogBatch::default());
+        guarded(DiskError::Failed, || {
+            fill(&mut batch)?;
+            batch.put(GROUP, COUNT_KEY.to_vec(), tally.next().to_be_bytes().to_vec())?;
+            self.0.engine.write(&mut batch, true)
+        })?;
+        Ok(tally.advance()?)
+    }
+}
+
+impl Log for DiskLog {
+    fn stored(&self) -> Result<StoredLog, DiskError> {
         let state = LogState::decode(&*self.0.engine.get(GROUP, STATE_KEY).unwrap_or_default())
             .map_err(|error| DiskError::Damaged(format!("the log's state: {error}")))?;
         if self.0.engine.first_index(GROUP).is_some_and(|first| first > state.trimmed.index + 1) {
@@ -121,8 +137,7 @@ impl DiskLog {
         Ok(StoredLog { state, last_index, bytes: self.0.engine.get_used_size() as u64 })
     }
 
-    /// Makes `writes` durable together, with one sync.
-    pub(crate) fn write(&self, writes: &[LogWrite]) -> Result<(), DiskError> {
+    fn write(&self, writes: &[LogWrite]) -> Result<(), DiskError> {
         self.write_batch(|batch| {
             for LogWrite { clear, state, entries, .. } in writes {
                 if let Some(state) = state {
@@ -145,26 +160,12 @@ impl DiskLog {
         })
     }
 
-    fn write_batch(
-        &self,
-        fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>,
-    ) -> Result<(), DiskError> {
-        let (mut tally, mut batch) = (self.0.tally.lock(), LogBatch::default());
-        guarded(DiskError::Failed, || {
-            fill(&mut batch)?;
-            batch.put(GROUP, COUNT_KEY.to_vec(), tally.next().to_be_bytes().to_vec())?;
-            self.0.engine.write(&mut batch, true)
-        })?;
-        Ok(tally.advance()?)
-    }
-
-    /// Frees the files that hold only trimmed entries.
-    pub(crate) fn recycle(&self) -> Result<(), DiskError> {
+    fn recycle(&self) -> Result<(), DiskError> {
         let _recycling = self.0.recycling.lock();
         guarded(DiskError::Failed, || self.0.engine.purge_expired_files().map(drop))
     }
 
-    pub(crate) fn bytes(&self) -> u64 {
+    fn bytes(&self) -> u64 {
         self.0.engine.get_used_size() as u64
     }
 }

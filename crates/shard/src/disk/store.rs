@@ -4,12 +4,14 @@
 //! the store has got, so after a crash it says where in the Raft log to go on.
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol::{Found, Query, Row, Span, Value};
 use keelhaul_catalog::evaluate::Effect;
+use keelhaul_mux::{ClientStream, ServerStream};
 use prost::Message;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
@@ -17,7 +19,8 @@ use rocksdb::{
     ReadOptions, ReadTier, SstFileWriter, WriteBatch, WriteOptions,
 };
 
-use super::Folder;
+use super::{Folder, transfer};
+use crate::engine::{Database, Figures, ReadError, Tier};
 use crate::replica::{Applied, DiskError, Store};
 
 /// It sorts after the catalog's keys, all of which begin with an ASCII character.
@@ -46,20 +49,6 @@ pub struct RocksStore {
     applied: Applied,
     /// Likewise: the size of the files that were ingested since a flush was last asked for.
     ingested_bytes: usize,
-}
-
-/// Where a read may look.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Tier {
-    /// Such a read never blocks.
-    Memory,
-    Disk,
-}
-
-pub(crate) enum ReadError {
-    /// It must be tried again with [`Tier::Disk`].
-    NotInMemory,
-    Disk(DiskError),
 }
 
 impl From<rocksdb::Error> for DiskError {
@@ -128,21 +117,6 @@ impl RocksStore {
         self.db.path().to_owned()
     }
 
-    /// Closes the store and deletes its files, once its readers have ended. It blocks until then.
-    pub(crate) fn delete(self) {
-        let (path, mut db) = (self.path(), self.db);
-        while let Err(shared) = Arc::try_unwrap(db) {
-            std::thread::sleep(std::time::Duration::from_millis(100));
-            db = shared;
-        }
-        // The next start removes whatever is left.
-        let _ = std::fs::remove_dir_all(path);
-    }
-
-    pub(crate) fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.get_with(tier, &tier.options(), key)
-    }
-
     fn get_with(
         &self,
         tier: Tier,
@@ -154,33 +128,6 @@ impl RocksStore {
             Some(value) if value.is_empty() && tier == Tier::Memory => Err(ReadError::NotInMemory),
             value => Ok(value.map(Bytes::from)),
         }
-    }
-
-    /// Answers `queries` as of one instant.
-    pub(crate) fn query(&self, tier: Tier, queries: &[Query]) -> Result<Vec<Found>, ReadError> {
-        let snapshot = self.db.snapshot();
-        let options = || {
-            let mut options = tier.options();
-            options.set_snapshot(&snapshot);
-            options
-        };
-        // Two of a get's three keys are those of its range, which most of a batch shares.
-        let (for_keys, mut known) = (options(), HashMap::new());
-        let mut value = |key: &Bytes| match known.entry(key.clone()) {
-            Entry::Occupied(entry) => Ok(Value::clone(entry.get())),
-            Entry::Vacant(entry) => {
-                let bytes = self.get_with(tier, &for_keys, key)?;
-                Ok::<_, ReadError>(entry.insert(Value { bytes }).clone())
-            }
-        };
-        let answer = |query: &Query| {
-            let values = query.keys.iter().map(&mut value).collect::<Result<_, _>>()?;
-            match query.span.as_ref().filter(|span| span.start < span.end) {
-                Some(span) => Ok(Found { values, ..self.scan(span, options())? }),
-                None => Ok(Found { values, ..Found::default() }),
-            }
-        };
-        queries.iter().map(answer).collect()
     }
 
     fn scan(&self, span: &Span, mut options: ReadOptions) -> Result<Found, ReadError> {
@@ -222,9 +169,65 @@ impl RocksStore {
         Ok(self.db.ingest_external_file_opts(&options, vec![path])?)
     }
 
-    /// Whether `file` is a table that can be ingested and then read. Every member would take one
-    /// that is not for damage to its own disk, so such a file must never enter the log.
-    pub(crate) fn can_ingest(&self, file: &[u8]) -> Result<bool, DiskError> {
+    /// Makes a copy of the store at `path`. Its table files are hard links, so this is quick.
+    pub(crate) fn checkpoint(&self, path: &Path) -> Result<(), DiskError> {
+        Ok(Checkpoint::new(&self.db)?.create_checkpoint(path)?)
+    }
+
+    /// The index of the last entry whose effects are in the store's files.
+    pub(crate) fn flushed(&self) -> Result<u64, DiskError> {
+        Ok(read_applied(&self.db, ReadTier::Persisted)?.position.index)
+    }
+
+    /// Adds `rows`, which must be in order, as one table file and not through the log. It is for
+    /// filling the store of a member that has never run, so that a large shard can be measured.
+    pub fn load(&self, rows: impl IntoIterator<Item = (Bytes, Bytes)>) -> Result<(), DiskError> {
+        let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
+        writer.open(&path)?;
+        rows.into_iter().try_for_each(|(key, value)| writer.put(key, value))?;
+        writer.finish()?;
+        self.ingest(&path)
+    }
+
+    fn write(&self, batch: WriteBatch) -> Result<(), DiskError> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        Ok(self.db.write_opt(batch, &options)?)
+    }
+}
+
+impl Database for RocksStore {
+    fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.get_with(tier, &tier.options(), key)
+    }
+
+    fn query(&self, tier: Tier, queries: &[Query]) -> Result<Vec<Found>, ReadError> {
+        let snapshot = self.db.snapshot();
+        let options = || {
+            let mut options = tier.options();
+            options.set_snapshot(&snapshot);
+            options
+        };
+        // Two of a get's three keys are those of its range, which most of a batch shares.
+        let (for_keys, mut known) = (options(), HashMap::new());
+        let mut value = |key: &Bytes| match known.entry(key.clone()) {
+            Entry::Occupied(entry) => Ok(Value::clone(entry.get())),
+            Entry::Vacant(entry) => {
+                let bytes = self.get_with(tier, &for_keys, key)?;
+                Ok::<_, ReadError>(entry.insert(Value { bytes }).clone())
+            }
+        };
+        let answer = |query: &Query| {
+            let values = query.keys.iter().map(&mut value).collect::<Result<_, _>>()?;
+            match query.span.as_ref().filter(|span| span.start < span.end) {
+                Some(span) => Ok(Found { values, ..self.scan(span, options())? }),
+                None => Ok(Found { values, ..Found::default() }),
+            }
+        };
+        queries.iter().map(answer).collect()
+    }
+
+    fn can_ingest(&self, file: &[u8]) -> Result<bool, DiskError> {
         // RocksDB's C interface can read a table only as part of a database.
         let (path, table) = (self.folder.scratch(), self.folder.scratch());
         let mut options = Options::clone(&self.options);
@@ -242,23 +245,18 @@ impl RocksStore {
         }
     }
 
-    /// Makes a copy of the store at `path`. Its table files are hard links, so this is quick.
-    pub(crate) fn checkpoint(&self, path: &Path) -> Result<(), DiskError> {
-        Ok(Checkpoint::new(&self.db)?.create_checkpoint(path)?)
+    fn figures(&self) -> Result<Figures, DiskError> {
+        let figure = |name| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        Ok(Figures {
+            flushed: self.flushed()?,
+            bytes: figure("rocksdb.live-sst-files-size")
+                + figure("rocksdb.cur-size-all-mem-tables"),
+            keys: figure("rocksdb.estimate-num-keys"),
+            compaction_backlog_bytes: figure("rocksdb.estimate-pending-compaction-bytes"),
+        })
     }
 
-    /// The index of the last entry whose effects are in the store's files.
-    pub(crate) fn flushed(&self) -> Result<u64, DiskError> {
-        Ok(read_applied(&self.db, ReadTier::Persisted)?.position.index)
-    }
-
-    /// One of RocksDB's figures about itself, or 0 if it has no such figure.
-    pub(crate) fn figure(&self, name: &str) -> u64 {
-        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
-    }
-
-    /// Keys that divide the store into parts of about one file each, from the empty key on.
-    pub(crate) fn boundaries(&self) -> Result<Vec<Vec<u8>>, DiskError> {
+    fn boundaries(&self) -> Result<Vec<Vec<u8>>, DiskError> {
         let starts = self.db.live_files()?.into_iter().filter_map(|file| file.start_key);
         let mut keys: Vec<_> = starts.chain([Vec::new()]).collect();
         keys.sort_unstable();
@@ -266,8 +264,7 @@ impl RocksStore {
         Ok(keys)
     }
 
-    /// Reads every block that holds a key from `start` up to `end`, which verifies its checksum.
-    pub(crate) fn verify(&self, start: &[u8], end: Option<&[u8]>) -> Result<(), DiskError> {
+    fn verify(&self, start: &[u8], end: Option<&[u8]>) -> Result<(), DiskError> {
         let mut options = ReadOptions::default();
         options.fill_cache(false);
         options.set_readahead_size(1 << 20);
@@ -280,20 +277,22 @@ impl RocksStore {
         Ok(rows.status()?)
     }
 
-    /// Adds `rows`, which must be in order, as one table file and not through the log. It is for
-    /// filling the store of a member that has never run, so that a large shard can be measured.
-    pub fn load(&self, rows: impl IntoIterator<Item = (Bytes, Bytes)>) -> Result<(), DiskError> {
-        let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
-        writer.open(&path)?;
-        rows.into_iter().try_for_each(|(key, value)| writer.put(key, value))?;
-        writer.finish()?;
-        self.ingest(&path)
+    fn delete(self) {
+        let (path, mut db) = (self.path(), self.db);
+        while let Err(shared) = Arc::try_unwrap(db) {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            db = shared;
+        }
+        // The next start removes whatever is left.
+        let _ = std::fs::remove_dir_all(path);
     }
 
-    fn write(&self, batch: WriteBatch) -> Result<(), DiskError> {
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
-        Ok(self.db.write_opt(batch, &options)?)
+    async fn send_copy(&self, stream: &ServerStream, bytes_per_second: u64) -> io::Result<()> {
+        transfer::send(self.clone(), self.folder.scratch(), stream, bytes_per_second).await
+    }
+
+    async fn receive_copy(&self, stream: ClientStream) -> io::Result<Self> {
+        transfer::receive(self.clone(), self.folder.new_store(), stream).await
     }
 }
 

@@ -11,7 +11,8 @@ use keelhaul_catalog::evaluate::Effect;
 use raft::eraftpb::Entry;
 use tempfile::TempDir;
 
-use super::{DiskLog, Folder, ReadError, RocksStore, Tier};
+use super::{DiskLog, Folder, RocksStore};
+use crate::engine::{Database, Log, ReadError, Tier};
 use crate::replica::{Applied, DiskError, LogReader, LogState, LogWrite, Position, Store};
 
 fn new_folder() -> (TempDir, Arc<Folder>) {

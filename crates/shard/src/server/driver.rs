@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Event, INBOX_EVENTS, Replica, Run};
-use crate::disk::{DiskLog, RocksStore};
+use crate::engine::{Database, Engine, Log};
 use crate::replica::{Action, DiskError, LogWrite, Store};
 
 /// How long a leader that is stopping waits for its successor to take over.
@@ -20,9 +20,9 @@ const QUEUED_WRITES: usize = 4096;
 /// An idle driver writes up to this many replies itself. More are worth waking another thread for.
 const OWN_REPLIES: usize = 2;
 
-pub(super) struct Driver {
-    run: Arc<Run>,
-    replica: Replica,
+pub(super) struct Driver<E: Engine> {
+    run: Arc<Run<E>>,
+    replica: Replica<E>,
     writer: std::sync::mpsc::SyncSender<LogWrite>,
     /// The task that is copying another member's store.
     copying: Option<AbortOnDropHandle<()>>,
@@ -30,8 +30,8 @@ pub(super) struct Driver {
     failed_copies: u64,
 }
 
-impl Driver {
-    pub(super) fn new(run: Arc<Run>, replica: Replica) -> Result<Self, DiskError> {
+impl<E: Engine> Driver<E> {
+    pub(super) fn new(run: Arc<Run<E>>, replica: Replica<E>) -> Result<Self, DiskError> {
         let (writer, writes) = std::sync::mpsc::sync_channel(QUEUED_WRITES);
         let (log, inbox) = (run.log.clone(), run.inbox.clone());
         let syncs = run.server.metrics.sync_duration.clone();
@@ -43,7 +43,7 @@ impl Driver {
     /// Runs until `shutdown`, or until the disk fails.
     pub(super) async fn drive(
         mut self,
-        mut inbox: mpsc::Receiver<Event>,
+        mut inbox: mpsc::Receiver<Event<E>>,
         shutdown: Shutdown,
     ) -> Result<(), DiskError> {
         let (mut events, mut stop_by) = (Vec::new(), None);
@@ -91,7 +91,7 @@ impl Driver {
         self.run.server.settings.id
     }
 
-    fn handle(&mut self, event: Event, now: Instant) -> Result<(), DiskError> {
+    fn handle(&mut self, event: Event<E>, now: Instant) -> Result<(), DiskError> {
         match event {
             Event::Message(from, message) => self.replica.receive(from, message, now),
             Event::Call(call) => self.replica.submit(call),
@@ -108,10 +108,10 @@ impl Driver {
         Ok(())
     }
 
-    fn install(&mut self, copy: RocksStore) -> Result<(), DiskError> {
+    fn install(&mut self, copy: E::Database) -> Result<(), DiskError> {
         let unwanted = if self.replica.wants(copy.applied()) {
             // This waits for the disk, but a member that needs a copy has nothing else to do.
-            self.run.folder.use_store(&copy.path())?;
+            self.run.folder.adopt(&copy)?;
             *self.run.store.write() = copy.clone();
             self.run.server.metrics.refills.inc();
             self.replica.install(copy)
@@ -179,7 +179,7 @@ impl Driver {
     }
 }
 
-impl Drop for Driver {
+impl<E: Engine> Drop for Driver<E> {
     /// A request that is still being served must not report the term of a replica that is gone.
     fn drop(&mut self) {
         let mut status = self.run.status.write();
@@ -190,10 +190,10 @@ impl Drop for Driver {
 }
 
 /// Writes what has queued while the last sync was under way, until the driver ends.
-fn write_log(
-    log: &DiskLog,
+fn write_log<E: Engine>(
+    log: &E::Log,
     writes: &std::sync::mpsc::Receiver<LogWrite>,
-    inbox: &mpsc::Sender<Event>,
+    inbox: &mpsc::Sender<Event<E>>,
     observe: impl Fn(f64),
 ) {
     let mut next = None;

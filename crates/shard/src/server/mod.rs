@@ -18,10 +18,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol;
+use keelhaul_env::runtime::start_thread;
 use keelhaul_mux::task;
 use keelhaul_node::{Node, Shutdown};
 use parking_lot::RwLock;
-use rocksdb::Cache;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::DropGuard;
@@ -29,7 +29,8 @@ use tokio_util::sync::DropGuard;
 use self::driver::Driver;
 use self::metrics::Metrics;
 use self::peers::Peers;
-use crate::disk::{DiskLog, Folder, RocksStore};
+use crate::disk::{Folder, blocking};
+use crate::engine::{Engine, Log};
 use crate::replica::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
 use crate::{Config, Error, Member};
 
@@ -41,17 +42,17 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 pub(crate) const CLOSED_POLL: Duration = Duration::from_millis(10);
 
 type Caller = oneshot::Sender<Result<Vec<Bytes>, CallError>>;
-type Replica = replica::Replica<RocksStore, DiskLog, Caller>;
+type Replica<E> = replica::Replica<<E as Engine>::Database, <E as Engine>::Log, Caller>;
 
 /// Something that the driver must pass on to its replica.
-enum Event {
+enum Event<E: Engine> {
     Message(MemberId, Message),
     Call(replica::Call<Caller>),
     /// The log writes up to this number are on the disk.
     Written(u64),
     Measured(DiskUsage),
     /// The end of an attempt to copy another member's store.
-    Copied(Option<RocksStore>),
+    Copied(Option<E::Database>),
     ProceedWithoutProof,
     Failed(DiskError),
 }
@@ -64,22 +65,21 @@ pub(crate) struct Server {
     /// In the order of their ids, with their present addresses.
     members: watch::Receiver<Vec<Member>>,
     metrics: Metrics,
-    cache: Cache,
     workers: Handle,
     raft_thread: Handle,
 }
 
 /// What lasts from one opening of the data folder until its disk fails or the member stops. Each
 /// such *run* rejoins the shard as a new process would.
-struct Run {
+struct Run<E: Engine> {
     server: Arc<Server>,
-    folder: Arc<Folder>,
-    log: DiskLog,
+    folder: Arc<E>,
+    log: E::Log,
     /// Changes only when a copy is installed.
-    store: RwLock<RocksStore>,
+    store: RwLock<E::Database>,
     /// The replica's, as of the driver's last step.
     status: RwLock<Status>,
-    inbox: mpsc::Sender<Event>,
+    inbox: mpsc::Sender<Event<E>>,
     peers: Peers,
 }
 
@@ -91,15 +91,19 @@ impl Server {
         raft_thread: Handle,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
-        let (cache, workers) = (Cache::new_lru_cache(config.cache.0 as usize), Handle::current());
-        Ok(Arc::new(Self { config, settings, node, members, metrics, cache, workers, raft_thread }))
+        let workers = Handle::current();
+        Ok(Arc::new(Self { config, settings, node, members, metrics, workers, raft_thread }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
-    pub(crate) async fn serve(self: Arc<Self>, shutdown: &Shutdown) -> Result<(), Error> {
+    pub(crate) async fn serve<E: Engine>(
+        self: Arc<Self>,
+        open: impl Fn(&Config) -> Result<Arc<E>, Error>,
+        shutdown: &Shutdown,
+    ) -> Result<(), Error> {
         let (mut folder, mut last_unreadable) = (None, None);
         while !shutdown.is_cancelled() {
-            let error = match self.run_once(&mut folder, shutdown).await {
+            let error = match self.run_once(&mut folder, &open, shutdown).await {
                 Err(Error::Disk(error)) => error,
                 result => return result,
             };
@@ -133,22 +137,22 @@ impl Server {
         Ok(())
     }
 
-    async fn run_once(
+    async fn run_once<E: Engine>(
         self: &Arc<Self>,
-        folder: &mut Option<Arc<Folder>>,
+        folder: &mut Option<Arc<E>>,
+        open: impl Fn(&Config) -> Result<Arc<E>, Error>,
         shutdown: &Shutdown,
     ) -> Result<(), Error> {
         let folder = match folder {
             Some(folder) => folder.clone(),
-            None => folder.insert(open_folder(&self.config)?).clone(),
+            None => folder.insert(open(&self.config)?).clone(),
         };
         let (server, opened) = (self.clone(), folder.clone());
-        let open = move || Ok(open_files(&server.config, &opened, &server.cache));
-        let (log, store) = blocking(open).await??;
+        let (log, store) = blocking(move || Ok(opened.open_files(&server.config))).await??;
 
         let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
         let replica =
-            Replica::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
+            Replica::<E>::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
         let (inbox, events) = mpsc::channel(INBOX_EVENTS);
         let (peers, outboxes) = Peers::new(&self.settings);
         // The driver announces a leader when that changes, and a member that is alone starts as one.
@@ -181,17 +185,10 @@ impl Server {
 }
 
 pub(crate) fn start_raft_thread() -> std::io::Result<(Handle, DropGuard)> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .event_interval(task::EVENT_INTERVAL)
-        .enable_all()
-        .build()?;
-    let (handle, ended) = (runtime.handle().clone(), Shutdown::new());
-    let guard = ended.clone().drop_guard();
-    std::thread::Builder::new().name("catalog-raft".into()).spawn(move || {
-        runtime.block_on(ended.cancelled());
-        runtime.shutdown_background();
-    })?;
-    Ok((handle, guard))
+    let ended = Shutdown::new();
+    let handle =
+        start_thread("catalog-raft", task::EVENT_INTERVAL, ended.clone().cancelled_owned())?;
+    Ok((handle, ended.drop_guard()))
 }
 
 pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
@@ -203,37 +200,15 @@ pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
     }
 }
 
-fn open_files(
-    config: &Config,
-    folder: &Arc<Folder>,
-    cache: &Cache,
-) -> Result<(DiskLog, RocksStore), Error> {
-    let log = DiskLog::open(folder)?;
-    match log.owner() {
-        Some(owner) if owner == config.identity() => {}
-        Some(owner) => return Err(Error::OtherOwner(owner)),
-        None if config.members.len() == 1 => return Err(Error::NotCreated),
-        None => log.claim(&config.identity(), false)?,
-    }
-    Ok((log, RocksStore::open_current(folder, cache)?))
-}
-
-impl Run {
-    fn store(&self) -> RocksStore {
+impl<E: Engine> Run<E> {
+    fn store(&self) -> E::Database {
         self.store.read().clone()
     }
 
     /// If the driver has ended, so has this run, and the event is of no use.
-    async fn tell(&self, event: Event) {
+    async fn tell(&self, event: Event<E>) {
         let _ = self.inbox.send(event).await;
     }
-}
-
-/// Runs work that may wait for a disk.
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
-) -> Result<T, DiskError> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| DiskError::Failed(error.to_string()))?
 }
 
 #[cfg(test)]
@@ -243,6 +218,7 @@ mod tests {
     use keelhaul_node::pki::Authority;
 
     use super::*;
+    use crate::disk::DiskLog;
 
     fn alone(folder: &std::path::Path) -> Config {
         let (name, address) = ("catalog-0", "127.0.0.1:1");
@@ -253,7 +229,7 @@ mod tests {
     }
 
     fn open(config: &Config) -> Result<(), Error> {
-        open_files(config, &open_folder(config)?, &Cache::new_lru_cache(1 << 20)).map(drop)
+        open_folder(config)?.open_files(config).map(drop)
     }
 
     #[test]

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, mpsc};
 use super::service::Session;
 use super::{Event, Run};
 use crate::Member;
+use crate::engine::Engine;
 use crate::replica::{MemberId, Message, Settings};
 
 /// Messages for a member beyond this many are dropped, as the network might drop them.
@@ -86,7 +87,7 @@ impl Peers {
     }
 }
 
-impl Run {
+impl<E: Engine> Run<E> {
     pub(super) fn member(&self, id: MemberId) -> Member {
         self.server.members.borrow()[id.0 as usize - 1].clone()
     }

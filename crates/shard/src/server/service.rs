@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use super::{Event, Run, blocking};
 use crate::Member;
-use crate::disk::{ReadError, RocksStore, Tier};
+use crate::engine::{Database, Engine, ReadError, Tier};
 use crate::replica::{Call, CallError, MemberId, Prefetched, Status};
 
 /// Who is at the other end of a connection, by its certificate.
@@ -29,7 +29,7 @@ pub(super) enum Session {
     Member(MemberId, Member, Option<Handle>),
 }
 
-impl Service for Run {
+impl<E: Engine> Service for Run<E> {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
@@ -82,7 +82,7 @@ impl Service for Run {
     }
 }
 
-impl Run {
+impl<E: Engine> Run<E> {
     fn response(&self, status: &Status) -> Response {
         let settings = &self.server.settings;
         let status = protocol::Status {
@@ -129,13 +129,13 @@ impl Run {
     async fn execute(&self, commands: Vec<Bytes>, deadline: Instant) -> Result<Vec<Bytes>, Fault> {
         let (server, commands) = (self.server.clone(), Arc::<[Bytes]>::from(commands));
         let (index, to_read) = (self.status.read().applied.position.index, commands.clone());
-        let prefetch = move |store: &RocksStore, tier| {
+        let prefetch = move |store: &E::Database, tier| {
             Prefetched::read(&server.settings, &to_read, index, |key| store.get_from(tier, key))
         };
         let prefetched = self.look_up(Tier::Memory, deadline, prefetch).await?;
         for file in prefetched.files.clone().into_iter().filter(|file| !file.is_empty()) {
             let check =
-                move |store: &RocksStore, _| store.can_ingest(&file).map_err(ReadError::Disk);
+                move |store: &E::Database, _| store.can_ingest(&file).map_err(ReadError::Disk);
             if !self.look_up(Tier::Disk, deadline, check).await? {
                 return Err(Fault::Unavailable("a file to be ingested is damaged".into()));
             }
@@ -166,7 +166,7 @@ impl Run {
         let tier = if has_span(&read) { Tier::Disk } else { Tier::Memory };
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
-        let find = move |store: &RocksStore, tier| store.query(tier, &read.queries);
+        let find = move |store: &E::Database, tier| store.query(tier, &read.queries);
         let found = self.look_up(tier, deadline, find).await?;
         let found = Vec::from_iter(found.into_iter().map(|it| Found { clock_ms, period_ms, ..it }));
         self.server.metrics.queries.inc_by(found.len() as u64);
@@ -178,7 +178,7 @@ impl Run {
         &self,
         first: Tier,
         deadline: Instant,
-        read: impl Fn(&RocksStore, Tier) -> Result<T, ReadError> + Send + 'static,
+        read: impl Fn(&E::Database, Tier) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Fault> {
         let store = self.store();
         if first == Tier::Memory

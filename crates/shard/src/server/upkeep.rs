@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 use super::{Event, Run, blocking};
+use crate::engine::{Database, Engine, Figures, Log};
 use crate::replica::{DiskError, DiskUsage, Waiting};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
@@ -26,7 +27,7 @@ const SCRUB_REST: u32 = 99;
 /// A small store is not read over and over.
 const SCRUB_PASS: Duration = Duration::from_secs(5);
 
-impl Run {
+impl<E: Engine> Run<E> {
     /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
     pub(super) async fn measure_disk(self: Arc<Self>) {
         let (mut complained, began) = (None, Instant::now());
@@ -47,7 +48,7 @@ impl Run {
             let is_stuck = began.elapsed() >= COMPLAIN_AFTER && waiting != complained;
             let is_stuck = is_stuck && waiting == self.status.read().waiting;
             if let Some(reason) = waiting.filter(|it| is_stuck && *it != Waiting::Entries) {
-                let file = self.folder.path().join(crate::disk::OVERRIDE);
+                let file = self.server.config.data_dir.join(crate::disk::OVERRIDE);
                 let file = file.display();
                 let without = match self.unlinked_members().join(", ") {
                     names if names.is_empty() => names,
@@ -65,8 +66,7 @@ impl Run {
         if waiting.is_none() {
             self.folder.remove_damaged()?;
         }
-        let bytes = store.figure("rocksdb.live-sst-files-size")
-            + store.figure("rocksdb.cur-size-all-mem-tables");
+        let Figures { flushed, bytes, keys, compaction_backlog_bytes } = store.figures()?;
         let on_disk = self.folder.free_bytes()?.saturating_sub(LEAST_FREE_BYTES + bytes / 8);
         let room = self.server.config.quota.map_or(u64::MAX, |it| it.0.saturating_sub(bytes));
         let room = room.min(on_disk);
@@ -74,10 +74,8 @@ impl Run {
         metrics.store_bytes.set(bytes as i64);
         metrics.room_bytes.set(room as i64);
         metrics.log_bytes.set(self.log.bytes() as i64);
-        metrics.keys.set(store.figure("rocksdb.estimate-num-keys") as i64);
-        let pending = store.figure("rocksdb.estimate-pending-compaction-bytes");
-        metrics.compaction_backlog_bytes.set(pending as i64);
-        let flushed = store.flushed()?;
+        metrics.keys.set(keys as i64);
+        metrics.compaction_backlog_bytes.set(compaction_backlog_bytes as i64);
         metrics.flushed_entries.set(flushed as i64);
         let log_limit = bytes.clamp(LEAST_LOG_LIMIT, MOST_LOG_LIMIT);
         Ok(DiskUsage { flushed, log_limit, is_full: room == 0 })

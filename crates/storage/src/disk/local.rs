@@ -10,7 +10,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::defect::Defect;
 use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
@@ -180,9 +179,6 @@ impl File for LocalFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        if Defect::NoSync.is_planted() {
-            return Ok(());
-        }
         self.0.sync_data()
     }
 

@@ -1,5 +1,5 @@
-//! All of a node's file I/O goes through [`Disk`] and [`File`], so that tests can put a disk that
-//! tears writes and fails syncs in place of the real one.
+//! All of a node's file I/O goes through [`Disk`] and [`File`], so that tests and the simulator can
+//! put a disk that tears writes and fails syncs in place of the real one.
 //!
 //! The store assumes this much of a disk, and no more:
 //!
@@ -20,24 +20,30 @@ use std::sync::Arc;
 pub(crate) use local::{FolderLock, LocalDisk};
 
 /// A flat folder of files.
-pub(crate) trait Disk: Send + Sync {
+pub trait Disk: Send + Sync {
+    /// The names of its files.
     fn names(&self) -> io::Result<Vec<String>>;
 
     /// Each handle hears of a failure to write back once, so those who sync must not share one.
     fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>>;
 
+    /// Replaces any file that is called `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Handles that are open can still be used.
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// Makes the folder's names durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// The room that is left on its filesystem.
     fn free_bytes(&self) -> io::Result<u64>;
 }
 
+/// How a file is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Mode {
+pub enum Mode {
+    /// Fails if there is none of that name.
     Existing,
     /// Makes an empty file, replacing any of that name.
     Create,
@@ -47,9 +53,10 @@ pub(crate) enum Mode {
 
 /// How far a read may go for its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reach {
+pub enum Reach {
     /// Fails with [`io::ErrorKind::WouldBlock`] rather than wait for the device.
     Cache,
+    /// Waits for the device if need be.
     Device,
     /// The same, but what the device gives is not kept in the cache, if the kernel can help it.
     Once,
@@ -57,18 +64,21 @@ pub(crate) enum Reach {
     PastCache,
 }
 
-pub(crate) trait File: Send + Sync {
+/// A handle to a file.
+pub trait File: Send + Sync {
     /// Fills every buffer, or fails.
     fn read(&self, buffers: &mut [IoSliceMut<'_>], offset: u64, reach: Reach) -> io::Result<()>;
 
     /// Writes every buffer, or fails having written any part of them.
     fn write(&self, buffers: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
 
+    /// Makes what has been written durable.
     fn sync(&self) -> io::Result<()>;
 
     /// Drops the file's clean pages from the cache.
     fn evict(&self) -> io::Result<()>;
 
+    /// Its length in bytes.
     fn size(&self) -> io::Result<u64>;
 
     /// The bytes of disk that the file takes, which leaves out its holes.
@@ -77,12 +87,14 @@ pub(crate) trait File: Send + Sync {
     /// Gives a range's space back to the filesystem. It then reads as zeros.
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
 
+    /// Reads into a new buffer.
     fn read_vec(&self, offset: u64, length: usize, reach: Reach) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];
         self.read(&mut [IoSliceMut::new(&mut bytes)], offset, reach)?;
         Ok(bytes)
     }
 
+    /// Writes one buffer.
     fn write_slice(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write(&mut [IoSlice::new(bytes)], offset)
     }

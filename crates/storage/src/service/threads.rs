@@ -6,13 +6,13 @@
 //! Bulk links have a set of threads apart, or a small request would wait at every step for a round
 //! of everyone's encrypting and copying.
 
-use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
+use keelhaul_env::runtime::start_thread;
 use keelhaul_mux::task::EVENT_INTERVAL;
 use keelhaul_node::Shutdown;
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 
 /// A link's place on a thread. The clones that exist are the thread's load.
 pub(super) type ThreadHandle = Arc<Handle>;
@@ -37,28 +37,11 @@ impl Threads {
         if started.len() < self.most
             && started.iter().all(|thread_handle| Arc::strong_count(thread_handle) > 1)
         {
-            match self.start() {
+            match start_thread(self.name, EVENT_INTERVAL, self.stop.clone().cancelled_owned()) {
                 Ok(handle) => started.push(Arc::new(handle)),
                 Err(error) => tracing::warn!(%error, "cannot start a thread"),
             }
         }
         started.iter().min_by_key(|thread_handle| Arc::strong_count(thread_handle)).cloned()
-    }
-
-    fn start(&self) -> io::Result<Handle> {
-        let (sender, runtime) = mpsc::sync_channel::<Runtime>(1);
-        let stop = self.stop.clone();
-        // The thread comes first: if it failed second, a runtime would be dropped in async code.
-        std::thread::Builder::new().name(self.name.into()).spawn(move || {
-            if let Ok(runtime) = runtime.recv() {
-                runtime.block_on(stop.cancelled());
-                runtime.shutdown_background();
-            }
-        })?;
-        let runtime =
-            Builder::new_current_thread().event_interval(EVENT_INTERVAL).enable_all().build()?;
-        let handle = runtime.handle().clone();
-        sender.send(runtime).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        Ok(handle)
     }
 }

@@ -98,12 +98,15 @@ pub(crate) struct Options<'a> {
 
 /// Choices that do not affect the format. Tests shrink the sizes, to reach every boundary soon.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Tuning {
-    pub(crate) heap_file_slots: u32,
-    pub(crate) first_segment_bytes: u64,
-    pub(crate) max_segment_bytes: u64,
+pub struct Tuning {
+    /// How many blocks a heap file takes.
+    pub heap_file_slots: u32,
+    /// The size of a lane's first segment. Each next one is twice as large.
+    pub first_segment_bytes: u64,
+    /// The size at which they stop growing.
+    pub max_segment_bytes: u64,
     /// Garbage that is let lie however little is live, in the heap and in segments each.
-    pub(crate) garbage_slack_bytes: u64,
+    pub garbage_slack_bytes: u64,
 }
 
 impl Default for Tuning {

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 use keelhaul_model::ColumnId;
 use keelhaul_model::checksum::crc32c;
+use keelhaul_model::defect::Defect;
 
 use super::chunk::Key;
 use super::files::FileId;
@@ -126,8 +127,10 @@ impl SegmentWriter {
         self.failed = true;
         self.file.write(&mut parts, self.floor)?;
         self.file.write_slice(&table, entry_offset(synced))?;
-        // Whatever the reason, the records may yet turn up, so this is never a mere refusal.
-        self.file.sync().map_err(|error| Error::Disk(error.into()))?;
+        if !Defect::NoSync.is_planted() {
+            // Whatever the reason, the records may yet turn up, so this is never a mere refusal.
+            self.file.sync().map_err(|error| Error::Disk(error.into()))?;
+        }
         self.failed = false;
         Ok(())
     }

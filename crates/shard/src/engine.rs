@@ -1,0 +1,118 @@
+//! What a member needs of its disk. `disk` provides it with raft-engine and RocksDB, and the simulator
+//! in memory.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_catalog::engine::remote::protocol::{Found, Query};
+use keelhaul_mux::{ClientStream, ServerStream};
+
+use crate::replica::{DiskError, LogReader, LogWrite, Store, StoredLog};
+use crate::{Config, Error};
+
+/// A member's data folder. Its methods may block.
+pub trait Engine: Send + Sync + 'static {
+    /// Its Raft log.
+    type Log: Log;
+    /// Its store.
+    type Database: Database;
+
+    /// Opens both. They keep a reference to the engine until their files are closed.
+    fn open_files(self: &Arc<Self>, config: &Config) -> Result<(Self::Log, Self::Database), Error>;
+
+    /// Makes a [copy](Database::receive_copy) the store that is opened from now on.
+    fn adopt(&self, copy: &Self::Database) -> io::Result<()>;
+
+    /// Leaves the member with an empty disk, and keeps the damaged files for an operator.
+    fn set_aside(&self) -> io::Result<()>;
+
+    /// Removes the files that were set aside.
+    fn remove_damaged(&self) -> io::Result<()>;
+
+    /// Whether an operator has said to stop waiting for the other members. It counts once.
+    fn take_override(&self) -> bool;
+
+    /// The room that is left on the disk.
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// A durable Raft log. Clones share it.
+pub trait Log: LogReader + Clone + Send + Sync + 'static {
+    /// What it held when it was opened.
+    fn stored(&self) -> Result<StoredLog, DiskError>;
+
+    /// Makes `writes` durable together, with one sync.
+    fn write(&self, writes: &[LogWrite]) -> Result<(), DiskError>;
+
+    /// Frees the files that hold only trimmed entries.
+    fn recycle(&self) -> Result<(), DiskError>;
+
+    /// The size of its files.
+    fn bytes(&self) -> u64;
+}
+
+/// A [`Store`] that many threads read while the replica writes it. Clones share the keys.
+pub trait Database: Store + Clone + Send + Sync + 'static {
+    /// The value of `key`.
+    fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
+
+    /// Answers `queries` as of one instant.
+    fn query(&self, tier: Tier, queries: &[Query]) -> Result<Vec<Found>, ReadError>;
+
+    /// Whether `file` is a table that can be ingested and then read. Every member would take one
+    /// that is not for damage to its own disk, so such a file must never enter the log.
+    fn can_ingest(&self, file: &[u8]) -> Result<bool, DiskError>;
+
+    /// How it stands.
+    fn figures(&self) -> Result<Figures, DiskError>;
+
+    /// Keys that divide the store into parts of about one file each, from the empty key on.
+    fn boundaries(&self) -> Result<Vec<Vec<u8>>, DiskError>;
+
+    /// Reads every block that holds a key from `start` up to `end`, which verifies its checksum.
+    fn verify(&self, start: &[u8], end: Option<&[u8]>) -> Result<(), DiskError>;
+
+    /// Closes the store and deletes its files, once its readers have ended. It blocks until then.
+    fn delete(self);
+
+    /// Sends all of the store as the body of `stream`.
+    fn send_copy(
+        &self,
+        stream: &ServerStream,
+        bytes_per_second: u64,
+    ) -> impl Future<Output = io::Result<()>> + Send;
+
+    /// Makes a second store, durable and verified, of what another member sends.
+    fn receive_copy(&self, stream: ClientStream) -> impl Future<Output = io::Result<Self>> + Send;
+}
+
+/// How a store stands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Figures {
+    /// The index of the last entry whose effects are in its files.
+    pub flushed: u64,
+    /// Its size, in files and in memory.
+    pub bytes: u64,
+    /// An estimate of the number of its keys.
+    pub keys: u64,
+    /// An estimate of what compaction has yet to rewrite.
+    pub compaction_backlog_bytes: u64,
+}
+
+/// Where a read may look.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tier {
+    /// Such a read never blocks.
+    Memory,
+    /// Such a read may wait for the disk.
+    Disk,
+}
+
+/// Why a read has no result.
+pub enum ReadError {
+    /// It must be tried again with [`Tier::Disk`].
+    NotInMemory,
+    /// The disk has failed.
+    Disk(DiskError),
+}
