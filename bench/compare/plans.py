@@ -26,7 +26,7 @@ class Plan:
 
 
 def standard(name: str, **fields) -> Plan:
-    return Plan(ROOT / "workloads" / f"{name}.toml", **fields)
+    return Plan(ROOT / "bench/workloads" / f"{name}.toml", **fields)
 
 
 PLANS = {
