@@ -16,12 +16,12 @@ use md5::{Digest, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, TrailingHeaders, s3_error};
 
+use crate::body_limit::BodyLimit;
 use crate::checksum::{self, Algorithm, Checksum, Hasher};
+use crate::detail::Detail;
 use crate::error::{custom, to_s3};
 use crate::keys::hex;
-use crate::meter::Meter;
-use crate::screen::parameters;
-use crate::tag::Detail;
+use crate::unsupported::parameters;
 
 /// What a client has said about a body before sending it.
 #[derive(Default)]
@@ -153,9 +153,9 @@ impl Body {
         if size > Some(keelhaul_model::limits::MAX_OBJECT_BYTES) {
             return Err(s3_error!(EntityTooLarge, "An object may not exceed 1 TiB."));
         }
-        let meter = request.extensions.get::<Arc<Meter>>().cloned();
+        let limit = request.extensions.get::<Arc<BodyLimit>>().cloned();
         let pieces = futures::stream::iter(blob).flatten().map_err(undecodable);
-        let pieces = pieces.inspect_ok(move |it| meter.iter().for_each(|m| m.release(it.len())));
+        let pieces = pieces.inspect_ok(move |it| limit.iter().for_each(|m| m.release(it.len())));
         Ok(Self::new(pieces.boxed(), size, claims))
     }
 

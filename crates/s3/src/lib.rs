@@ -3,25 +3,25 @@
 //! It is an application of the client library, and keeps no state, so any instance can take any
 //! request. Bodies stream through it in both directions. `docs/guide/s3.md` says what it supports.
 //!
-//! A request passes through `server` (connections), `edge` and `meter` (HTTP and memory), the
-//! `s3s` crate (signatures and parsing), `signed` and `screen` (what is refused outright), and then
+//! A request passes through `server` (connections), `handler` and `body_limit` (HTTP and memory), the
+//! `s3s` crate (signatures and parsing), `signed` and `unsupported` (what is refused outright), and then
 //! `api`.
 
 mod api;
 mod body;
+mod body_limit;
 mod checksum;
 mod conditions;
-mod edge;
+mod detail;
 mod error;
 mod etag;
+mod handler;
 mod keys;
 mod metadata;
-mod meter;
 mod presign;
-mod screen;
 mod server;
 mod signed;
-mod tag;
+mod unsupported;
 
 use std::path::PathBuf;
 

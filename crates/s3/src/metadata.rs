@@ -12,7 +12,7 @@ use s3s::dto::{self, GetObjectOutput, Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
 
 use crate::etag;
-use crate::screen::parameters;
+use crate::unsupported::parameters;
 
 const HEADER_PREFIX: &str = "http:";
 

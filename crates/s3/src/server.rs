@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::api::Api;
-use crate::edge::Edge;
+use crate::handler::Handler;
 use crate::{Config, Error};
 
 /// The most that a connection buffers in each direction.
@@ -46,7 +46,7 @@ pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
-    edge: Arc<Edge>,
+    handler: Arc<Handler>,
     max_clients: u32,
 }
 
@@ -57,8 +57,8 @@ impl Server {
         let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
         let listener = listen(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
-        let edge = Arc::new(Edge::new(Api::new(connect(&config).await?), &config));
-        Ok(Self { listener, address, tls, edge, max_clients: config.max_clients })
+        let handler = Arc::new(Handler::new(Api::new(connect(&config).await?), &config));
+        Ok(Self { listener, address, tls, handler, max_clients: config.max_clients })
     }
 
     /// The URL at which a program on this machine reaches the front.
@@ -72,13 +72,13 @@ impl Server {
 
     /// Serves until `shutdown`, and then lets the requests under way end.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let Self { listener, tls, edge, max_clients, .. } = self;
+        let Self { listener, tls, handler, max_clients, .. } = self;
         let connections = TaskTracker::new();
         let accepting = accept(listener, max_clients, IDLE_TIME).for_each(|incoming| {
             connections.spawn(serve_connection(
                 incoming,
                 tls.clone(),
-                edge.clone(),
+                handler.clone(),
                 shutdown.clone(),
             ));
             ready(())
@@ -136,7 +136,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 async fn serve_connection(
     Incoming { socket, permit, .. }: Incoming,
     tls: Option<TlsAcceptor>,
-    edge: Arc<Edge>,
+    handler: Arc<Handler>,
     shutdown: CancellationToken,
 ) {
     // A stalled client may stay for as long as it likes, but a dead one must be found.
@@ -144,9 +144,9 @@ async fn serve_connection(
     _ = socket.set_nodelay(true);
     let permit = Arc::new(permit);
     let serve = async {
-        let Some(tls) = tls else { return converse(socket, &permit, edge, shutdown).await };
+        let Some(tls) = tls else { return serve_http(socket, &permit, handler, shutdown).await };
         if let Ok(Ok(socket)) = timeout(IDLE_TIME, tls.accept(socket)).await {
-            converse(socket, &permit, edge, shutdown).await;
+            serve_http(socket, &permit, handler, shutdown).await;
         }
     };
     tokio::select! {
@@ -156,10 +156,10 @@ async fn serve_connection(
     }
 }
 
-async fn converse<S>(
+async fn serve_http<S>(
     mut socket: S,
     permit: &Arc<Permit>,
-    edge: Arc<Edge>,
+    handler: Arc<Handler>,
     shutdown: CancellationToken,
 ) where
     S: AsyncRead + AsyncWrite + Unpin,
@@ -170,7 +170,7 @@ async fn converse<S>(
     http.half_close(true);
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(permit.clone());
-        edge.answer(request)
+        handler.answer(request)
     });
     {
         let mut connection = pin!(http.serve_connection(TokioIo::new(&mut socket), service));

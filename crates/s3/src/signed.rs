@@ -12,7 +12,7 @@ use time::format_description::well_known::{Iso8601, Rfc2822};
 use time::{Duration, OffsetDateTime};
 
 use crate::MAX_PRESIGN_TIME;
-use crate::screen::parameters;
+use crate::unsupported::parameters;
 
 /// How far a client's clock may be from the front's.
 const MAX_SKEW: Duration = Duration::minutes(15);

@@ -13,10 +13,10 @@ use super::{Caller, unversioned};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, with_checksum};
 use crate::conditions::{self, Preconditions};
+use crate::detail::checksum_of;
 use crate::error::to_s3;
 use crate::etag;
 use crate::metadata::{metadata_in, timestamp};
-use crate::tag::checksum_of;
 
 /// The object that a copy reads.
 struct Original {

@@ -4,12 +4,12 @@ use http::HeaderValue;
 use s3s::dto::PutObjectInput;
 use s3s::{S3Request, S3Result, s3_error};
 
-use crate::screen::supported;
+use crate::unsupported::supported;
 
 /// Makes `request` the put that its form stands for.
 pub(super) fn admit(request: &mut S3Request<PutObjectInput>) -> S3Result<()> {
     let input = &mut request.input;
-    screen(input)?;
+    check_fields(input)?;
     // `s3s` does not pass the file's name on, so every upload would replace the one before.
     if input.key.contains("${filename}") {
         return Err(s3_error!(NotImplemented, "${{filename}} is not supported."));
@@ -25,8 +25,8 @@ pub(super) fn admit(request: &mut S3Request<PutObjectInput>) -> S3Result<()> {
     Ok(())
 }
 
-/// Fields are not headers, so the screen has not seen them.
-fn screen(input: &PutObjectInput) -> S3Result<()> {
+/// Fields are not headers, so they have not been checked yet.
+fn check_fields(input: &PutObjectInput) -> S3Result<()> {
     let given = |is_given: bool| is_given.then_some("?");
     let grants = [
         &input.grant_full_control,

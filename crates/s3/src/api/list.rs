@@ -14,12 +14,12 @@ use s3s::{S3Request, S3Result, s3_error};
 use super::multipart::algorithm_name;
 use super::{Caller, page_size, unversioned};
 use crate::checksum::Checksum;
+use crate::detail::{Detail, checksum_of};
 use crate::error::to_s3;
 use crate::etag;
 use crate::keys::hex;
 use crate::metadata::timestamp;
 use crate::presign::IN_PATH;
-use crate::tag::{Detail, checksum_of};
 
 /// What all the lists ask for.
 struct Query {

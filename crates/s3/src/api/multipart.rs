@@ -19,10 +19,10 @@ use tokio::task::spawn_blocking;
 use super::{Caller, page_size};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
+use crate::detail::{Detail, checksum_of};
 use crate::error::{custom, to_s3};
 use crate::keys::hex;
 use crate::metadata::{metadata_in, timestamp};
-use crate::tag::{Detail, checksum_of};
 use crate::{conditions, etag};
 
 /// S3's least size for every part but the last. Clients test for it.

@@ -16,10 +16,10 @@ use sync_wrapper::SyncStream;
 use super::{Caller, page_size, unversioned};
 use crate::checksum::with_checksum;
 use crate::conditions::Preconditions;
+use crate::detail::{Detail, checksum_of};
 use crate::error::{custom, to_s3};
 use crate::etag;
 use crate::metadata::{self, describe};
-use crate::tag::{Detail, checksum_of};
 
 /// What a GET or a HEAD asks about the version that it finds.
 struct Reading {

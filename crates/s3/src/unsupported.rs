@@ -67,10 +67,10 @@ const DEFAULT_READS: &[&str] = &["GetObject", "ListObjects"];
 const MAY_BE_EMPTY: &[&str] =
     &["content-type", "delimiter", "encoding-type", "marker", "max-keys", "prefix", "versionid"];
 
-pub(crate) struct Screen;
+pub(crate) struct AccessCheck;
 
 #[async_trait::async_trait]
-impl S3Access for Screen {
+impl S3Access for AccessCheck {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         if request.credentials().is_none() {
             return Err(s3_error!(AccessDenied, "The request is not signed."));

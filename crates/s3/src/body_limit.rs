@@ -31,7 +31,7 @@ const MAX_UNSIGNED_BYTES: usize = 64 << 10;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Counts the bytes that have been read from a request's connection, and not yet passed on.
-pub(crate) struct Meter {
+pub(crate) struct BodyLimit {
     memory: Arc<Semaphore>,
     /// How many there are, and the memory for those that the connection's own does not cover.
     held: Mutex<(usize, Option<OwnedSemaphorePermit>)>,
@@ -40,7 +40,7 @@ pub(crate) struct Meter {
     failure: Mutex<Option<S3Error>>,
 }
 
-impl Meter {
+impl BodyLimit {
     pub(crate) fn new(memory: Arc<Semaphore>) -> Self {
         let (held, is_signed, has_ended, failure) = Default::default();
         Self { memory, held, is_signed, has_ended, failure }
@@ -68,10 +68,10 @@ impl Meter {
         if body.is_end_stream() {
             return Body::empty();
         }
-        let pieces = stream::try_unfold((self, body), |(meter, mut body)| async move {
-            match meter.read(&mut body).await {
-                Ok(piece) => Ok(piece.map(|piece| (piece, (meter, body)))),
-                Err(error) => Err(meter.refuse(error)),
+        let pieces = stream::try_unfold((self, body), |(limit, mut body)| async move {
+            match limit.read(&mut body).await {
+                Ok(piece) => Ok(piece.map(|piece| (piece, (limit, body)))),
+                Err(error) => Err(limit.refuse(error)),
             }
         });
         let divide = move |mut rest: Bytes| {

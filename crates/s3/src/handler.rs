@@ -16,8 +16,8 @@ use s3s::{Body, HttpError, HttpResponse, S3Result, s3_error};
 use tokio::sync::Semaphore;
 
 use crate::api::Api;
-use crate::meter::{MAX_HELD_BYTES, Meter};
-use crate::screen::{Screen, parameters};
+use crate::body_limit::{BodyLimit, MAX_HELD_BYTES};
+use crate::unsupported::{AccessCheck, parameters};
 use crate::{Config, MAX_PRESIGN_TIME, body};
 
 /// Enough for a completion of 10,000 parts, with checksums.
@@ -30,16 +30,16 @@ const CDATA: &[u8] = b"<![CDATA[";
 
 tokio::task_local! {
     /// That of the request which `s3s` is working on.
-    static METER: Arc<Meter>;
+    static BODY_LIMIT: Arc<BodyLimit>;
 }
 
-pub(crate) struct Edge {
+pub(crate) struct Handler {
     service: S3Service,
     /// Bytes, for what requests hold beyond their connections' own buffers.
     memory: Arc<Semaphore>,
 }
 
-impl Edge {
+impl Handler {
     pub(crate) fn new(api: Api, config: &Config) -> Self {
         let mut auth = SimpleAuth::new();
         for key in &config.keys {
@@ -51,7 +51,7 @@ impl Edge {
         limits.presigned_url_max_skew_time_secs = MAX_PRESIGN_TIME.as_secs() as u32;
         let mut service = S3ServiceBuilder::new(api);
         service.set_auth(Keys(auth));
-        service.set_access(Screen);
+        service.set_access(AccessCheck);
         service.set_validation(BucketNames);
         service.set_host(Domain(format!(".{}", config.domain)));
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
@@ -66,23 +66,23 @@ impl Edge {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let waits_to_send = request.headers().contains_key(EXPECT);
         let is_empty = request.body().is_end_stream();
-        let meter = Arc::new(Meter::new(self.memory.clone()));
+        let limit = Arc::new(BodyLimit::new(self.memory.clone()));
         let max_piece = if method == Method::POST { MAX_FORM_PIECE_BYTES } else { usize::MAX };
-        let mut request = request.map(|body| meter.clone().wrap(body, max_piece));
-        request.extensions_mut().insert(meter.clone());
+        let mut request = request.map(|body| limit.clone().wrap(body, max_piece));
+        request.extensions_mut().insert(limit.clone());
         if method == Method::POST && has_parameter(&uri, "delete") {
-            request = check_deletes(request, meter.clone());
+            request = check_deletes(request, limit.clone());
         }
 
-        let outcome = Ok(METER.scope(meter.clone(), self.service.call(request)).await?);
+        let outcome = Ok(BODY_LIMIT.scope(limit.clone(), self.service.call(request)).await?);
         // `s3s` does not know why a body failed, and would blame the wrong party.
-        let answer = meter.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
+        let answer = limit.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
         let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
 
         let id: u64 = rand::random();
         amend(&mut answer, &uri, id);
         // A client that sends no body, or not all of it, may lose track of where answers begin.
-        let is_out_of_step = if is_empty { waits_to_send } else { !meter.has_ended() };
+        let is_out_of_step = if is_empty { waits_to_send } else { !limit.has_ended() };
         if is_out_of_step {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -122,7 +122,7 @@ fn has_parameter(uri: &Uri, wanted: &str) -> bool {
 
 /// `s3s` would not check the digests of a multi-delete's list, and would drop CDATA from its names.
 /// The list is read when `s3s` asks for it, which is after it has checked the signature.
-fn check_deletes(request: Request<Body>, meter: Arc<Meter>) -> Request<Body> {
+fn check_deletes(request: Request<Body>, limit: Arc<BodyLimit>) -> Request<Body> {
     let headers = request.headers().clone();
     let read = async move |mut list: Body| {
         let xml = list.store_all_limited(MAX_XML_BYTES).await;
@@ -135,7 +135,7 @@ fn check_deletes(request: Request<Body>, meter: Arc<Meter>) -> Request<Body> {
         Ok(Frame::data(xml))
     };
     request.map(|list| {
-        let checked = async move { read(list).await.map_err(|error| meter.refuse(error)) };
+        let checked = async move { read(list).await.map_err(|error| limit.refuse(error)) };
         Body::http_body_unsync(StreamBody::new(stream::once(checked)))
     })
 }
@@ -148,7 +148,7 @@ impl s3s::auth::S3Auth for Keys {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<s3s::auth::SecretKey> {
         // `s3s` checks the signature next, and reads no further if that is wrong. It has no hook
         // between that check and its reading of a form's file.
-        METER.with(|meter| meter.note_signature());
+        BODY_LIMIT.with(|limit| limit.note_signature());
         let secret = self.0.lookup(access_key).cloned();
         secret.ok_or_else(|| s3_error!(InvalidAccessKeyId, "There is no such access key."))
     }
