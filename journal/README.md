@@ -29,6 +29,13 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Copying an object onto itself](self-copies.md) | It commits only over the version that it read, and that version is no part of the request's identity. |
 | [What a deleted bucket leaves behind](bucket-generations.md) | Uploads and checkpoints name their bucket's generation, and each range knows the current one. |
 
+## The S3 front
+
+| | |
+|---|---|
+| [URLs for a prefix](prefix-urls.md) | An HMAC in the path. ffmpeg waits for no answer, so its puts of one name commit in order. |
+| [A bucket's settings](bucket-settings.md) | One record in the root shard. A change waits out the fronts' lease, so none has to be told. |
+
 ## Surviving failures
 
 | | |

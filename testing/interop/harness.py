@@ -99,16 +99,29 @@ def shared_front() -> Front:
     return Front()
 
 
-def fetch(method: str, url: str, body=None, headers=None) -> tuple[int, bytes]:
-    """One plain HTTP request. A body that is an iterator is sent in chunks."""
+def exchange(method: str, url: str, body=None, headers=None) -> http.client.HTTPResponse:
+    """One plain HTTP request, with its path as it is. A body that is an iterator is sent in chunks.
+    The answer has been read into its `body`."""
     parts = urllib.parse.urlsplit(url)
     connection = http.client.HTTPConnection(parts.netloc, timeout=TIMEOUT_S)
     try:
         connection.request(method, f"{parts.path}?{parts.query}", body, headers or {})
         answer = connection.getresponse()
-        return answer.status, answer.read()
+        answer.body = answer.read()
+        return answer
     finally:
         connection.close()
+
+
+def fetch(method: str, url: str, body=None, headers=None) -> tuple[int, bytes]:
+    answer = exchange(method, url, body, headers)
+    return answer.status, answer.body
+
+
+def key_entry(name: str, *token_options: str) -> str:
+    """An entry for a file of keys, with a new token. Its secret is `secret`."""
+    token = run("keelhaul", "token", cluster(), *token_options).strip()
+    return f'[[key]]\naccess_key = "{name}"\nsecret_key = "secret"\ntoken = "{token}"\n'
 
 
 class Case(unittest.TestCase):
@@ -132,6 +145,18 @@ class Case(unittest.TestCase):
 
     def read(self, name: str, **options) -> bytes:
         return self.s3.get_object(**self.at(name), **options)["Body"].read()
+
+    def names(self, prefix: str = "") -> list[str]:
+        page = self.s3.list_objects_v2(Bucket=self.bucket, Prefix=prefix)
+        return [it["Key"] for it in page.get("Contents", [])]
+
+    def front_with_grants(self, *grants: str) -> Front:
+        """Another front, with `key-0` for the first grant, and so on."""
+        entries = [key_entry(f"key-{n}", "--grant", grant) for n, grant in enumerate(grants)]
+        (self.folder / "keys.toml").write_text("".join(entries))
+        front = Front("--keys", self.folder / "keys.toml")
+        self.addCleanup(front.stop)
+        return front
 
     def assert_holds(self, name: str, body: bytes):
         self.assertTrue(self.read(name) == body, f"{name} has other bytes")

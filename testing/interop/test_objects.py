@@ -181,10 +181,9 @@ class Objects(Case):
 
     def test_what_is_unsupported_says_so(self):
         for option in [
-            {"ACL": "public-read"},
+            {"ACL": "public-read-write"},
             {"ServerSideEncryption": "AES256"},
             {"StorageClass": "GLACIER"},
-            {"Tagging": "a=b"},
             {"ObjectLockLegalHoldStatus": "ON"},
             {"WriteOffsetBytes": 1},
         ]:

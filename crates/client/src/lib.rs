@@ -53,6 +53,7 @@ mod pool;
 mod profile;
 mod requests;
 mod retry;
+mod settings;
 mod source;
 #[cfg(feature = "object_store")]
 pub mod store;
@@ -76,5 +77,6 @@ pub use observer::{Attempt, AttemptOutcome, Observer};
 pub use options::{
     Condition, CopyOptions, DeleteOptions, GetOptions, ListOptions, PutOptions, Range,
 };
+pub use settings::{BucketSettings, LifecycleRule, RevokedUrl};
 pub use source::{FileSource, Pages, ReaderSource, Source};
 pub use upload::Upload;

@@ -26,6 +26,7 @@ mod put;
 mod reach;
 mod service;
 mod session;
+mod settings;
 mod validate;
 pub mod view;
 

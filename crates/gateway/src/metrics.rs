@@ -39,9 +39,10 @@ impl Kind {
             Operation::Head(_) => Self::Head,
             Operation::Delete(_) => Self::Delete,
             Operation::List(_) => Self::List,
-            Operation::CreateBucket(_) | Operation::DeleteBucket(_) | Operation::ListBuckets(_) => {
-                Self::Bucket
-            }
+            Operation::CreateBucket(_)
+            | Operation::DeleteBucket(_)
+            | Operation::ConfigureBucket(_)
+            | Operation::ListBuckets(_) => Self::Bucket,
             Operation::CreateMultipart(_)
             | Operation::CompleteMultipart(_)
             | Operation::AbortMultipart(_)

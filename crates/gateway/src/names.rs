@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
 use keelhaul_model::object::{CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets};
+use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::service::{Answer, Call, encode};
-use crate::{body, get, validate};
+use crate::{body, get, settings, validate};
 
 /// The memory that an entry may take while its page is made. The catalog returns the whole record,
 /// with its metadata and layout. Pages are set aside for this, so that it counts against the tenant.
@@ -55,6 +56,9 @@ pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answe
 pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &delete.bucket, "")?;
     call.catalog().buckets().delete(bucket, call.session.key(delete.key.as_ref())?).await?;
+    // They must not delete the objects of a later bucket of this name (O-123).
+    let forgotten = settings::set_lifecycle(&call.catalog(), bucket, &[]).await;
+    forgotten.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.to_string()))?;
     Ok(Bytes::new())
 }
 

@@ -16,19 +16,29 @@ use crate::validate::{self, invalid};
 pub(crate) const MAX_POLICY_BYTES: usize = 256 << 10;
 
 /// A revocation outlasts its token by this much, for the sake of gateways with slow clocks.
-const CLOCK_SLACK_SECONDS: u64 = 86_400;
+pub(crate) const CLOCK_SLACK_SECONDS: u64 = 86_400;
 
 /// Makes `change`, if there is one, and gives the policy in force.
 pub(crate) async fn change(catalog: &Catalog, change: Option<Change>) -> Result<Policy, Error> {
+    edit(catalog, MAX_POLICY_BYTES, |map| change.clone().map_or(Ok(()), |it| apply(it, map))).await
+}
+
+/// Applies `edit` to the latest map, unless that makes the policy grow beyond `max_bytes`.
+pub(crate) async fn edit(
+    catalog: &Catalog,
+    max_bytes: usize,
+    edit: impl Fn(&mut ClusterMap) -> Result<(), Error>,
+) -> Result<Policy, Error> {
     loop {
         let current = catalog.refresh_map().await?;
         let mut next = ClusterMap::clone(&current);
-        change.clone().map_or(Ok(()), |change| apply(change, &mut next))?;
+        edit(&mut next)?;
         let policy = policy_of(&next);
         if next == *current {
             return Ok(policy);
         }
-        validate::at_most("the policy", policy.encoded_len(), MAX_POLICY_BYTES)?;
+        let max_bytes = max_bytes.max(policy_of(&current).encoded_len());
+        validate::at_most("the policy", policy.encoded_len(), max_bytes)?;
         match catalog.update_map(next).await {
             Ok(_) => return Ok(policy),
             Err(keelhaul_catalog::Error::Conflict) => {}
@@ -66,7 +76,7 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
         Change::Expire(rule) => {
             validate::bucket_name(&rule.bucket)?;
             validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
-            let place = |it: &ExpiryRule| ExpiryRule { after_ms: 0, ..it.clone() };
+            let place = |it: &ExpiryRule| (it.tenant.clone(), it.bucket.clone(), it.prefix.clone());
             map.expiry_rules.retain(|old| place(old) != place(&rule));
             if rule.after_ms > 0 {
                 map.expiry_rules.push(rule);

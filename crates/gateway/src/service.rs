@@ -28,7 +28,7 @@ use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::reach::Reach;
 use crate::session::Session;
-use crate::{admin, context, copy, get, multipart, names, put, validate};
+use crate::{admin, context, copy, get, multipart, names, put, settings, validate};
 
 /// How many other gateways a WELCOME names, and how many bytes of it they may take.
 const MAX_WELCOME_GATEWAYS: usize = 64;
@@ -254,6 +254,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::List(list) => names::list(call, list).boxed(),
         Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
+        Operation::ConfigureBucket(it) => settings::configure(call, it).boxed(),
         Operation::ListBuckets(list) => names::list_buckets(call, list).boxed(),
         Operation::CreateMultipart(it) => multipart::create(call, it).boxed(),
         Operation::CompleteMultipart(it) => multipart::complete(call, it).boxed(),

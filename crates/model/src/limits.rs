@@ -44,5 +44,10 @@ pub const MAX_PARTS: u32 = 10_000;
 /// The most parts in a page.
 pub const MAX_LIST_PARTS: u32 = 128;
 
+/// How long a bucket's settings may be acted on, from when they were asked for (O-122). It trades
+/// the time that a change takes against reads of the root shard: two a second from each S3 front,
+/// for each bucket in use.
+pub const SETTINGS_LEASE: std::time::Duration = std::time::Duration::from_millis(500);
+
 /// The largest roster, as JSON: enough for ten thousand nodes.
 pub const MAX_ROSTER_BYTES: usize = 1 << 20;

@@ -21,6 +21,7 @@ use crate::checksum::{self, Algorithm, Checksum, Hasher};
 use crate::detail::Detail;
 use crate::error::{custom, to_s3};
 use crate::keys::hex;
+use crate::overwrites::{Overwrite, Turn};
 use crate::unsupported::parameters;
 
 /// What a client has said about a body before sending it.
@@ -133,6 +134,15 @@ pub(crate) struct Body {
     end: Option<S3Result<()>>,
     /// See [`Detail::based_on`].
     based_on: Option<u64>,
+    pub(crate) order: Order,
+}
+
+/// Where a body stands among others for the same name: see [`crate::overwrites`].
+pub(crate) enum Order {
+    Any,
+    Waiting(Overwrite),
+    Next(Turn),
+    Overtaken,
 }
 
 impl Body {
@@ -180,6 +190,7 @@ impl Body {
             current: Bytes::new(),
             end: None,
             based_on: None,
+            order: Order::Any,
         }
     }
 
@@ -246,8 +257,11 @@ impl Source for &mut Body {
                 }
             }
         }
-        match self.end {
-            Some(Err(_)) => Err(io::ErrorKind::InvalidData.into()),
+        if let (Some(Ok(())), Order::Waiting(overwrite)) = (&self.end, &self.order) {
+            self.order = overwrite.turn().await.map_or(Order::Overtaken, Order::Next);
+        }
+        match (&self.end, &self.order) {
+            (Some(Err(_)), _) | (_, Order::Overtaken) => Err(io::ErrorKind::InvalidData.into()),
             _ => Ok(self.current.len() as u64),
         }
     }

@@ -30,6 +30,11 @@ const MAX_UNSIGNED_BYTES: usize = 64 << 10;
 /// How long a request waits for memory, or holds some while it waits for its client.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
+tokio::task_local! {
+    /// That of the request which `s3s` is working on.
+    pub(crate) static BODY_LIMIT: Arc<BodyLimit>;
+}
+
 /// Counts the bytes that have been read from a request's connection, and not yet passed on.
 pub(crate) struct BodyLimit {
     memory: Arc<Semaphore>,

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use futures::stream;
-use http::header::{CONNECTION, CONTENT_RANGE, EXPECT, SERVER};
-use http::{HeaderValue, Method, Request, StatusCode, Uri};
+use http::header::{
+    ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_RANGE, EXPECT, HOST, ORIGIN, SERVER, VARY,
+};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::StreamBody;
 use hyper::body::{Body as _, Frame, Incoming};
-use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::host::{S3Host, VirtualHost};
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -15,9 +16,14 @@ use s3s::validation::NameValidation;
 use s3s::{Body, HttpError, HttpResponse, S3Result, s3_error};
 use tokio::sync::Semaphore;
 
+use crate::access::Access;
+use crate::accounts::Accounts;
 use crate::api::Api;
-use crate::body_limit::{BodyLimit, MAX_HELD_BYTES};
-use crate::unsupported::{AccessCheck, parameters};
+use crate::body_limit::{BODY_LIMIT, BodyLimit, MAX_HELD_BYTES};
+use crate::cors::CrossOrigin;
+use crate::error::custom;
+use crate::prefix_url::{self, PrefixUrl};
+use crate::unsupported::parameters;
 use crate::{Config, MAX_PRESIGN_TIME, body};
 
 /// Enough for a completion of 10,000 parts, with checksums.
@@ -28,35 +34,29 @@ const MAX_FORM_PIECE_BYTES: usize = 32 << 10;
 
 const CDATA: &[u8] = b"<![CDATA[";
 
-tokio::task_local! {
-    /// That of the request which `s3s` is working on.
-    static BODY_LIMIT: Arc<BodyLimit>;
-}
-
 pub(crate) struct Handler {
     service: S3Service,
+    access: Access,
+    domain: Domain,
     /// Bytes, for what requests hold beyond their connections' own buffers.
     memory: Arc<Semaphore>,
 }
 
 impl Handler {
-    pub(crate) fn new(api: Api, config: &Config) -> Self {
-        let mut auth = SimpleAuth::new();
-        for key in &config.keys {
-            auth.register(key.access_key.clone(), key.secret_key.clone().into());
-        }
+    pub(crate) fn new(accounts: Arc<Accounts>, config: &Config) -> Self {
+        let (access, domain) = (Access::new(accounts), Domain(format!(".{}", config.domain)));
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES;
         // `s3s` would hold a form to this too, whatever its policy says. `signed` has the true limit.
         limits.presigned_url_max_skew_time_secs = MAX_PRESIGN_TIME.as_secs() as u32;
-        let mut service = S3ServiceBuilder::new(api);
-        service.set_auth(Keys(auth));
-        service.set_access(AccessCheck);
+        let mut service = S3ServiceBuilder::new(Api);
+        service.set_auth(access.clone());
+        service.set_access(access.clone());
         service.set_validation(BucketNames);
-        service.set_host(Domain(format!(".{}", config.domain)));
+        service.set_host(domain.clone());
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
         let memory = MAX_HELD_BYTES.max((config.client.memory / 4) as usize);
-        Self { service: service.build(), memory: Arc::new(Semaphore::new(memory)) }
+        Self { service: service.build(), access, domain, memory: Arc::new(Semaphore::new(memory)) }
     }
 
     pub(crate) async fn answer(
@@ -67,34 +67,87 @@ impl Handler {
         let waits_to_send = request.headers().contains_key(EXPECT);
         let is_empty = request.body().is_end_stream();
         let limit = Arc::new(BodyLimit::new(self.memory.clone()));
-        let max_piece = if method == Method::POST { MAX_FORM_PIECE_BYTES } else { usize::MAX };
-        let mut request = request.map(|body| limit.clone().wrap(body, max_piece));
-        request.extensions_mut().insert(limit.clone());
-        if method == Method::POST && has_parameter(&uri, "delete") {
-            request = check_deletes(request, limit.clone());
-        }
 
-        let outcome = Ok(BODY_LIMIT.scope(limit.clone(), self.service.call(request)).await?);
+        let has_capability =
+            uri.path().starts_with(prefix_url::START) && self.domain.bucket_of(&request).is_none();
+        let url = has_capability.then(|| PrefixUrl::parse(uri.path()));
+        let parsed_url = url.as_ref().and_then(|url| url.as_ref().ok());
+        // A capability is a secret, so no log may have it.
+        let path = match has_capability {
+            true => parsed_url.map(PrefixUrl::ordinary_path).unwrap_or_default(),
+            false => uri.path().to_owned(),
+        };
+        let cors = match CrossOrigin::of(&request) {
+            Some(wanted) => {
+                let account = self.access.claimed(&request, parsed_url);
+                let in_path = path.split('/').nth(1).unwrap_or_default();
+                let bucket = self.domain.bucket_of(&request).unwrap_or(in_path).to_owned();
+                account.settings(&bucket).await.ok().and_then(|it| wanted.allow(&it.cors))
+            }
+            None => None,
+        };
+        let outcome = match method {
+            Method::OPTIONS => preflight(request.headers(), cors.is_some()),
+            _ => self.call(request, url, &limit).await,
+        };
         // `s3s` does not know why a body failed, and would blame the wrong party.
         let answer = limit.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
         let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
 
         let id: u64 = rand::random();
         amend(&mut answer, &uri, id);
+        answer.headers_mut().extend(cors.unwrap_or_default());
         // A client that sends no body, or not all of it, may lose track of where answers begin.
         let is_out_of_step = if is_empty { waits_to_send } else { !limit.has_ended() };
         if is_out_of_step {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        tracing::debug!(id, %method, path = uri.path(), status = answer.status().as_u16());
+        tracing::debug!(id, %method, path, status = answer.status().as_u16());
         Ok(answer)
     }
+
+    async fn call(
+        &self,
+        mut request: Request<Incoming>,
+        url: Option<S3Result<PrefixUrl>>,
+        limit: &Arc<BodyLimit>,
+    ) -> S3Result<HttpResponse> {
+        if let Some(url) = url.transpose()? {
+            self.access.admit(&url, &mut request).await?;
+            limit.note_signature();
+        }
+        let is_post = request.method() == Method::POST;
+        let max_piece = if is_post { MAX_FORM_PIECE_BYTES } else { usize::MAX };
+        let mut request = request.map(|body| limit.clone().wrap(body, max_piece));
+        request.extensions_mut().insert(limit.clone());
+        if is_post && has_parameter(request.uri(), "delete") {
+            request = check_deletes(request, limit.clone());
+        }
+        let answer = BODY_LIMIT.scope(limit.clone(), self.service.call(request)).await;
+        answer.map_err(|_| s3_error!(InternalError))
+    }
+}
+
+fn preflight(headers: &HeaderMap, is_allowed: bool) -> S3Result<HttpResponse> {
+    if is_allowed {
+        return Ok(HttpResponse::default());
+    }
+    Err(if headers.contains_key(ORIGIN) && headers.contains_key(ACCESS_CONTROL_REQUEST_METHOD) {
+        let message = "The bucket's CORS rules do not allow this request.".into();
+        custom(StatusCode::FORBIDDEN, "AccessForbidden", message)
+    } else {
+        let message = "OPTIONS needs an Origin and an Access-Control-Request-Method.".into();
+        custom(StatusCode::BAD_REQUEST, "BadRequest", message)
+    })
 }
 
 /// Makes an answer what S3's would be, where `s3s` gives no way to.
 fn amend(answer: &mut HttpResponse, uri: &Uri, id: u64) {
     answer.headers_mut().insert("x-amz-request-id", id.into());
     answer.headers_mut().insert(SERVER, HeaderValue::from_static("Keelhaul"));
+    // Even with no Origin: a cache must not give this answer to a request that has one.
+    let vary = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
+    answer.headers_mut().insert(VARY, HeaderValue::from_static(vary));
     let status = answer.status();
     if status == StatusCode::OK && answer.headers().contains_key(CONTENT_RANGE) {
         *answer.status_mut() = StatusCode::PARTIAL_CONTENT;
@@ -140,27 +193,23 @@ fn check_deletes(request: Request<Body>, limit: Arc<BodyLimit>) -> Request<Body>
     })
 }
 
-/// Gives S3's own error for a key that is not known.
-struct Keys(SimpleAuth);
+/// The end of the host names that begin with a bucket. With any other, the bucket is in the path.
+#[derive(Clone)]
+struct Domain(String);
 
-#[async_trait::async_trait]
-impl s3s::auth::S3Auth for Keys {
-    async fn get_secret_key(&self, access_key: &str) -> S3Result<s3s::auth::SecretKey> {
-        // `s3s` checks the signature next, and reads no further if that is wrong. It has no hook
-        // between that check and its reading of a form's file.
-        BODY_LIMIT.with(|limit| limit.note_signature());
-        let secret = self.0.lookup(access_key).cloned();
-        secret.ok_or_else(|| s3_error!(InvalidAccessKeyId, "There is no such access key."))
+impl Domain {
+    fn bucket_of<'a, B>(&self, request: &'a Request<B>) -> Option<&'a str> {
+        self.bucket_in(request.headers().get(HOST)?.to_str().ok()?)
+    }
+
+    fn bucket_in<'a>(&self, host: &'a str) -> Option<&'a str> {
+        host.rsplit_once(':').map_or(host, |(name, _port)| name).strip_suffix(&self.0)
     }
 }
 
-/// The end of the host names that begin with a bucket. With any other, the bucket is in the path.
-struct Domain(String);
-
 impl S3Host for Domain {
     fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
-        let name = host.rsplit_once(':').map_or(host, |(name, _port)| name);
-        Ok(match name.strip_suffix(&self.0) {
+        Ok(match self.bucket_in(host) {
             Some(bucket) => VirtualHost::new(host).with_bucket(bucket),
             None => VirtualHost::new(host),
         })

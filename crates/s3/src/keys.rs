@@ -9,7 +9,7 @@ use serde::Deserialize;
 use crate::Error;
 
 /// A pair of S3 credentials.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AccessKey {
     /// Who signs.
@@ -38,6 +38,7 @@ impl AccessKey {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         struct File {
+            #[serde(default)]
             key: Vec<AccessKey>,
         }
         let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;

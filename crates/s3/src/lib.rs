@@ -3,29 +3,43 @@
 //! It is an application of the client library, and keeps no state, so any instance can take any
 //! request. Bodies stream through it in both directions. `docs/guide/s3.md` says what it supports.
 //!
-//! A request passes through `server` (connections), `handler` and `body_limit` (HTTP and memory), the
-//! `s3s` crate (signatures and parsing), `signed` and `unsupported` (what is refused outright), and then
-//! `api`.
+//! A request passes through `server` (connections), `handler` (HTTP, CORS and URLs for a prefix),
+//! the `s3s` crate (signatures and parsing), `access` (whose rights it has), `unsupported` (what is
+//! refused outright), and then `api`.
 
+mod access;
+mod accounts;
 mod api;
 mod body;
 mod body_limit;
 mod checksum;
+mod clients;
 mod conditions;
+mod content_type;
+mod cors;
 mod detail;
 mod error;
 mod etag;
+mod ffmpeg;
 mod handler;
 mod keys;
 mod metadata;
+mod overwrites;
+mod policy;
+mod prefix_url;
 mod presign;
 mod server;
+mod settings;
 mod signed;
+mod tags;
 mod unsupported;
 
 use std::path::PathBuf;
 
+pub use accounts::Accounts;
+pub use content_type::content_type_of;
 pub use keys::AccessKey;
+pub use prefix_url::{presign_prefix, revocation_of};
 pub use presign::{MAX_PRESIGN_TIME, presign};
 pub use server::Server;
 
@@ -58,9 +72,6 @@ pub enum Error {
     /// Its address is taken, or is not this machine's.
     #[error("cannot listen on {0}")]
     Listen(String, #[source] std::io::Error),
-    /// The cluster cannot be reached, or refuses a token.
-    #[error(transparent)]
-    Cluster(#[from] keelhaul_client::Error),
 }
 
 impl Error {

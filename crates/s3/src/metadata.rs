@@ -12,6 +12,7 @@ use s3s::dto::{self, GetObjectOutput, Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
 
 use crate::etag;
+use crate::tags::{self, Tags};
 use crate::unsupported::parameters;
 
 const HEADER_PREFIX: &str = "http:";
@@ -30,7 +31,9 @@ macro_rules! metadata_in {
             ("content-language", input.content_language.clone()),
             ("expires", input.expires.as_ref().map($crate::metadata::http_date)),
         ];
+        let tags = $crate::tags::Tags::from_header(input.tagging.as_deref())?;
         $crate::metadata::gather(&input.content_type, headers, &input.metadata, &$request.uri)
+            .map(|metadata| tags.stored_in(metadata))
     }};
 }
 pub(crate) use metadata_in;
@@ -89,6 +92,9 @@ pub(crate) fn describe(object: &ObjectInfo) -> GetObjectOutput {
         last_modified: Some(timestamp(object.modified_ms)),
         ..GetObjectOutput::default()
     };
+    let tag_count = Tags::of(object.metadata.as_ref()).into_set().len() as i32;
+    output.tag_count = Some(tag_count).filter(|count| *count > 0);
+    attributes.remove(tags::ATTRIBUTE);
     let count = attributes.len();
     attributes.retain(|name, _| HeaderName::try_from(name).is_ok());
     output.missing_meta = Some((count - attributes.len()) as i32).filter(|missing| *missing > 0);

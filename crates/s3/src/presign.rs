@@ -24,11 +24,8 @@ pub fn presign(
     (method, path): (&str, &str),
     (start, lifetime): (SystemTime, Duration),
 ) -> Result<String, Error> {
-    if !(Duration::from_secs(1)..=MAX_PRESIGN_TIME).contains(&lifetime) {
-        return Err(Error::Config("a presigned URL works for between a second and a week".into()));
-    }
-    let (scheme, host) = origin(endpoint)
-        .ok_or_else(|| Error::Config(format!("`{endpoint}` is not like http://HOST:PORT")))?;
+    check_lifetime(lifetime)?;
+    let (scheme, host) = origin(endpoint)?;
     let start = OffsetDateTime::from(start);
     let day = format!("{:04}{:02}{:02}", start.year(), u8::from(start.month()), start.day());
     let time = format!("{day}T{:02}{:02}{:02}Z", start.hour(), start.minute(), start.second());
@@ -52,16 +49,26 @@ pub fn presign(
     Ok(format!("{scheme}://{host}/{path}?{query}&X-Amz-Signature={}", hex(&signature)))
 }
 
+pub(crate) fn check_lifetime(lifetime: Duration) -> Result<(), Error> {
+    if (Duration::from_secs(1)..=MAX_PRESIGN_TIME).contains(&lifetime) {
+        return Ok(());
+    }
+    Err(Error::Config("a presigned URL works for between a second and a week".into()))
+}
+
 /// The scheme, and the `Host` header that a client will send.
-fn origin(endpoint: &str) -> Option<(String, String)> {
-    let uri = endpoint.parse::<Uri>().ok().filter(|uri| uri.path() == "/")?;
-    let (scheme, host) = (uri.scheme_str()?, uri.authority()?.as_str());
-    let usual_port = match scheme {
-        "http" => ":80",
-        "https" => ":443",
-        _ => return None,
+pub(crate) fn origin(endpoint: &str) -> Result<(String, String), Error> {
+    let parse = || {
+        let uri = endpoint.parse::<Uri>().ok().filter(|uri| uri.path() == "/")?;
+        let (scheme, host) = (uri.scheme_str()?, uri.authority()?.as_str());
+        let usual_port = match scheme {
+            "http" => ":80",
+            "https" => ":443",
+            _ => return None,
+        };
+        Some((scheme.to_owned(), host.strip_suffix(usual_port).unwrap_or(host).to_owned()))
     };
-    Some((scheme.to_owned(), host.strip_suffix(usual_port).unwrap_or(host).to_owned()))
+    parse().ok_or_else(|| Error::Config(format!("`{endpoint}` is not like http://HOST:PORT")))
 }
 
 #[cfg(test)]

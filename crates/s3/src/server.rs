@@ -1,32 +1,33 @@
 //! Listens, and serves HTTP/1.1 connections.
 
-use std::collections::HashMap;
 use std::future::ready;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use http::Request;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use keelhaul_client::{Budget, Client};
 use keelhaul_env::net::TcpListener;
 use keelhaul_mux::{Incoming, Permit, accept};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{self, AsyncRead, AsyncWrite};
 use tokio::net::lookup_host;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::api::Api;
+use crate::accounts::Accounts;
+use crate::ffmpeg::{self, MutedSocket};
 use crate::handler::Handler;
+use crate::overwrites::Arrival;
 use crate::{Config, Error};
 
 /// The most that a connection buffers in each direction.
@@ -41,24 +42,32 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 /// How long to go on reading from a connection that has had its last answer.
 const LINGER_TIME: Duration = Duration::from_secs(5);
 
-/// A front that has its address and its connections to the cluster, and is ready to serve.
+/// A front that has its address, and is ready to serve.
 pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
+    accounts: Arc<Accounts>,
     max_clients: u32,
 }
 
 impl Server {
-    /// Starts to listen, and waits until the cluster has accepted every key's token.
+    /// Starts to listen. It connects to the cluster when a key is first used, or checked.
     pub async fn bind(config: Config) -> Result<Self, Error> {
         let tls = config.tls.as_ref().map(|(chain, key)| acceptor(chain, key)).transpose()?;
         let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
         let listener = listen(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
-        let handler = Arc::new(Handler::new(Api::new(connect(&config).await?), &config));
-        Ok(Self { listener, address, tls, handler, max_clients: config.max_clients })
+        let accounts = Arc::new(Accounts::new(config.client.clone()));
+        accounts.replace(&config.keys)?;
+        let handler = Arc::new(Handler::new(accounts.clone(), &config));
+        Ok(Self { listener, address, tls, handler, accounts, max_clients: config.max_clients })
+    }
+
+    /// The keys that it accepts.
+    pub fn accounts(&self) -> Arc<Accounts> {
+        self.accounts.clone()
     }
 
     /// The URL at which a program on this machine reaches the front.
@@ -77,6 +86,7 @@ impl Server {
         let accepting = accept(listener, max_clients, IDLE_TIME).for_each(|incoming| {
             connections.spawn(serve_connection(
                 incoming,
+                Arrival(Instant::now()),
                 tls.clone(),
                 handler.clone(),
                 shutdown.clone(),
@@ -87,32 +97,6 @@ impl Server {
         connections.close();
         _ = timeout(DRAIN_TIME, connections.wait()).await;
     }
-}
-
-/// A client for each access key.
-async fn connect(config: &Config) -> Result<HashMap<String, Client>, Error> {
-    let (budget, mut clients) = (Budget::new(config.client.memory), HashMap::new());
-    for key in &config.keys {
-        let mut settings = config.client.clone();
-        if let Some(token) = &key.token {
-            (settings.token, settings.token_file) = (token.clone(), None);
-        }
-        // Access keys that share a token must not see each other's idempotency keys (P3.f).
-        settings.label = format!("{}/s3/{}", settings.label, key.access_key);
-        let client = Client::builder(settings).budget(budget.clone()).build()?;
-        // This waits for the first connection, so one gateway that is down delays nothing.
-        client.new_key().await?;
-        if key.secret_key.is_empty() || clients.insert(key.access_key.clone(), client).is_some() {
-            return Err(Error::Config(format!(
-                "{} is given twice, or has no secret",
-                key.access_key
-            )));
-        }
-    }
-    if clients.is_empty() {
-        return Err(Error::Config("there are no access keys".into()));
-    }
-    Ok(clients)
 }
 
 fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
@@ -135,6 +119,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 /// Until it has sent a signed request, a connection may have to make room for a newer one.
 async fn serve_connection(
     Incoming { socket, permit, .. }: Incoming,
+    accepted: Arrival,
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
     shutdown: CancellationToken,
@@ -144,9 +129,11 @@ async fn serve_connection(
     _ = socket.set_nodelay(true);
     let permit = Arc::new(permit);
     let serve = async {
-        let Some(tls) = tls else { return serve_http(socket, &permit, handler, shutdown).await };
+        let Some(tls) = tls else {
+            return serve_http(socket, accepted, &permit, handler, shutdown).await;
+        };
         if let Ok(Ok(socket)) = timeout(IDLE_TIME, tls.accept(socket)).await {
-            serve_http(socket, &permit, handler, shutdown).await;
+            serve_http(socket, accepted, &permit, handler, shutdown).await;
         }
     };
     tokio::select! {
@@ -158,6 +145,7 @@ async fn serve_connection(
 
 async fn serve_http<S>(
     mut socket: S,
+    accepted: Arrival,
     permit: &Arc<Permit>,
     handler: Arc<Handler>,
     shutdown: CancellationToken,
@@ -168,12 +156,19 @@ async fn serve_http<S>(
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
     // ffmpeg closes as soon as it has sent its last chunk. Its upload must go on to its commit.
     http.half_close(true);
+    let (is_first, is_muted) = (AtomicBool::new(true), &AtomicBool::new(false));
     let service = service_fn(|mut request: Request<_>| {
+        let is_first = is_first.swap(false, Ordering::Relaxed);
+        request.extensions_mut().insert(if is_first { accepted } else { Arrival(Instant::now()) });
         request.extensions_mut().insert(permit.clone());
-        handler.answer(request)
+        let is_ignored = ffmpeg::ignores_answer(&request);
+        handler.answer(request).inspect_ok(move |answer| {
+            is_muted.store(is_ignored && answer.status().is_success(), Ordering::Relaxed);
+        })
     });
     {
-        let mut connection = pin!(http.serve_connection(TokioIo::new(&mut socket), service));
+        let socket = TokioIo::new(MutedSocket { socket: &mut socket, is_muted });
+        let mut connection = pin!(http.serve_connection(socket, service));
         let Some(ended) = shutdown.run_until_cancelled(connection.as_mut()).await else {
             connection.as_mut().graceful_shutdown();
             _ = connection.await;

@@ -1,14 +1,9 @@
 //! Refuses a request that asks for something unsupported, so that nothing is silently ignored.
 
-use std::sync::Arc;
-
 use http::{HeaderMap, Uri};
-use keelhaul_mux::Permit;
 use percent_encoding::percent_decode_str;
-use s3s::access::{S3Access, S3AccessContext};
+use s3s::access::S3AccessContext;
 use s3s::{S3Result, s3_error};
-
-use crate::signed;
 
 /// Headers that begin with one of these ask for a feature that the front lacks.
 const UNSUPPORTED: &[&str] = &[
@@ -31,11 +26,10 @@ const UNSUPPORTED: &[&str] = &[
 /// Headers that are supported only with a value that describes how things are anyway.
 const LIMITED: &[(&str, &[&str])] = &[
     ("transfer-encoding", &["chunked", "identity"]),
-    ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read"]),
+    ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", "public-read"]),
     ("x-amz-bucket-object-lock-enabled", &["false"]),
-    ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
+    ("x-amz-object-ownership", &["BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"]),
     ("x-amz-storage-class", &["STANDARD"]),
-    ("x-amz-tagging", &[]),
 ];
 
 /// Headers that narrow what an operation is to do, and that it would not heed.
@@ -48,8 +42,13 @@ const UNHEEDED: &[(&str, &[&str])] = &[
 
 /// The beginnings of others that do so. Some SDKs move them into the query of a presigned URL, where
 /// `s3s` does not look: a copy would then put an empty object.
-const HEADERS_ONLY: &[&str] =
-    &["x-amz-copy-source", "x-amz-if-match-", "x-amz-metadata-directive", "x-amz-mp-object-size"];
+const HEADERS_ONLY: &[&str] = &[
+    "x-amz-copy-source",
+    "x-amz-if-match-",
+    "x-amz-metadata-directive",
+    "x-amz-mp-object-size",
+    "x-amz-tagging",
+];
 
 /// What `s3s` takes a write for if it does not know its sub-resource.
 const DEFAULT_WRITES: &[&str] =
@@ -67,33 +66,21 @@ const DEFAULT_READS: &[&str] = &["GetObject", "ListObjects"];
 const MAY_BE_EMPTY: &[&str] =
     &["content-type", "delimiter", "encoding-type", "marker", "max-keys", "prefix", "versionid"];
 
-pub(crate) struct AccessCheck;
-
-#[async_trait::async_trait]
-impl S3Access for AccessCheck {
-    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        if request.credentials().is_none() {
-            return Err(s3_error!(AccessDenied, "The request is not signed."));
+pub(crate) fn check(request: &S3AccessContext<'_>) -> S3Result<()> {
+    let (headers, operation) = (request.headers(), request.s3_op().name());
+    for (name, value) in headers {
+        let name = name.as_str();
+        supported(name, value.to_str().unwrap_or("?"))?;
+        if UNHEEDED.iter().any(|(it, names)| *it == operation && names.contains(&name)) {
+            return Err(s3_error!(NotImplemented, "{operation} does not take {name}."));
         }
-        if let Some(permit) = request.extensions_mut().get::<Arc<Permit>>() {
-            permit.confirm();
+        // `s3s` would take it for no condition at all.
+        let is_condition = ["if-match", "if-none-match"].contains(&name);
+        if is_condition && value.is_empty() && !request.method().is_safe() {
+            return Err(s3_error!(InvalidArgument, "{name} is empty."));
         }
-        let (headers, operation) = (request.headers(), request.s3_op().name());
-        signed::check(headers, request.uri(), operation == "PostObject")?;
-        for (name, value) in headers {
-            let name = name.as_str();
-            supported(name, value.to_str().unwrap_or("?"))?;
-            if UNHEEDED.iter().any(|(it, names)| *it == operation && names.contains(&name)) {
-                return Err(s3_error!(NotImplemented, "{operation} does not take {name}."));
-            }
-            // `s3s` would take it for no condition at all.
-            let is_condition = ["if-match", "if-none-match"].contains(&name);
-            if is_condition && value.is_empty() && !request.method().is_safe() {
-                return Err(s3_error!(InvalidArgument, "{name} is empty."));
-            }
-        }
-        parameters(request.uri()).try_for_each(|it| check_parameter(operation, headers, it))
     }
+    parameters(request.uri()).try_for_each(|it| check_parameter(operation, headers, it))
 }
 
 fn check_parameter(
@@ -134,10 +121,15 @@ pub(crate) fn supported(name: &str, value: &str) -> S3Result<()> {
 
 /// The query's parameters as `s3s` decodes them, with their names in lower case.
 pub(crate) fn parameters(uri: &Uri) -> impl Iterator<Item = (String, String)> {
+    pairs(uri.query().unwrap_or_default()).map(|(name, value)| (name.to_ascii_lowercase(), value))
+}
+
+/// The names and values in text that is written as a query is.
+pub(crate) fn pairs(text: &str) -> impl Iterator<Item = (String, String)> {
     let decode =
         |text: &str| percent_decode_str(&text.replace('+', " ")).decode_utf8_lossy().into_owned();
-    uri.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty()).map(move |pair| {
+    text.split('&').filter(|pair| !pair.is_empty()).map(move |pair| {
         let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-        (decode(name).to_ascii_lowercase(), decode(value))
+        (decode(name), decode(value))
     })
 }

@@ -18,6 +18,7 @@ mod retry;
 mod router;
 mod routes;
 pub(crate) mod scanner;
+mod settings;
 mod shard;
 pub(crate) mod write;
 

@@ -76,6 +76,8 @@ pub(crate) enum Space {
     Bucket = b'B',
     /// By tenant and name: the record of a bucket that was deleted.
     FormerBucket = b'F',
+    /// By tenant and name: a bucket's settings.
+    Settings = b'S',
     /// By tenant, name and the digest of the idempotency key.
     BucketReceipt = b'R',
     /// By name.

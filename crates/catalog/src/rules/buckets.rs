@@ -4,6 +4,8 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use keelhaul_model::object::BucketSettings;
+
 use super::view::View;
 use crate::Result;
 use crate::format::commands::{BeginBucketDelete, BucketRequest, DecideBucketDelete, WriteKey};
@@ -70,6 +72,12 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     }
     decide(view, &name, &key, DELETE_BUCKET, Outcome::Done);
     view.remove(Space::Bucket.key(&name));
+    // A later bucket of this name is private, and the URLs that were revoked stay so.
+    if let Some(mut settings) = view.get::<BucketSettings>(&Space::Settings.key(&name))? {
+        settings.documents.clear();
+        settings.revision = settings.revision.saturating_add(1);
+        view.put(Space::Settings.key(&name), &settings);
+    }
     let generation = marked.generation.saturating_add(1);
     view.put(Space::FormerBucket.key(&name), &Bucket { generation, ..unmarked });
     Ok(Reply::DONE)

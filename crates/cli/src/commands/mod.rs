@@ -61,7 +61,7 @@ pub(crate) enum Command {
     Rm(rm::Args),
     /// Serve the S3 API, over a few connections to the cluster
     S3(s3::Args),
-    /// Print a URL with which any HTTP client can reach one object through the S3 front
+    /// Print a URL with which any HTTP client can reach an object or a prefix through the S3 front
     Presign(presign::Args),
     /// Give clusters names
     #[command(subcommand)]
@@ -117,7 +117,7 @@ impl Command {
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
             Self::S3(args) => runtime::block_on(None, s3::run(args)),
-            Self::Presign(args) => presign::run(&args),
+            Self::Presign(args) => runtime::block_on(Some(1), presign::run(args)),
             Self::Profile(command) => profile::run(command),
             Self::Completion(args) => completion::run(&args),
             Self::Admin(args) => runtime::block_on(Some(1), admin::run(args)),

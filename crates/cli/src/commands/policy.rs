@@ -79,7 +79,7 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
                 after.map_or(0, |time| time.0.as_millis().try_into().unwrap_or(u64::MAX));
             ensure!(never || after_ms > 0, "--after must be at least 1ms");
             let tenant = tenant.unwrap_or_else(own_tenant);
-            Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms })
+            Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms, ..Default::default() })
         }
         Command::ResumeCollection => Change::ResumeCollection(ResumeCollection {}),
     };
@@ -123,7 +123,8 @@ fn show(policy: &Policy) -> anyhow::Result<()> {
         let limits: Vec<_> = limits.into_iter().flatten().collect();
         output::line(format!("limited  {tenant} to {}", limits.join(", ")))?;
     }
-    for ExpiryRule { tenant, bucket, prefix, after_ms } in policy.expiry_rules.clone() {
+    let in_force = policy.expiry_rules.iter().filter(|rule| !rule.disabled).cloned();
+    for ExpiryRule { tenant, bucket, prefix, after_ms, .. } in in_force {
         let (url, after) = (Url { bucket, name: prefix }, Time::millis(after_ms));
         output::line(format!("expires  {url} of {tenant} after {after}"))?;
     }

@@ -2,24 +2,32 @@
 
 use std::time::SystemTime;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use keelhaul_model::units::Time;
+use keelhaul_s3::{presign, presign_prefix, revocation_of};
 
 use super::s3::Keys;
 use crate::remote::{Cluster, Url, output};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// kh://BUCKET/NAME
-    url: Url,
+    /// kh://BUCKET/NAME, or kh://BUCKET/PREFIX/
+    #[arg(required_unless_present = "revoke")]
+    url: Option<Url>,
+    /// Make a URL that ends in /, to which any relative name may be added
+    #[arg(long)]
+    prefix: bool,
+    /// Have every front refuse a URL that --prefix made
+    #[arg(long, value_name = "URL", conflicts_with_all = ["url", "prefix"])]
+    revoke: Option<String>,
     /// The S3 front, as its clients reach it
     #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
     #[arg(default_value = "http://127.0.0.1:9000")]
     endpoint: String,
-    /// What the URL is good for
-    #[arg(long, default_value = "GET", ignore_case = true)]
+    /// What the URL is good for. With --prefix, there may be several: PUT,DELETE
+    #[arg(long, default_value = "GET", ignore_case = true, value_delimiter = ',')]
     #[arg(value_parser = ["GET", "HEAD", "PUT", "DELETE"])]
-    method: String,
+    method: Vec<String>,
     /// How long it works; a week at the most
     #[arg(long, value_name = "TIME", default_value = "1h")]
     expires: Time,
@@ -32,13 +40,24 @@ pub(crate) struct Args {
     cluster: Cluster,
 }
 
-pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
-    args.url.expect_object()?;
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(url) = &args.revoke {
+        let (bucket, revoked) = revocation_of(url).context("that is not a URL for a prefix")?;
+        return Ok(args.cluster.connect()?.revoke_url(&bucket, revoked).await?);
+    }
+    let url = args.url.context("there is no URL")?;
     let (keys, wanted) = (args.keys.load(&args.cluster)?, args.access_key.as_ref());
     let key = keys.iter().find(|key| wanted.is_none_or(|wanted| *wanted == key.access_key));
     let key = key.context("there is no such access key")?;
-    let (method, path) =
-        (args.method.to_uppercase(), format!("{}/{}", args.url.bucket, args.url.name));
+    let methods: Vec<_> = args.method.iter().map(|it| it.to_uppercase()).collect();
+    let mut path = format!("{}/{}", url.bucket, url.name);
     let validity = (SystemTime::now(), args.expires.0);
-    Ok(output::line(keelhaul_s3::presign(&args.endpoint, key, (&method, &path), validity)?)?)
+    Ok(output::line(if args.prefix {
+        path.extend((!path.ends_with('/')).then_some('/'));
+        presign_prefix(&args.endpoint, key, (&methods, &path), validity)?
+    } else {
+        url.expect_object()?;
+        let [method] = &methods[..] else { bail!("only a URL for a prefix has several methods") };
+        presign(&args.endpoint, key, (method, &path), validity)?
+    })?)
 }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use keelhaul_model::units::Size;
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_s3::{AccessKey, Config, Server};
@@ -68,6 +69,14 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let tls = args.tls_certificate.zip(args.tls_key);
     let config = Config { listen, client, keys: keys.clone(), tls, domain, max_clients };
     let server = Server::bind(config).await?;
+    let mut checked = server.accounts().check().await;
+    // One key that the cluster refuses must not keep the others from being served.
+    if checked.iter().all(|(_, result)| result.is_err()) {
+        checked.pop().context("there are no access keys")?.1?;
+    }
+    for (key, result) in checked {
+        _ = result.inspect_err(|error| tracing::warn!(key, %error, "a key does not work"));
+    }
     let shutdown = shutdown_on_signal()?;
 
     let (endpoint, AccessKey { access_key, secret_key, .. }) = (server.endpoint(), &keys[0]);

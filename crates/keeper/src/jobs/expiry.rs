@@ -52,7 +52,7 @@ impl Job for Expiry {
             return Ok(POLL);
         }
         self.walks.retain(|walk| map.expiry_rules.contains(&walk.rule));
-        for rule in &map.expiry_rules {
+        for rule in map.expiry_rules.iter().filter(|rule| !rule.disabled) {
             if self.walks.iter().all(|walk| walk.rule != *rule) {
                 self.walks.push(Walk::new(rule.clone(), Duration::ZERO));
             }

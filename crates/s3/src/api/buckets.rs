@@ -11,6 +11,7 @@ use super::Caller;
 use crate::REGION;
 use crate::error::to_s3;
 use crate::metadata::timestamp;
+use crate::settings::{ACL, PUBLIC_READ};
 
 impl Caller {
     /// A cluster is one place, whatever a client calls it, so any location will do.
@@ -18,7 +19,7 @@ impl Caller {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> S3Result<CreateBucketOutput> {
-        let CreateBucketInput { bucket, create_bucket_configuration, .. } = request.input;
+        let CreateBucketInput { bucket, acl, create_bucket_configuration, .. } = request.input;
         if !s3s::path::check_bucket_name(&bucket) {
             return Err(s3_error!(InvalidBucketName, "The specified bucket is not valid."));
         }
@@ -28,6 +29,9 @@ impl Caller {
             return Err(s3_error!(NotImplemented, "Directory buckets are not supported."));
         }
         self.client.create_bucket_with(&bucket, self.key.clone()).await.map_err(to_s3)?;
+        if acl.is_some_and(|it| it.as_str() == PUBLIC_READ) {
+            self.set_document::<()>(&bucket, ACL, PUBLIC_READ.into()).await?;
+        }
         Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
     }
 

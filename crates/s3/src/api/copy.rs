@@ -2,7 +2,7 @@
 //! The bytes of a part come through the front.
 
 use http::HeaderMap;
-use keelhaul_client::{CopyOptions, Download, ErrorKind, GetOptions, ObjectInfo, Range};
+use keelhaul_client::{CopyOptions, Download, ErrorKind, GetOptions, Metadata, ObjectInfo, Range};
 use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource, ETag,
     UploadPartCopyInput, UploadPartCopyOutput,
@@ -17,6 +17,7 @@ use crate::detail::checksum_of;
 use crate::error::to_s3;
 use crate::etag;
 use crate::metadata::{metadata_in, timestamp};
+use crate::tags::Tags;
 
 /// The object that a copy reads.
 struct Original {
@@ -67,16 +68,21 @@ impl Caller {
         &self,
         request: S3Request<CopyObjectInput>,
     ) -> S3Result<CopyObjectOutput> {
-        let metadata = match request.input.metadata_directive.as_ref().map(|it| it.as_str()) {
-            None | Some("COPY") => None,
-            Some("REPLACE") => Some(metadata_in!(request)?),
-            Some(other) => return Err(s3_error!(InvalidArgument, "{other} is not a directive.")),
+        let input = &request.input;
+        let metadata = match replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))? {
+            true => Some(metadata_in!(request)?),
+            false => None,
         };
+        let tags = match replaces(input.tagging_directive.as_ref().map(|it| it.as_str()))? {
+            true => Some(Tags::from_header(input.tagging.as_deref())?),
+            false => None,
+        };
+        self.check_acl((&input.bucket, &input.key), input.acl.as_ref()).await?;
         let (condition, input) = (conditions::for_write_from(&request.headers)?, request.input);
         let (from, to) = (original!(input, &request.headers)?, (&*input.bucket, &*input.key));
         let algorithm =
             input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
-        if from.is(to) && metadata.is_none() && algorithm.is_none() {
+        if from.is(to) && metadata.is_none() && tags.is_none() && algorithm.is_none() {
             return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
         }
 
@@ -85,7 +91,8 @@ impl Caller {
         let (source, refusal) = match self.examine(&from, algorithm).await {
             Ok(source) => {
                 // The gateway reads the source again, and must find the one that was examined.
-                let is_examined = from.conditions.are_given() || algorithm.is_some();
+                let keeps_some = combine(&mut options.metadata, tags, &source);
+                let is_examined = keeps_some || from.conditions.are_given() || algorithm.is_some();
                 options.based_on = is_examined.then_some(source.version);
                 options.tag = algorithm.and(source.tag.clone());
                 (Some(source), None)
@@ -169,6 +176,31 @@ impl Caller {
         from.check(download.info())?;
         Ok(download)
     }
+}
+
+fn replaces(directive: Option<&str>) -> S3Result<bool> {
+    match directive {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(other) => Err(s3_error!(InvalidArgument, "{other} is not a directive.")),
+    }
+}
+
+/// To S3, metadata and tags are replaced separately, but the cluster replaces both or neither. This
+/// adds to `metadata` what the copy is to keep of its source's, and says whether there was any.
+fn combine(metadata: &mut Option<Metadata>, tags: Option<Tags>, source: &ObjectInfo) -> bool {
+    let (tags, base, keeps_some) = match (tags, metadata.take()) {
+        (None, None) => return false,
+        (Some(tags), Some(given)) => (tags, given, false),
+        (Some(tags), None) => (tags, source.metadata.clone().unwrap_or_default(), true),
+        (None, Some(given)) => {
+            let kept = Tags::of(source.metadata.as_ref());
+            let keeps_some = kept != Tags::default();
+            (kept, given, keeps_some)
+        }
+    };
+    *metadata = Some(tags.stored_in(base));
+    keeps_some
 }
 
 fn is_about_the_source(error: &S3Error) -> bool {

@@ -43,7 +43,6 @@ fn check_fields(input: &PutObjectInput) -> S3Result<()> {
         ("x-amz-server-side-encryption", given(input.server_side_encryption.is_some())),
         ("x-amz-server-side-encryption-customer-key", input.sse_customer_key.as_deref()),
         ("x-amz-storage-class", input.storage_class.as_ref().map(|it| it.as_str())),
-        ("x-amz-tagging", input.tagging.as_deref()),
         ("x-amz-website-redirect-location", input.website_redirect_location.as_deref()),
         ("x-amz-write-offset-bytes", given(input.write_offset_bytes.is_some())),
     ];

@@ -1,53 +1,52 @@
 //! S3's operations, in terms of the client library. Any that is not here is `NotImplemented`.
 
+mod acl;
 mod buckets;
 mod copy;
 mod form;
+mod lifecycle;
 mod list;
 mod multipart;
 mod read;
 mod settings;
+mod tagging;
 mod write;
 
-use std::collections::HashMap;
+use std::sync::Arc;
 
-use keelhaul_client::{Client, Key};
+use keelhaul_client::Key;
 use s3s::dto::{self, Initiator, Owner};
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+
+use crate::accounts::Account;
+use crate::clients::ClientLease;
 
 /// The most entries in a page of any list, and the default.
 const MAX_PAGE: usize = 1000;
 
-/// The clients, by access key.
-pub(crate) struct Api(HashMap<String, Client>);
+pub(crate) struct Api;
 
 /// Who has sent a request. Each operation is a method of this.
 struct Caller {
-    client: Client,
-    access_key: String,
+    account: Arc<Account>,
+    client: ClientLease,
     /// From the `Idempotency-Key` header.
     key: Option<Key>,
 }
 
-impl Api {
-    pub(crate) fn new(clients: HashMap<String, Client>) -> Self {
-        Self(clients)
-    }
-
-    fn caller<T>(&self, request: &S3Request<T>) -> S3Result<Caller> {
-        let known =
-            request.credentials.as_ref().and_then(|it| self.0.get_key_value(&it.access_key));
-        let (access_key, client) = known.ok_or_else(|| s3_error!(AccessDenied))?;
+impl Caller {
+    fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
+        let account = request.extensions.get::<Arc<Account>>();
+        let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
         let key =
             request.headers.get("idempotency-key").map(|key| Key::new(key.as_bytes().to_vec()));
-        Ok(Caller { client: client.clone(), access_key: access_key.clone(), key })
+        Ok(Self { client: account.lease()?, account, key })
     }
-}
 
-impl Caller {
     /// Buckets belong to tenants, which S3 has no word for. To each caller, all it sees is its own.
     fn owner(&self) -> Owner {
-        Owner { id: Some(self.access_key.clone()), display_name: Some(self.access_key.clone()) }
+        let name = Some(self.account.key.access_key.clone());
+        Owner { id: name.clone(), display_name: name }
     }
 
     fn initiator(&self) -> Initiator {
@@ -69,14 +68,14 @@ macro_rules! operations {
                 &self,
                 request: S3Request<dto::$input>,
             ) -> S3Result<S3Response<dto::$output>> {
-                self.caller(&request)?.$served(request).await.map(S3Response::new)
+                Caller::of(&request)?.$served(request).await.map(S3Response::new)
             })*
 
             $(async fn $unset(
                 &self,
                 request: S3Request<dto::$question>,
             ) -> S3Result<S3Response<dto::$answer>> {
-                self.caller(&request)?.unset(&request.input.bucket, S3ErrorCode::$code).await
+                Caller::of(&request)?.unset(&request.input.bucket, S3ErrorCode::$code).await
             })*
         }
     };
@@ -111,18 +110,31 @@ operations! {
         get_bucket_versioning: GetBucketVersioningInput => GetBucketVersioningOutput,
         get_object_acl: GetObjectAclInput => GetObjectAclOutput,
         get_object_tagging: GetObjectTaggingInput => GetObjectTaggingOutput,
+        put_bucket_acl: PutBucketAclInput => PutBucketAclOutput,
+        put_object_acl: PutObjectAclInput => PutObjectAclOutput,
+        get_bucket_policy: GetBucketPolicyInput => GetBucketPolicyOutput,
+        put_bucket_policy: PutBucketPolicyInput => PutBucketPolicyOutput,
+        delete_bucket_policy: DeleteBucketPolicyInput => DeleteBucketPolicyOutput,
+        get_bucket_policy_status: GetBucketPolicyStatusInput => GetBucketPolicyStatusOutput,
+        put_public_access_block: PutPublicAccessBlockInput => PutPublicAccessBlockOutput,
+        delete_public_access_block: DeletePublicAccessBlockInput => DeletePublicAccessBlockOutput,
+        get_bucket_cors: GetBucketCorsInput => GetBucketCorsOutput,
+        put_bucket_cors: PutBucketCorsInput => PutBucketCorsOutput,
+        delete_bucket_cors: DeleteBucketCorsInput => DeleteBucketCorsOutput,
+        get_bucket_lifecycle_configuration: GetBucketLifecycleConfigurationInput
+            => GetBucketLifecycleConfigurationOutput,
+        put_bucket_lifecycle_configuration: PutBucketLifecycleConfigurationInput
+            => PutBucketLifecycleConfigurationOutput,
+        delete_bucket_lifecycle: DeleteBucketLifecycleInput => DeleteBucketLifecycleOutput,
+        get_bucket_tagging: GetBucketTaggingInput => GetBucketTaggingOutput,
+        put_bucket_tagging: PutBucketTaggingInput => PutBucketTaggingOutput,
+        delete_bucket_tagging: DeleteBucketTaggingInput => DeleteBucketTaggingOutput,
+        put_object_tagging: PutObjectTaggingInput => PutObjectTaggingOutput,
+        delete_object_tagging: DeleteObjectTaggingInput => DeleteObjectTaggingOutput,
     }
     unset {
-        get_bucket_cors: GetBucketCorsInput
-            => GetBucketCorsOutput, NoSuchCORSConfiguration;
         get_bucket_encryption: GetBucketEncryptionInput
             => GetBucketEncryptionOutput, ServerSideEncryptionConfigurationNotFoundError;
-        get_bucket_lifecycle_configuration: GetBucketLifecycleConfigurationInput
-            => GetBucketLifecycleConfigurationOutput, NoSuchLifecycleConfiguration;
-        get_bucket_policy: GetBucketPolicyInput
-            => GetBucketPolicyOutput, NoSuchBucketPolicy;
-        get_bucket_tagging: GetBucketTaggingInput
-            => GetBucketTaggingOutput, NoSuchTagSet;
         get_object_lock_configuration: GetObjectLockConfigurationInput
             => GetObjectLockConfigurationOutput, ObjectLockConfigurationNotFoundError;
     }

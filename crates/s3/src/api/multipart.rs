@@ -34,6 +34,7 @@ impl Caller {
         request: S3Request<CreateMultipartUploadInput>,
     ) -> S3Result<CreateMultipartUploadOutput> {
         let (metadata, input) = (metadata_in!(request)?, request.input);
+        self.check_acl((&input.bucket, &input.key), input.acl.as_ref()).await?;
         let plan = plan_checksum(&input)?;
         let tag = Some(Detail::new(plan.clone(), &[]).into_tag(String::new()));
         let options = MultipartOptions { key: self.key.clone(), metadata, tag };

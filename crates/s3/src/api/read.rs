@@ -2,6 +2,7 @@
 
 use std::ops;
 
+use futures::StreamExt;
 use http::header::{CONTENT_RANGE, IF_RANGE};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use keelhaul_client::{ErrorKind, GetOptions, ObjectInfo, Range};
@@ -49,7 +50,7 @@ macro_rules! reading {
 
 impl Caller {
     pub(super) async fn get_object(
-        &self,
+        self,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<GetObjectOutput> {
         let input = request.input;
@@ -75,7 +76,9 @@ impl Caller {
         };
         let output = reading.answer(download.info())?;
         // An error in mid-body closes the connection short of its Content-Length (P4.g).
-        let body = StreamingBlob::wrap(SyncStream::new(download.into_stream()));
+        let lease = self.client;
+        let pieces = download.into_stream().inspect(move |_| _ = &lease);
+        let body = StreamingBlob::wrap(SyncStream::new(pieces));
         Ok(GetObjectOutput { body: Some(body), ..output })
     }
 

@@ -1,13 +1,21 @@
-//! Settings that cannot be changed here. Tools read them in passing, and are told the truth.
+//! A bucket's policy and CORS rules, and the settings that tools read in passing.
 
 use s3s::dto::{
-    GetBucketAclInput, GetBucketAclOutput, GetBucketLocationInput, GetBucketLocationOutput,
-    GetBucketVersioningInput, GetBucketVersioningOutput, GetObjectAclInput, GetObjectAclOutput,
-    GetObjectTaggingInput, GetObjectTaggingOutput, Grant, Grantee, Permission, Type,
+    CORSConfiguration, DeleteBucketCorsInput, DeleteBucketCorsOutput, DeleteBucketPolicyInput,
+    DeleteBucketPolicyOutput, DeletePublicAccessBlockInput, DeletePublicAccessBlockOutput,
+    GetBucketCorsInput, GetBucketCorsOutput, GetBucketLocationInput, GetBucketLocationOutput,
+    GetBucketPolicyInput, GetBucketPolicyOutput, GetBucketPolicyStatusInput,
+    GetBucketPolicyStatusOutput, GetBucketVersioningInput, GetBucketVersioningOutput, PolicyStatus,
+    PutBucketCorsInput, PutBucketCorsOutput, PutBucketPolicyInput, PutBucketPolicyOutput,
+    PutPublicAccessBlockInput, PutPublicAccessBlockOutput,
 };
-use s3s::{S3Error, S3ErrorCode, S3Request, S3Result};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
-use super::{Caller, unversioned};
+use super::Caller;
+use crate::cors;
+use crate::error::to_s3;
+use crate::policy::Policy;
+use crate::settings::{CORS, POLICY, from_xml, to_xml};
 
 impl Caller {
     /// No constraint means `us-east-1`.
@@ -25,51 +33,112 @@ impl Caller {
         self.find_bucket(&request.input.bucket).await.map(|()| Default::default())
     }
 
-    pub(super) async fn get_bucket_acl(
+    pub(super) async fn get_bucket_policy(
         &self,
-        request: S3Request<GetBucketAclInput>,
-    ) -> S3Result<GetBucketAclOutput> {
-        self.find_bucket(&request.input.bucket).await.map(|()| self.private_acl())
+        request: S3Request<GetBucketPolicyInput>,
+    ) -> S3Result<GetBucketPolicyOutput> {
+        let json = self.document(&request.input.bucket, POLICY).await?;
+        let json = json.ok_or_else(|| not_set(S3ErrorCode::NoSuchBucketPolicy))?;
+        Ok(GetBucketPolicyOutput { policy: Some(String::from_utf8_lossy(&json).into_owned()) })
     }
 
-    pub(super) async fn get_object_acl(
+    pub(super) async fn put_bucket_policy(
         &self,
-        request: S3Request<GetObjectAclInput>,
-    ) -> S3Result<GetObjectAclOutput> {
-        unversioned(request.input.version_id.as_deref())?;
-        self.head(&request.input.bucket, &request.input.key).await?;
-        let GetBucketAclOutput { grants, owner } = self.private_acl();
-        Ok(GetObjectAclOutput { grants, owner, ..GetObjectAclOutput::default() })
+        request: S3Request<PutBucketPolicyInput>,
+    ) -> S3Result<PutBucketPolicyOutput> {
+        let PutBucketPolicyInput { bucket, policy, .. } = request.input;
+        Policy::parse(&bucket, policy.as_bytes())?;
+        self.set_document(&bucket, POLICY, policy.into()).await
     }
 
-    pub(super) async fn get_object_tagging(
+    pub(super) async fn delete_bucket_policy(
         &self,
-        request: S3Request<GetObjectTaggingInput>,
-    ) -> S3Result<GetObjectTaggingOutput> {
-        unversioned(request.input.version_id.as_deref())?;
-        self.head(&request.input.bucket, &request.input.key).await.map(|_| Default::default())
+        request: S3Request<DeleteBucketPolicyInput>,
+    ) -> S3Result<DeleteBucketPolicyOutput> {
+        self.set_document(&request.input.bucket, POLICY, Vec::new()).await
     }
 
-    /// What S3 says about a setting that a bucket has never been given.
+    pub(super) async fn get_bucket_policy_status(
+        &self,
+        request: S3Request<GetBucketPolicyStatusInput>,
+    ) -> S3Result<GetBucketPolicyStatusOutput> {
+        let settings = self.account.settings(&request.input.bucket).await?;
+        let is_public = Some(settings.has_public_acl || settings.policy.allows_anything());
+        Ok(GetBucketPolicyStatusOutput { policy_status: Some(PolicyStatus { is_public }) })
+    }
+
+    /// Scripts lift the block before they publish a bucket. There never is one here.
+    pub(super) async fn put_public_access_block(
+        &self,
+        request: S3Request<PutPublicAccessBlockInput>,
+    ) -> S3Result<PutPublicAccessBlockOutput> {
+        let it = &request.input.public_access_block_configuration;
+        let acls = [it.block_public_acls, it.ignore_public_acls];
+        let policies = [it.block_public_policy, it.restrict_public_buckets];
+        if acls.contains(&Some(true)) || policies.contains(&Some(true)) {
+            return Err(s3_error!(NotImplemented, "Public access cannot be blocked in advance."));
+        }
+        self.find_bucket(&request.input.bucket).await.map(|()| Default::default())
+    }
+
+    pub(super) async fn delete_public_access_block(
+        &self,
+        request: S3Request<DeletePublicAccessBlockInput>,
+    ) -> S3Result<DeletePublicAccessBlockOutput> {
+        self.find_bucket(&request.input.bucket).await.map(|()| Default::default())
+    }
+
+    pub(super) async fn get_bucket_cors(
+        &self,
+        request: S3Request<GetBucketCorsInput>,
+    ) -> S3Result<GetBucketCorsOutput> {
+        let xml = self.document(&request.input.bucket, CORS).await?;
+        let cors = xml.as_deref().and_then(from_xml::<CORSConfiguration>);
+        let cors = cors.ok_or_else(|| not_set(S3ErrorCode::NoSuchCORSConfiguration))?;
+        Ok(GetBucketCorsOutput { cors_rules: Some(cors.cors_rules) })
+    }
+
+    pub(super) async fn put_bucket_cors(
+        &self,
+        request: S3Request<PutBucketCorsInput>,
+    ) -> S3Result<PutBucketCorsOutput> {
+        let PutBucketCorsInput { bucket, cors_configuration, .. } = request.input;
+        cors::validate(&cors_configuration)?;
+        self.set_document(&bucket, CORS, to_xml(&cors_configuration)).await
+    }
+
+    pub(super) async fn delete_bucket_cors(
+        &self,
+        request: S3Request<DeleteBucketCorsInput>,
+    ) -> S3Result<DeleteBucketCorsOutput> {
+        self.set_document(&request.input.bucket, CORS, Vec::new()).await
+    }
+
+    pub(super) async fn document(&self, bucket: &str, name: &str) -> S3Result<Option<Vec<u8>>> {
+        Ok(self.client.bucket_settings(bucket).await.map_err(to_s3)?.documents.remove(name))
+    }
+
+    /// Empty `content` removes the document. The answers to all such requests are empty.
+    pub(super) async fn set_document<Answer: Default>(
+        &self,
+        bucket: &str,
+        name: &str,
+        content: Vec<u8>,
+    ) -> S3Result<Answer> {
+        self.client.set_document(bucket, name, content).await.map_err(to_s3)?;
+        Ok(Answer::default())
+    }
+
+    /// The answer about a setting that no bucket can have.
     pub(super) async fn unset<T>(&self, bucket: &str, code: S3ErrorCode) -> S3Result<T> {
         self.find_bucket(bucket).await?;
-        let mut error = S3Error::with_message(code, "The bucket has no such setting.");
-        error.set_status_code(http::StatusCode::NOT_FOUND);
-        Err(error)
+        Err(not_set(code))
     }
+}
 
-    /// The one ACL there is. Rights come from tokens.
-    fn private_acl(&self) -> GetBucketAclOutput {
-        let owner = self.owner();
-        let grantee = Grantee {
-            id: owner.id.clone(),
-            display_name: owner.display_name.clone(),
-            type_: Type::from_static(Type::CANONICAL_USER),
-            email_address: None,
-            uri: None,
-        };
-        let permission = Some(Permission::from_static(Permission::FULL_CONTROL));
-        let grants = Some(vec![Grant { grantee: Some(grantee), permission }]);
-        GetBucketAclOutput { grants, owner: Some(owner) }
-    }
+/// What S3 says about a setting that a bucket has not been given.
+pub(super) fn not_set(code: S3ErrorCode) -> S3Error {
+    let mut error = S3Error::with_message(code, "The bucket has no such setting.");
+    error.set_status_code(http::StatusCode::NOT_FOUND);
+    error
 }

@@ -1,5 +1,7 @@
 //! Putting and deleting objects.
 
+use std::mem;
+
 use futures::{StreamExt, stream};
 use http::Method;
 use keelhaul_client::{Condition, DeleteOptions, ErrorKind, Metadata, PutOptions, Written};
@@ -10,11 +12,12 @@ use s3s::dto::{
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::{Caller, form, unversioned};
-use crate::body::{Body, Claims};
+use crate::access::ByPrefixUrl;
+use crate::body::{Body, Claims, Order};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::error::to_s3;
 use crate::metadata::{metadata_in, timestamp};
-use crate::{conditions, etag};
+use crate::{conditions, content_type_of, etag};
 
 const MAX_DELETES: usize = 1000;
 const PARALLEL_DELETES: usize = 32;
@@ -27,35 +30,57 @@ impl Caller {
         if request.method == Method::POST {
             form::admit(&mut request)?;
         }
-        let metadata = metadata_in!(request)?;
+        let (input, mut metadata) = (&request.input, metadata_in!(request)?);
+        self.check_acl((&input.bucket, &input.key), input.acl.as_ref()).await?;
+        // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
+        let is_untyped =
+            ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
+        let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
+        if is_untyped && by_prefix_url.is_some() {
+            metadata.content_type = content_type_of(&input.key).unwrap_or_default().into();
+        }
         let claims = Claims::new(&request, checksum_in!(request.input)?)?;
         let content = (request.input.body.take(), request.input.content_length);
         let mut body = Body::received(&request, content, claims)?;
         let PutObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
         let condition = conditions::for_write(if_match, if_none_match)?;
+        // A condition must be tested, and a key must get its receipt, so such a put is never skipped.
+        if let Some(overwrite) = by_prefix_url.and_then(|it| it.overwrite)
+            && condition.is_none()
+            && self.key.is_none()
+        {
+            body.order = Order::Waiting(overwrite);
+        }
         let written = self.store((&bucket, &key), &mut body, metadata, condition).await?;
 
-        let own = || Checksum::from_crc(Algorithm::Crc64Nvme, written.checksum);
-        let checksum = body.checksum().unwrap_or_else(own);
+        let own = written.map(|it| Checksum::from_crc(Algorithm::Crc64Nvme, it.checksum));
+        let checksum = body.checksum().or(own);
         let output = PutObjectOutput {
             e_tag: Some(ETag::Strong(body.etag())),
-            checksum_type: Some(checksum.kind()),
+            checksum_type: checksum.as_ref().map(Checksum::kind),
             ..PutObjectOutput::default()
         };
-        Ok(with_checksum!(output, Some(checksum)))
+        Ok(with_checksum!(output, checksum))
     }
 
+    /// Gives `None` if a later put of the name has overtaken this one.
     async fn store(
         &self,
         (bucket, name): (&str, &str),
         body: &mut Body,
         metadata: Metadata,
         condition: Option<Condition>,
-    ) -> S3Result<Written> {
+    ) -> S3Result<Option<Written>> {
         let options =
             PutOptions { key: self.key.clone(), condition, metadata, ..Default::default() };
-        match self.client.put(bucket, name, &mut *body, options).await {
-            Ok(written) => Ok(written),
+        let result = self.client.put(bucket, name, &mut *body, options).await;
+        match mem::replace(&mut body.order, Order::Any) {
+            Order::Overtaken => return Ok(None),
+            Order::Next(turn) if result.is_ok() => turn.committed(),
+            _ => {}
+        }
+        match result {
+            Ok(written) => Ok(Some(written)),
             Err(error) => Err(self.explain((bucket, name), condition, body.blame(error)).await),
         }
     }

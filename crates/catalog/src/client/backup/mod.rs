@@ -52,6 +52,7 @@ pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, Bac
     copy_space(router, Space::Bucket, &mut writer).await?;
     let objects = copy_space(router, Space::Object, &mut writer).await?;
     copy_space(router, Space::Bucket, &mut writer).await?;
+    copy_space(router, Space::Settings, &mut writer).await?;
     // Last, so that it has every group that a record names.
     let mut map = ClusterMap::clone(&*router.maps.refresh().await?);
     map.restored = Some(Restored { backup_ms, audited: false });

@@ -149,6 +149,8 @@ fn after_restore(
     } else if key[0] == Space::Bucket as u8 {
         // A delete that was under way has failed. The new ranges know of no generation but 0.
         Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, ..format::decode(value)? })))
+    } else if key[0] == Space::Settings as u8 {
+        Ok(Some(value.clone()))
     } else {
         Ok(None)
     }

@@ -69,7 +69,7 @@ pub(super) struct Job {
     /// Only if DEST has this version; for a download, only if SOURCE has
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
     if_version: Option<u64>,
-    /// The content type to store with the object
+    /// The content type to store with the object [default: by the extension of its name]
     #[arg(long, value_name = "TYPE")]
     content_type: Option<String>,
     /// An attribute to store with the object. It can be repeated

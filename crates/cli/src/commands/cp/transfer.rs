@@ -9,6 +9,7 @@ use keelhaul_client::{
     Client, Condition, CopyOptions, FileSource, GetOptions, Key, Metadata, ObjectInfo, Pages,
     PutOptions, ReaderSource, Source,
 };
+use keelhaul_s3::content_type_of;
 use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
@@ -123,27 +124,39 @@ impl Copier {
             Local(path) => spawn_blocking(|| File::open(path)).await??,
             _ => local::stdin()?,
         };
+        let stored = self.metadata_for(source, url);
         // What is in /proc says that it is empty, and standard input may have been read from.
         let metadata = file.metadata()?;
         let written = if metadata.is_file() && metadata.len() > 0 && file.stream_position()? == 0 {
-            let (source, options) = self.prepare(FileSource::new(file)?);
+            let (source, options) = self.prepare(FileSource::new(file)?, stored);
             self.client.put_parallel(&url.bucket, &url.name, source, options).await
         } else {
             local::widen_pipe(&file);
             let pipe = ReaderSource::new(tokio::fs::File::from_std(file), None);
-            let (source, options) = self.prepare(pipe);
+            let (source, options) = self.prepare(pipe, stored);
             self.client.put(&url.bucket, &url.name, source, options).await
         };
         Ok(output::written(written?))
     }
 
-    fn prepare<S: Source>(&self, source: S) -> (Metered<'_, S>, PutOptions) {
+    /// The content type is that of the object's name, or else of the file's. But a repeat with the
+    /// same idempotency key must be the same request, from whatever file it reads.
+    fn metadata_for(&self, source: &Location, url: &Url) -> Metadata {
+        let mut metadata = self.metadata.clone().unwrap_or_default();
+        if metadata.content_type.is_empty() {
+            let of_file = content_type_of(&source.to_string()).filter(|_| self.key.is_none());
+            metadata.content_type = content_type_of(&url.name).or(of_file).unwrap_or("").into();
+        }
+        metadata
+    }
+
+    fn prepare<S: Source>(&self, source: S, metadata: Metadata) -> (Metered<'_, S>, PutOptions) {
         let size = self.size.or(source.size());
         self.bar.inc_length(size.unwrap_or(0));
         let options = PutOptions {
             key: self.key.clone(),
             condition: self.condition,
-            metadata: self.metadata.clone().unwrap_or_default(),
+            metadata,
             resume: self.key.is_some() && source.is_replayable() && size >= Some(WORTH_RESUMING),
         };
         (Metered { source, size, bar: &self.bar, shown: 0 }, options)

@@ -1,0 +1,49 @@
+//! A bucket's settings: one record in the root shard, which is replaced by compare-and-swap.
+
+use bytes::Bytes;
+use keelhaul_model::object::BucketSettings;
+
+use super::buckets::{BucketName, Buckets};
+use super::retry::Retry;
+use crate::format::commands::{Entry, Swap};
+use crate::format::keys::Space;
+use crate::{Error, Result, format};
+
+impl Buckets<'_> {
+    /// The bucket's documents and revoked URLs.
+    pub async fn settings(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
+        Ok(self.read_settings(&bucket.tuple(), &mut self.router.retry()).await?.0)
+    }
+
+    /// Stores `settings` with the next revision, if theirs is still the current one.
+    pub async fn replace_settings(
+        self,
+        bucket: BucketName<'_>,
+        mut settings: BucketSettings,
+    ) -> Result<()> {
+        let (name, retry) = (bucket.tuple(), &mut self.router.retry());
+        let (current, checks) = self.read_settings(&name, retry).await?;
+        if current.revision != settings.revision {
+            return Err(Error::ConditionFailed);
+        }
+        settings.revision += 1;
+        let writes = vec![Entry::new(Space::Settings.key(&name), Some(&settings))];
+        let swap = Swap { checks, writes, ..Swap::default() };
+        let is_done = self.router.maps.root.shard.swap(swap, retry).await?;
+        is_done.then_some(()).ok_or(Error::ConditionFailed)
+    }
+
+    /// The settings, and the checks that hold while neither they nor their bucket change.
+    async fn read_settings(
+        self,
+        name: &Bytes,
+        retry: &mut Retry,
+    ) -> Result<(BucketSettings, Vec<Entry>)> {
+        let keys = [Space::Bucket.key(name), Space::Settings.key(name)];
+        let values = self.router.maps.root.shard.values(keys.clone(), retry).await?;
+        let [Some(_bucket), settings] = &values else { return Err(Error::BucketNotFound) };
+        let settings = format::decode_value(settings)?.unwrap_or_default();
+        let checks = keys.into_iter().zip(values).map(|(key, value)| Entry { key, value });
+        Ok((settings, checks.collect()))
+    }
+}

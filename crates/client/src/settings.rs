@@ -1,0 +1,49 @@
+//! A bucket's settings. When a change returns, every S3 front acts on it.
+
+use keelhaul_model::object::ConfigureBucket;
+use keelhaul_model::object::configure_bucket::{Change, Document, Lifecycle};
+use keelhaul_model::object::request::Operation as Request;
+pub use keelhaul_model::object::{BucketSettings, LifecycleRule, RevokedUrl};
+
+use crate::operation::Operation;
+use crate::requests::Reply;
+use crate::{Client, ErrorKind, Result};
+
+impl Client {
+    /// Reads a bucket's settings. It takes any grant on the bucket.
+    pub async fn bucket_settings(&self, bucket: &str) -> Result<BucketSettings> {
+        self.configure(ConfigureBucket { bucket: bucket.to_owned(), ..Default::default() }).await
+    }
+
+    /// Stores a document of up to 7 KiB with a bucket, or with no content, removes it.
+    pub async fn set_document(&self, bucket: &str, name: &str, content: Vec<u8>) -> Result<()> {
+        self.change(bucket, Change::Document(Document { name: name.to_owned(), content })).await
+    }
+
+    /// Has every S3 front refuse a URL for a prefix of this bucket.
+    pub async fn revoke_url(&self, bucket: &str, url: RevokedUrl) -> Result<()> {
+        self.change(bucket, Change::RevokeUrl(url)).await
+    }
+
+    /// Replaces the rules by which a bucket's objects expire.
+    pub async fn set_lifecycle(&self, bucket: &str, rules: Vec<LifecycleRule>) -> Result<()> {
+        self.change(bucket, Change::Lifecycle(Lifecycle { rules })).await
+    }
+
+    /// Each round that fails is another change that has succeeded.
+    async fn change(&self, bucket: &str, change: Change) -> Result<()> {
+        loop {
+            let revision = Some(self.bucket_settings(bucket).await?.revision);
+            let (bucket, change) = (bucket.to_owned(), Some(change.clone()));
+            match self.configure(ConfigureBucket { bucket, revision, change }).await {
+                Err(error) if error.kind() == ErrorKind::ConditionFailed => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+
+    async fn configure(&self, request: ConfigureBucket) -> Result<BucketSettings> {
+        let request = |_| Request::ConfigureBucket(request.clone());
+        Operation::read(self).call(request, Reply::Body, |_| None).await
+    }
+}

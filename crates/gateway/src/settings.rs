@@ -1,0 +1,129 @@
+//! A bucket's settings (O-120 to O-123).
+//!
+//! Documents and revoked URLs are one record in the root shard. Lifecycle rules are expiry rules in
+//! the cluster map, where the keeper finds them beside the operator's own.
+
+use keelhaul_catalog::{BucketName, Catalog};
+use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
+use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
+use keelhaul_model::object::configure_bucket::{Change, Document};
+use keelhaul_model::object::{BucketSettings, ConfigureBucket, LifecycleRule};
+use keelhaul_model::{Error, ErrorKind, now_ms};
+use keelhaul_node::token::Verb;
+use prost::Message;
+
+use crate::service::{Answer, Call};
+use crate::validate::{self, invalid};
+use crate::{body, policy};
+
+/// Room for some 3,000 revoked URLs. Every front that uses the bucket reads it twice a second.
+const MAX_RECORD_BYTES: usize = 64 << 10;
+
+/// The record, its encoding, and as many lifecycle rules as one request can set.
+const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
+
+/// Tenants must leave an operator the room to revoke their tokens.
+const MAX_POLICY_BYTES: usize = policy::MAX_POLICY_BYTES / 2;
+
+pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answer {
+    let bucket = authorize(call, &request)?;
+    let catalog = call.catalog();
+    match (request.revision, request.change.clone()) {
+        (None, None) => {}
+        (Some(revision), Some(change)) => {
+            call.hold(WORKING_BYTES)?;
+            apply(&catalog, bucket, revision, change).await?;
+            tokio::time::sleep(SETTINGS_LEASE).await;
+        }
+        (None, Some(_)) => return Err(invalid("a change needs a revision")),
+        (Some(_), None) => {
+            return Err(Error::new(
+                ErrorKind::Unsupported,
+                "this gateway does not know that change",
+            ));
+        }
+    }
+    body::send_report(call, (&call.gateway.list_memory, WORKING_BYTES), async {
+        let (settings, map) =
+            tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
+        let rules = map.expiry_rules.iter().filter(|rule| is_lifecycle_of(bucket, rule)).cloned();
+        let lifecycle = rules.map(|ExpiryRule { id, prefix, after_ms, disabled, .. }| {
+            LifecycleRule { id, prefix, after_ms, disabled }
+        });
+        Ok(BucketSettings { lifecycle: lifecycle.collect(), ..settings }.encode_to_vec())
+    })
+    .await
+}
+
+/// A change may not do what its author could not: a document can publish objects, and a lifecycle
+/// rule deletes them.
+fn authorize<'a>(call: Call<'a>, request: &'a ConfigureBucket) -> Result<BucketName<'a>, Error> {
+    let (session, name) = (call.session, &*request.bucket);
+    let verbs: &[Verb] = match request.change {
+        None => &[],
+        Some(Change::RevokeUrl(_)) => &[Verb::Manage],
+        Some(Change::Document(_)) => &[Verb::Manage, Verb::Read, Verb::List],
+        Some(Change::Lifecycle(_)) => &[Verb::Manage, Verb::Delete],
+    };
+    validate::bucket_name(name)?;
+    if !session.pass.claims.sees_bucket(name) {
+        return Err(Error::new(ErrorKind::Forbidden, format!("the token has no grant on {name}")));
+    }
+    verbs.iter().try_for_each(|verb| session.bucket(*verb, name, "").map(drop))?;
+    Ok(BucketName { tenant: &session.pass.claims.tenant, name })
+}
+
+async fn apply(
+    catalog: &Catalog,
+    bucket: BucketName<'_>,
+    revision: u64,
+    change: Change,
+) -> Result<(), Error> {
+    let mut settings = catalog.buckets().settings(bucket).await?;
+    if settings.revision != revision {
+        return Err(Error::new(ErrorKind::ConditionFailed, "the settings have changed"));
+    }
+    let past = (now_ms() / 1000).saturating_sub(policy::CLOCK_SLACK_SECONDS);
+    settings.revoked_urls.retain(|url| url.expires >= past);
+    match change {
+        Change::Lifecycle(it) => return set_lifecycle(catalog, bucket, &it.rules).await,
+        Change::Document(Document { name, content }) if content.is_empty() => {
+            settings.documents.remove(&name);
+        }
+        Change::Document(Document { name, content }) => {
+            _ = settings.documents.insert(name, content)
+        }
+        Change::RevokeUrl(url) if settings.revoked_urls.contains(&url) => {}
+        Change::RevokeUrl(url) => settings.revoked_urls.push(url),
+    }
+    validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
+    Ok(catalog.buckets().replace_settings(bucket, settings).await?)
+}
+
+/// Replaces the bucket's lifecycle rules, and leaves those of an operator.
+pub(crate) async fn set_lifecycle(
+    catalog: &Catalog,
+    bucket: BucketName<'_>,
+    rules: &[LifecycleRule],
+) -> Result<(), Error> {
+    for rule in rules {
+        validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
+        if rule.id.is_empty() || rule.after_ms == 0 {
+            return Err(invalid("a lifecycle rule needs an id and a time"));
+        }
+    }
+    let as_expiry = |LifecycleRule { id, prefix, after_ms, disabled }| {
+        let (tenant, bucket) = (bucket.tenant.to_owned(), bucket.name.to_owned());
+        ExpiryRule { tenant, bucket, prefix, after_ms, id, disabled }
+    };
+    let edit = |map: &mut ClusterMap| {
+        map.expiry_rules.retain(|rule| !is_lifecycle_of(bucket, rule));
+        map.expiry_rules.extend(rules.iter().cloned().map(as_expiry));
+        Ok(())
+    };
+    policy::edit(catalog, MAX_POLICY_BYTES, edit).await.map(drop)
+}
+
+fn is_lifecycle_of(bucket: BucketName<'_>, rule: &ExpiryRule) -> bool {
+    !rule.id.is_empty() && (&*rule.tenant, &*rule.bucket) == (bucket.tenant, bucket.name)
+}

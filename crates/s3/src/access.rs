@@ -1,0 +1,168 @@
+//! Decides whose rights a request has: those of the key that signed it, those of its URL for a
+//! prefix, or those that a bucket gives to anyone. The cluster then checks that account's token.
+
+use std::sync::Arc;
+
+use http::header::{AUTHORIZATION, HOST};
+use http::{Method, Request, Uri};
+use keelhaul_mux::Permit;
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::dto::{ListObjectsInput, ListObjectsV2Input};
+use s3s::path::S3Path;
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
+
+use crate::accounts::{Account, Accounts};
+use crate::body_limit::BODY_LIMIT;
+use crate::overwrites::{Overwrite, Overwrites};
+use crate::prefix_url::{PrefixUrl, has_dot_segment};
+use crate::unsupported::parameters;
+use crate::{signed, unsupported};
+
+/// All that a URL for a prefix can do. Its methods narrow that.
+const BY_PREFIX_URL: &[&str] = &["GetObject", "HeadObject", "PutObject", "DeleteObject"];
+
+/// Marks a request whose URL for a prefix has been verified.
+#[derive(Clone)]
+pub(crate) struct ByPrefixUrl {
+    account: Arc<Account>,
+    /// Of a put.
+    pub(crate) overwrite: Option<Overwrite>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Access {
+    accounts: Arc<Accounts>,
+    overwrites: Arc<Overwrites>,
+}
+
+impl Access {
+    pub(crate) fn new(accounts: Arc<Accounts>) -> Self {
+        Self { accounts, overwrites: Arc::default() }
+    }
+
+    /// Verifies `url`, and makes `request` an ordinary one for the same object, with no signature.
+    pub(crate) async fn admit<B>(&self, url: &PrefixUrl, request: &mut Request<B>) -> S3Result<()> {
+        let account = self.accounts.get(url.access_key())?;
+        url.verify(&account.key, request.method())?;
+        let arrival = request.extensions().get().filter(|_| request.method() == Method::PUT);
+        let overwrite = arrival.map(|it| self.overwrites.begin(url.id(), url.ordinary_path(), *it));
+        if account.settings(url.bucket()).await?.revoked_urls.contains(&url.id()) {
+            return Err(s3_error!(AccessDenied, "The URL has been revoked."));
+        }
+        let query = request.uri().query().map(|it| format!("?{it}")).unwrap_or_default();
+        let uri = Uri::try_from(url.ordinary_path() + &query);
+        *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI))?;
+        // With no host, nothing but the path can name the bucket.
+        request.headers_mut().remove(HOST);
+        request.headers_mut().remove(AUTHORIZATION);
+        request.extensions_mut().insert(ByPrefixUrl { account, overwrite });
+        Ok(())
+    }
+
+    /// The account that a request says it is signed by, true or not, or else the anonymous one.
+    /// Buckets belong to tenants, so this tells whose bucket a browser is asking about.
+    pub(crate) fn claimed<B>(&self, request: &Request<B>, url: Option<&PrefixUrl>) -> Arc<Account> {
+        let in_query = parameters(request.uri())
+            .find(|(name, _)| name == "x-amz-credential" || name == "awsaccesskeyid");
+        let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let in_header = header.and_then(|it| Some(it.split_once("Credential=")?.1));
+        let credential = in_query.as_ref().map(|(_, value)| &**value).or(in_header);
+        let key = url.map(PrefixUrl::access_key).or(credential.and_then(|it| it.split('/').next()));
+        key.and_then(|key| self.accounts.get(key).ok()).unwrap_or_else(|| self.accounts.anonymous())
+    }
+
+    async fn account(&self, request: &mut S3AccessContext<'_>) -> S3Result<Arc<Account>> {
+        let operation = request.s3_op().name().to_owned();
+        let account = if let Some(credentials) = request.credentials() {
+            signed::check(request.headers(), request.uri(), operation == "PostObject")?;
+            self.accounts.get(&credentials.access_key)?
+        } else if parameters(request.uri()).any(|(name, _)| name.starts_with("response-")) {
+            // They would let a link have any object shown as a page of this site.
+            return Err(s3_error!(InvalidRequest, "The response- parameters must be signed."));
+        } else if let Some(url) = request.extensions_mut().get::<ByPrefixUrl>() {
+            let account = BY_PREFIX_URL.contains(&&*operation).then(|| url.account.clone());
+            account.ok_or_else(|| s3_error!(AccessDenied, "The URL does not allow {operation}."))?
+        } else {
+            return self.check_public(request).await.map(|()| self.accounts.anonymous());
+        };
+        // Only such a connection is sure to keep its place when the front has too many.
+        if let Some(permit) = request.extensions_mut().get::<Arc<Permit>>() {
+            permit.confirm();
+        }
+        Ok(account)
+    }
+
+    async fn check_public(&self, request: &S3AccessContext<'_>) -> S3Result<()> {
+        let anonymous = self.accounts.anonymous();
+        let settings = async |bucket| anonymous.settings(bucket).await.map_err(conceal);
+        let is_allowed = match (request.s3_op().name(), request.s3_path()) {
+            ("GetObject" | "HeadObject", S3Path::Object { bucket, key }) => {
+                !has_dot_segment(key) && settings(bucket).await?.is_public(key)
+            }
+            // The prefix of a list is checked where it has been parsed.
+            ("ListObjects" | "ListObjectsV2", S3Path::Bucket { bucket }) => {
+                settings(bucket).await?.policy.allows_anything()
+            }
+            ("HeadBucket" | "GetBucketLocation", S3Path::Bucket { bucket }) => {
+                let settings = settings(bucket).await?;
+                settings.has_public_acl || settings.policy.allows_anything()
+            }
+            _ => false,
+        };
+        is_allowed.then_some(()).ok_or_else(not_public)
+    }
+
+    async fn check_list(
+        &self,
+        is_signed: bool,
+        bucket: &str,
+        prefix: Option<&str>,
+    ) -> S3Result<()> {
+        if is_signed {
+            return Ok(());
+        }
+        let settings = self.accounts.anonymous().settings(bucket).await.map_err(conceal)?;
+        settings.policy.allows_list(prefix.unwrap_or_default()).then_some(()).ok_or_else(not_public)
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Auth for Access {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        // `s3s` checks the signature next, and reads no further if that is wrong. It has no hook
+        // between that check and its reading of a form's file.
+        BODY_LIMIT.with(|limit| limit.note_signature());
+        Ok(self.accounts.get(access_key)?.key.secret_key.clone().into())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Access for Access {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let account = self.account(request).await?;
+        request.extensions_mut().insert(account);
+        unsupported::check(request)
+    }
+
+    async fn list_objects(&self, request: &mut S3Request<ListObjectsInput>) -> S3Result<()> {
+        let ListObjectsInput { bucket, prefix, .. } = &request.input;
+        self.check_list(request.credentials.is_some(), bucket, prefix.as_deref()).await
+    }
+
+    async fn list_objects_v2(&self, request: &mut S3Request<ListObjectsV2Input>) -> S3Result<()> {
+        let ListObjectsV2Input { bucket, prefix, .. } = &request.input;
+        self.check_list(request.credentials.is_some(), bucket, prefix.as_deref()).await
+    }
+}
+
+/// A stranger is not told which buckets exist, or what the front's token grants.
+fn conceal(error: S3Error) -> S3Error {
+    let is_revealing =
+        matches!(error.code(), S3ErrorCode::NoSuchBucket | S3ErrorCode::AccessDenied);
+    if is_revealing { not_public() } else { error }
+}
+
+fn not_public() -> S3Error {
+    s3_error!(AccessDenied, "The request is not signed, and what it asks for is not public.")
+}

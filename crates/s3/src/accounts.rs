@@ -1,0 +1,103 @@
+//! The access keys in force, and what the front holds for each.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use keelhaul_client::Budget;
+use keelhaul_model::limits::is_bucket_name;
+use parking_lot::RwLock;
+use s3s::{S3Result, s3_error};
+
+use crate::clients::{ClientLease, Clients};
+use crate::error::to_s3;
+use crate::settings::{Settings, SettingsCache};
+use crate::{AccessKey, Error};
+
+/// The keys that a front accepts. They can be replaced while it serves.
+pub struct Accounts {
+    config: keelhaul_client::Config,
+    budget: Budget,
+    by_key: RwLock<HashMap<String, Arc<Account>>>,
+    /// Reads what is public, with the front's own token.
+    anonymous: Arc<Account>,
+}
+
+/// One access key, with its own connections to the cluster.
+pub(crate) struct Account {
+    pub(crate) key: AccessKey,
+    clients: Clients,
+    settings: SettingsCache,
+}
+
+impl Accounts {
+    pub(crate) fn new(config: keelhaul_client::Config) -> Self {
+        let budget = Budget::new(config.memory);
+        let nobody =
+            AccessKey { access_key: String::new(), secret_key: String::new(), token: None };
+        let anonymous = Account::new(nobody, &config, &budget);
+        Self { config, budget, by_key: RwLock::default(), anonymous }
+    }
+
+    /// Accepts these keys from now on, and no others. Requests that are under way run to their end,
+    /// and a key that has not changed keeps its connections.
+    pub fn replace(&self, keys: &[AccessKey]) -> Result<(), Error> {
+        let mut by_key = self.by_key.write();
+        let mut next = HashMap::new();
+        for key in keys {
+            let name = &key.access_key;
+            let kept = by_key.get(name).filter(|account| account.key == *key).cloned();
+            let account =
+                kept.unwrap_or_else(|| Account::new(key.clone(), &self.config, &self.budget));
+            let is_blank = name.is_empty() || key.secret_key.is_empty();
+            if is_blank || next.insert(name.clone(), account).is_some() {
+                return Err(Error::Config(format!("the key `{name}` is blank, or is given twice")));
+            }
+        }
+        *by_key = next;
+        Ok(())
+    }
+
+    /// Says of each key whether a gateway accepts its token, once that is known.
+    pub async fn check(&self) -> Vec<(String, keelhaul_client::Result<()>)> {
+        let accounts: Vec<_> = self.by_key.read().values().cloned().collect();
+        // This waits for one connection, so a gateway that is down delays nothing.
+        let check = async |account: &Account| account.clients.lease()?.new_key().await.map(drop);
+        join_all(accounts.iter().map(async |it| (it.key.access_key.clone(), check(it).await))).await
+    }
+
+    pub(crate) fn get(&self, access_key: &str) -> S3Result<Arc<Account>> {
+        let account = self.by_key.read().get(access_key).cloned();
+        account.ok_or_else(|| s3_error!(InvalidAccessKeyId, "There is no such access key."))
+    }
+
+    pub(crate) fn anonymous(&self) -> Arc<Account> {
+        self.anonymous.clone()
+    }
+}
+
+impl Account {
+    fn new(key: AccessKey, config: &keelhaul_client::Config, budget: &Budget) -> Arc<Self> {
+        let mut config = config.clone();
+        if let Some(token) = &key.token {
+            (config.token, config.token_file) = (token.clone(), None);
+        }
+        // Access keys that share a token must not see each other's idempotency keys (P3.f).
+        config.label = format!("{}/s3/{}", config.label, key.access_key);
+        let clients = Clients::new(config, budget.clone());
+        Arc::new(Self { key, clients, settings: SettingsCache::default() })
+    }
+
+    /// A client that has a stream to spare for one request.
+    pub(crate) fn lease(&self) -> S3Result<ClientLease> {
+        self.clients.lease().map_err(to_s3)
+    }
+
+    pub(crate) async fn settings(&self, bucket: &str) -> S3Result<Arc<Settings>> {
+        if !is_bucket_name(bucket) {
+            return Err(s3_error!(InvalidBucketName));
+        }
+        let fetch = async { self.clients.lease()?.bucket_settings(bucket).await };
+        self.settings.get(bucket, fetch).await.map_err(to_s3)
+    }
+}

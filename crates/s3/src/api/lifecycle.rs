@@ -1,0 +1,106 @@
+//! Lifecycle rules, as far as they are the cluster's expiry rules: a prefix, and a number of days.
+
+use std::collections::HashSet;
+
+use keelhaul_client::LifecycleRule;
+use s3s::dto::{
+    self, DeleteBucketLifecycleInput, DeleteBucketLifecycleOutput, ExpirationStatus,
+    GetBucketLifecycleConfigurationInput, GetBucketLifecycleConfigurationOutput,
+    LifecycleExpiration, LifecycleRuleFilter, PutBucketLifecycleConfigurationInput,
+    PutBucketLifecycleConfigurationOutput,
+};
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+
+use super::Caller;
+use super::settings::not_set;
+use crate::error::to_s3;
+
+const DAY_MS: u64 = 86_400_000;
+const MAX_ID_BYTES: usize = 255;
+
+impl Caller {
+    pub(super) async fn get_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<GetBucketLifecycleConfigurationInput>,
+    ) -> S3Result<GetBucketLifecycleConfigurationOutput> {
+        let settings = self.client.bucket_settings(&request.input.bucket).await.map_err(to_s3)?;
+        if settings.lifecycle.is_empty() {
+            return Err(not_set(S3ErrorCode::NoSuchLifecycleConfiguration));
+        }
+        let rules = Some(settings.lifecycle.into_iter().map(to_s3_rule).collect());
+        Ok(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() })
+    }
+
+    pub(super) async fn put_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<PutBucketLifecycleConfigurationInput>,
+    ) -> S3Result<PutBucketLifecycleConfigurationOutput> {
+        let input = request.input;
+        let given = input.lifecycle_configuration.into_iter().flat_map(|it| it.rules);
+        let rules: Vec<_> = given.map(from_s3_rule).collect::<S3Result<_>>()?;
+        if rules.is_empty() {
+            return Err(s3_error!(MalformedXML, "There are no rules."));
+        }
+        if rules.iter().map(|rule| &rule.id).collect::<HashSet<_>>().len() < rules.len() {
+            return Err(s3_error!(InvalidArgument, "Two rules have the same ID."));
+        }
+        self.client.set_lifecycle(&input.bucket, rules).await.map_err(to_s3)?;
+        Ok(Default::default())
+    }
+
+    pub(super) async fn delete_bucket_lifecycle(
+        &self,
+        request: S3Request<DeleteBucketLifecycleInput>,
+    ) -> S3Result<DeleteBucketLifecycleOutput> {
+        self.client.set_lifecycle(&request.input.bucket, Vec::new()).await.map_err(to_s3)?;
+        Ok(Default::default())
+    }
+}
+
+/// A filter that is not understood must be refused: without it, the rule would delete more.
+fn from_s3_rule(rule: dto::LifecycleRule) -> S3Result<LifecycleRule> {
+    let mut filter = rule.filter.unwrap_or_default();
+    let mut expiration = rule.expiration.unwrap_or_default();
+    let (prefix, days) = (filter.prefix.take(), expiration.days.take());
+    let does_more = filter != LifecycleRuleFilter::default()
+        || expiration.date.is_some()
+        || rule.abort_incomplete_multipart_upload.is_some()
+        || rule.transitions.is_some_and(|it| !it.is_empty());
+    let (Some(days), false) = (days, does_more) else {
+        return Err(s3_error!(NotImplemented, "A rule can only expire a prefix after some days."));
+    };
+    if prefix.is_some() && rule.prefix.is_some() {
+        return Err(s3_error!(MalformedXML, "A rule has a Prefix or a Filter, and not both."));
+    }
+    let disabled = match rule.status.as_str() {
+        ExpirationStatus::ENABLED => false,
+        ExpirationStatus::DISABLED => true,
+        _ => return Err(s3_error!(MalformedXML, "A rule is Enabled or Disabled.")),
+    };
+    let id = rule.id.filter(|id| !id.is_empty());
+    let id = id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+    if days < 1 || id.len() > MAX_ID_BYTES {
+        return Err(s3_error!(
+            InvalidArgument,
+            "Days must be positive, and an ID 255 bytes at most."
+        ));
+    }
+    let prefix = prefix.or(rule.prefix).unwrap_or_default();
+    Ok(LifecycleRule { id, prefix, after_ms: days as u64 * DAY_MS, disabled })
+}
+
+fn to_s3_rule(rule: LifecycleRule) -> dto::LifecycleRule {
+    let days = Some(rule.after_ms.div_ceil(DAY_MS).try_into().unwrap_or(i32::MAX));
+    let status = if rule.disabled { ExpirationStatus::DISABLED } else { ExpirationStatus::ENABLED };
+    dto::LifecycleRule {
+        id: Some(rule.id),
+        status: ExpirationStatus::from_static(status),
+        filter: Some(LifecycleRuleFilter { prefix: Some(rule.prefix), ..Default::default() }),
+        expiration: Some(LifecycleExpiration { days, ..Default::default() }),
+        abort_incomplete_multipart_upload: None,
+        noncurrent_version_expiration: None,
+        noncurrent_version_transitions: None,
+        prefix: None,
+        transitions: None,
+    }
+}

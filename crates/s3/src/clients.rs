@@ -1,0 +1,58 @@
+//! As many connections to the cluster as one access key's requests need (P5.j).
+//!
+//! A request holds a stream for as long as its HTTP client takes, and a connection has 128 of them.
+//! With a fixed number of connections, clients that stall would take them all. So a key has several
+//! [`Client`]s, each with the configured number of connections, and gets another when all are full.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use keelhaul_client::{Budget, Client, Config, Result};
+use parking_lot::Mutex;
+
+/// The other 32 streams are for requests that use several at once: copies and multi-deletes.
+const REQUESTS_PER_CONNECTION: usize = 96;
+
+pub(crate) struct Clients {
+    config: Config,
+    budget: Budget,
+    /// Every reference to one, but this, is a request that uses it.
+    clients: Mutex<Vec<Arc<Client>>>,
+}
+
+/// A client, which counts one more request for as long as this is kept.
+pub(crate) struct ClientLease(Arc<Client>);
+
+impl Clients {
+    pub(crate) fn new(config: Config, budget: Budget) -> Self {
+        Self { config, budget, clients: Mutex::default() }
+    }
+
+    /// Takes the first client with room, so that the last ones fall idle when they are not needed.
+    pub(crate) fn lease(&self) -> Result<ClientLease> {
+        let capacity = self.config.connections * REQUESTS_PER_CONNECTION;
+        let requests = |client: &Arc<Client>| Arc::strong_count(client) - 1;
+        let mut clients = self.clients.lock();
+        while let [.., previous, last] = &clients[..]
+            && requests(last) == 0
+            && requests(previous) < capacity / 2
+        {
+            clients.pop();
+        }
+        if let Some(client) = clients.iter().find(|client| requests(client) < capacity) {
+            return Ok(ClientLease(client.clone()));
+        }
+        let client = Client::builder(self.config.clone()).budget(self.budget.clone()).build()?;
+        let client = Arc::new(client);
+        clients.push(client.clone());
+        Ok(ClientLease(client))
+    }
+}
+
+impl Deref for ClientLease {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.0
+    }
+}

@@ -1,0 +1,83 @@
+//! Lets ffmpeg keep one connection for all of its puts (`-http_persistent 1`).
+//!
+//! It sends one put after another, parses no answer, and closes the socket after its last write.
+//! If an answer is unread then, or arrives later, its kernel resets the connection and throws away
+//! what it had yet to send: often several segments. So it is sent no answer to a put that succeeds.
+
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+
+use http::header::{CONNECTION, EXPECT, TRANSFER_ENCODING, USER_AGENT};
+use http::{Method, Request};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::prefix_url;
+
+/// The versions of libavformat in ffmpeg 5.1 to 7.1. Some earlier ones wait for their answers, and
+/// later ones might.
+const VERSIONS: Range<(u32, u32)> = (59, 27)..(62, 0);
+
+pub(crate) fn ignores_answer<B>(request: &Request<B>) -> bool {
+    let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
+    let version = || {
+        let mut numbers = text(USER_AGENT)?.strip_prefix("Lavf/")?.split('.').map(str::parse);
+        Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+    };
+    request.method() == Method::PUT
+        && request.uri().path().starts_with(prefix_url::START)
+        && (text(CONNECTION), text(TRANSFER_ENCODING)) == (Some("keep-alive"), Some("chunked"))
+        && text(EXPECT).is_none()
+        && version().is_some_and(|version| VERSIONS.contains(&version))
+}
+
+/// A socket that discards what is written to it while `is_muted`.
+pub(crate) struct MutedSocket<'a, S> {
+    pub(crate) socket: &'a mut S,
+    pub(crate) is_muted: &'a AtomicBool,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for MutedSocket<'_, S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(cx, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for MutedSocket<'_, S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if self.is_muted.load(Ordering::Relaxed) {
+            return Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()));
+        }
+        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeps the puts of one name, through one URL for a prefix, in the order in which they arrived.
+//!
+//! ffmpeg puts its playlist after each segment, each time on a new connection, and never waits for
+//! an answer. Left alone, those puts commit in any order, and an early playlist often stays.
+//!
+//! A put that stalls must not hold up a later one (P5.e), so none waits for another's body. Those
+//! whose bodies have ended commit one at a time. One that a later put has overtaken is not stored,
+//! and succeeds: the two overlapped, so it counts as written and at once replaced.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
+
+/// When a request arrived. For the first on a connection, that is when the connection was accepted:
+/// one task accepts them all, in order, but many race to read them.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) struct Arrival(pub(crate) Instant);
+
+/// The last commit of a name, locked by the put that is making the next.
+type LastCommit = tokio::sync::Mutex<Option<Commit>>;
+
+struct Commit {
+    arrival: Arrival,
+    ended: Instant,
+}
+
+/// The names that are being put, by the id of the URL and the path.
+#[derive(Default)]
+pub(crate) struct Overwrites(Mutex<HashMap<(u64, String), Weak<LastCommit>>>);
+
+/// One put's place in the order of its name.
+#[derive(Clone)]
+pub(crate) struct Overwrite {
+    last: Arc<LastCommit>,
+    arrival: Arrival,
+    began: Instant,
+}
+
+/// The right to commit a name next.
+pub(crate) struct Turn(OwnedMutexGuard<Option<Commit>>, Arrival);
+
+impl Overwrites {
+    pub(crate) fn begin(&self, url_id: u64, path: String, arrival: Arrival) -> Overwrite {
+        let mut names = self.0.lock();
+        if names.len() == names.capacity() {
+            names.retain(|_, last| last.strong_count() > 0);
+        }
+        let entry = names.entry((url_id, path)).or_default();
+        let last = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&last);
+        Overwrite { last, arrival, began: Instant::now() }
+    }
+}
+
+impl Overwrite {
+    /// Waits for the commits that are under way. Gives `None` if this put has been overtaken.
+    pub(crate) async fn turn(&self) -> Option<Turn> {
+        let last = self.last.clone().lock_owned().await;
+        // A connection may be older than a put that had ended before this one was sent on it.
+        let overtook = |it: &Commit| it.arrival > self.arrival && it.ended > self.began;
+        (!last.as_ref().is_some_and(overtook)).then_some(Turn(last, self.arrival))
+    }
+}
+
+impl Turn {
+    pub(crate) fn committed(mut self) {
+        *self.0 = Some(Commit { arrival: self.1, ended: Instant::now() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn p4_a_put_is_overtaken_only_by_a_later_one_that_it_overlaps() {
+        let (overwrites, start) = (Overwrites::default(), Instant::now());
+        let begin = |arrived_s| {
+            overwrites.begin(1, "/a/b".into(), Arrival(start + Duration::from_secs(arrived_s)))
+        };
+        let (stalled, second, third) = (begin(1), begin(2), begin(3));
+        second.turn().await.unwrap().committed();
+        assert!(stalled.turn().await.is_none());
+        third.turn().await.unwrap().committed();
+        let on_an_old_connection = begin(0);
+        assert!(on_an_old_connection.turn().await.is_some());
+    }
+}

@@ -1,0 +1,170 @@
+//! URLs for every name under a prefix.
+//!
+//! ```text
+//! http://HOST/_/CAPABILITY/BUCKET/PREFIX/
+//! ```
+//!
+//! The capability is in the path, so a relative name that a program resolves against the URL keeps
+//! it, as it would not keep a query. It is a [`Grant`] and then an HMAC, in base64. The HMAC is made
+//! with an access key's secret, and covers the bucket and the prefix too. No bucket can be called `_`.
+
+use std::time::{Duration, SystemTime};
+
+use aws_lc_rs::hmac;
+use base64_simd::URL_SAFE_NO_PAD as BASE64;
+use http::{Method, Uri};
+use keelhaul_client::RevokedUrl;
+use percent_encoding::{percent_decode_str, utf8_percent_encode};
+use prost::Message;
+use s3s::{S3Error, S3Result, s3_error};
+
+use crate::presign::{IN_PATH, check_lifetime, origin};
+use crate::{AccessKey, Error};
+
+pub(crate) const START: &str = "/_/";
+
+/// A grant has a bit for each of these. GET brings HEAD with it.
+const METHODS: [Method; 4] = [Method::GET, Method::HEAD, Method::PUT, Method::DELETE];
+
+const SIGNATURE_BYTES: usize = 32;
+
+/// Keeps these signatures apart from anything else that is signed with the same secret.
+const PURPOSE: &[u8] = b"keelhaul prefix URL 1\0";
+
+#[derive(Clone, Message)]
+struct Grant {
+    #[prost(string, tag = "1")]
+    access_key: String,
+    /// Random. It names the URL in a revocation.
+    #[prost(fixed64, tag = "2")]
+    id: u64,
+    /// In Unix seconds.
+    #[prost(uint64, tag = "3")]
+    expires: u64,
+    #[prost(uint32, tag = "4")]
+    methods: u32,
+    /// How much of the decoded `BUCKET/NAME` is signed.
+    #[prost(uint32, tag = "5")]
+    scope_bytes: u32,
+}
+
+/// A URL to which any relative name may be added, and with which anyone can then do one of
+/// `methods` to it, until `lifetime` after `start`. `scope` is `BUCKET/`, or `BUCKET/PREFIX/`.
+pub fn presign_prefix(
+    endpoint: &str,
+    key: &AccessKey,
+    (methods, scope): (&[String], &str),
+    (start, lifetime): (SystemTime, Duration),
+) -> Result<String, Error> {
+    check_lifetime(lifetime)?;
+    let (scheme, host) = origin(endpoint)?;
+    if !scope.ends_with('/') || has_dot_segment(scope) {
+        return Err(Error::Config(
+            "a prefix must end in /, and have no . or .. in its path".into(),
+        ));
+    }
+    let is_granted = |it: &Method| {
+        methods.iter().any(|name| name == it.as_str() || name == "GET" && it == Method::HEAD)
+    };
+    let expires = (start + lifetime).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let grant = Grant {
+        access_key: key.access_key.clone(),
+        id: rand::random(),
+        expires: expires.as_millis().div_ceil(1000) as u64,
+        methods: METHODS.iter().filter(|it| is_granted(it)).map(bit).sum(),
+        scope_bytes: scope.len() as u32,
+    };
+    let grant = grant.encode_to_vec();
+    let signature = hmac::sign(&signing_key(key), &statement(&grant, scope));
+    let capability = BASE64.encode_to_string([&grant, signature.as_ref()].concat());
+    Ok(format!("{scheme}://{host}{START}{capability}/{}", utf8_percent_encode(scope, IN_PATH)))
+}
+
+/// The bucket of a URL that [`presign_prefix`] made, and what revokes it there.
+pub fn revocation_of(url: &str) -> Option<(String, RevokedUrl)> {
+    let url = PrefixUrl::parse(url.parse::<Uri>().ok()?.path()).ok()?;
+    Some((url.bucket().to_owned(), RevokedUrl { id: url.grant.id, expires: url.grant.expires }))
+}
+
+/// A request's path that has a capability. Nothing in it is to be trusted before [`Self::verify`].
+#[derive(Clone)]
+pub(crate) struct PrefixUrl {
+    grant: Grant,
+    /// The grant as it was signed, and then its signature.
+    capability: Vec<u8>,
+    /// `BUCKET/NAME`, decoded.
+    target: String,
+}
+
+impl PrefixUrl {
+    pub(crate) fn parse(path: &str) -> S3Result<Self> {
+        let parse = || {
+            let (capability, target) = path.strip_prefix(START)?.split_once('/')?;
+            let capability = BASE64.decode_to_vec(capability).ok()?;
+            let grant =
+                Grant::decode(&capability[..capability.len().checked_sub(SIGNATURE_BYTES)?]);
+            let target = percent_decode_str(target).decode_utf8().ok()?.into_owned();
+            Some(Self { grant: grant.ok()?, capability, target })
+        };
+        parse().ok_or_else(not_signed)
+    }
+
+    pub(crate) fn access_key(&self) -> &str {
+        &self.grant.access_key
+    }
+
+    pub(crate) fn id(&self) -> u64 {
+        self.grant.id
+    }
+
+    pub(crate) fn bucket(&self) -> &str {
+        self.target.split('/').next().unwrap_or_default()
+    }
+
+    /// The path of an ordinary request for the same object. It is made from the decoded name, so
+    /// what is verified here is what is decoded there.
+    pub(crate) fn ordinary_path(&self) -> String {
+        format!("/{}", utf8_percent_encode(&self.target, IN_PATH))
+    }
+
+    /// Checks all but whether it has been revoked.
+    pub(crate) fn verify(&self, key: &AccessKey, method: &Method) -> S3Result<()> {
+        let (grant, signature) = self.capability.split_at(self.capability.len() - SIGNATURE_BYTES);
+        let scope = self.target.get(..self.grant.scope_bytes as usize).ok_or_else(not_signed)?;
+        hmac::verify(&signing_key(key), &statement(grant, scope), signature)
+            .map_err(|_| not_signed())?;
+        if keelhaul_model::now_ms() / 1000 >= self.grant.expires {
+            return Err(s3_error!(AccessDenied, "Request has expired"));
+        }
+        if self.grant.methods & bit(method) == 0 {
+            return Err(s3_error!(AccessDenied, "The URL does not allow {method}."));
+        }
+        if has_dot_segment(&self.target) {
+            return Err(not_signed());
+        }
+        Ok(())
+    }
+}
+
+/// To the cluster, `a/../b` is a name under `a/` like any other. But a proxy, or a program that
+/// saves objects as files, may take it for `b`.
+pub(crate) fn has_dot_segment(name: &str) -> bool {
+    name.split(['/', '\\']).any(|segment| segment == "." || segment == "..")
+}
+
+fn bit(method: &Method) -> u32 {
+    METHODS.iter().position(|it| it == method).map_or(0, |index| 1 << index)
+}
+
+fn signing_key(key: &AccessKey) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, key.secret_key.as_bytes())
+}
+
+/// The length keeps bytes from being moved between the grant and the scope.
+fn statement(grant: &[u8], scope: &str) -> Vec<u8> {
+    [PURPOSE, &(grant.len() as u64).to_be_bytes(), grant, scope.as_bytes()].concat()
+}
+
+fn not_signed() -> S3Error {
+    s3_error!(AccessDenied, "The URL was not signed for this name.")
+}

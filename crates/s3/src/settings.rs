@@ -1,0 +1,95 @@
+//! What a bucket's settings mean to the front, and the cache of them.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use keelhaul_client::{BucketSettings, Result};
+use keelhaul_model::limits::SETTINGS_LEASE;
+use parking_lot::Mutex;
+use s3s::dto::CORSConfiguration;
+use s3s::xml;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use crate::policy::Policy;
+
+// The names of the front's documents. Each holds what S3's call for that setting takes.
+pub(crate) const ACL: &str = "s3:acl";
+pub(crate) const CORS: &str = "s3:cors";
+pub(crate) const POLICY: &str = "s3:policy";
+pub(crate) const TAGS: &str = "s3:tagging";
+
+/// The only content of the document [`ACL`]. A private bucket has none.
+pub(crate) const PUBLIC_READ: &str = "public-read";
+
+/// The settings that requests are checked against. A document that cannot be read allows nothing.
+pub(crate) struct Settings {
+    pub(crate) policy: Policy,
+    pub(crate) has_public_acl: bool,
+    pub(crate) cors: CORSConfiguration,
+    pub(crate) revoked_urls: HashSet<u64>,
+}
+
+impl Settings {
+    fn new(bucket: &str, stored: &BucketSettings) -> Self {
+        let document = |name| stored.documents.get(name).map(Vec::as_slice);
+        let policy = document(POLICY).and_then(|json| Policy::parse(bucket, json).ok());
+        Self {
+            policy: policy.unwrap_or_default(),
+            has_public_acl: document(ACL) == Some(PUBLIC_READ.as_bytes()),
+            cors: document(CORS).and_then(from_xml).unwrap_or_default(),
+            revoked_urls: stored.revoked_urls.iter().map(|url| url.id).collect(),
+        }
+    }
+
+    pub(crate) fn is_public(&self, name: &str) -> bool {
+        self.has_public_acl || self.policy.allows_get(name)
+    }
+}
+
+/// Buckets' settings, each for as long as its lease lasts (O-122). Requests that come in that time
+/// share one read.
+#[derive(Default)]
+pub(crate) struct SettingsCache(Mutex<HashMap<String, Arc<Lease>>>);
+
+struct Lease {
+    ends: Instant,
+    settings: OnceCell<Result<Arc<Settings>>>,
+}
+
+impl SettingsCache {
+    pub(crate) async fn get(
+        &self,
+        bucket: &str,
+        fetch: impl Future<Output = Result<BucketSettings>>,
+    ) -> Result<Arc<Settings>> {
+        // Boxed, so that the many requests that find the settings here do not carry room for it.
+        let fetch = || Box::pin(async { Ok(Arc::new(Settings::new(bucket, &fetch.await?))) });
+        self.lease(bucket).settings.get_or_init(fetch).await.clone()
+    }
+
+    fn lease(&self, bucket: &str) -> Arc<Lease> {
+        let (mut leases, now) = (self.0.lock(), Instant::now());
+        if let Some(lease) = leases.get(bucket).filter(|lease| now < lease.ends) {
+            return lease.clone();
+        }
+        // Only buckets that were asked for within one lease make the table grow.
+        if leases.len() == leases.capacity() {
+            leases.retain(|_, lease| now < lease.ends);
+        }
+        let lease = Arc::new(Lease { ends: now + SETTINGS_LEASE, settings: OnceCell::new() });
+        leases.insert(bucket.to_owned(), lease.clone());
+        lease
+    }
+}
+
+pub(crate) fn to_xml(value: &impl xml::Serialize) -> Vec<u8> {
+    let mut text = Vec::new();
+    // Writing to memory cannot fail.
+    _ = value.serialize(&mut xml::Serializer::new(&mut text));
+    text
+}
+
+pub(crate) fn from_xml<T: for<'a> xml::Deserialize<'a>>(text: &[u8]) -> Option<T> {
+    T::deserialize(&mut xml::Deserializer::new(text)).ok()
+}

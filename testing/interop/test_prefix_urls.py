@@ -1,0 +1,178 @@
+"""URLs for a prefix: what they are for, and attacks on them."""
+
+import base64
+import socket
+import time
+import urllib.parse
+
+from .harness import Front, RawCase, exchange, fetch, needs_ffmpeg, noise, run
+
+
+class PrefixCase(RawCase):
+    def prefix_url(self, prefix: str, methods: str = "GET", *options: str) -> str:
+        url = f"kh://{self.bucket}/{prefix}"
+        return self.tool(
+            "keelhaul", "presign", url, "--prefix", "--method", methods, *options
+        ).strip()
+
+
+class Use(PrefixCase):
+    def test_relative_names_inherit_the_capability(self):
+        writing, reading = self.prefix_url("a b/é", "PUT,DELETE"), self.prefix_url("a b/")
+        self.assertTrue(writing.endswith("/") and "?" not in writing)
+        body = noise(300_000)
+        self.assertEqual(fetch("PUT", writing + "720p/0+1.ts", iter([body[:9], body[9:]]))[0], 200)
+        self.assert_holds("a b/é/720p/0+1.ts", body)
+        segment = urllib.parse.urljoin(reading + "%C3%A9/720p/index.m3u8", "0+1.ts?t=1")
+        self.assertEqual(fetch("GET", segment, headers={"Range": "bytes=1-4"}), (206, body[1:5]))
+        self.assertEqual(exchange("HEAD", segment).headers["Content-Type"], "video/mp2t")
+        self.assertEqual(fetch("DELETE", writing + "720p/0+1.ts")[0], 204)
+        self.assert_error(fetch("GET", segment), 404, "NoSuchKey")
+
+    def test_cp_and_sync_take_content_types_from_names(self):
+        types = {
+            "a.m3u8": "application/vnd.apple.mpegurl",
+            "b.MP4": "video/mp4",
+            "c.html": "text/html",
+        }
+        for name in types:
+            (self.folder / name).write_text("x")
+        self.tool("keelhaul", "sync", self.folder, f"kh://{self.bucket}/")
+        self.tool("keelhaul", "cp", "b.MP4", f"kh://{self.bucket}/bare")
+        self.tool("keelhaul", "cp", "b.MP4", f"kh://{self.bucket}/d.ts", "--content-type=a/b")
+        for name, expected in (types | {"bare": "video/mp4", "d.ts": "a/b"}).items():
+            self.assertEqual(self.s3.head_object(**self.at(name))["ContentType"], expected)
+
+    def test_puts_of_one_name_that_do_not_wait_for_answers_commit_in_order(self):
+        url = urllib.parse.urlsplit(self.prefix_url("", "PUT"))
+        for name in map(str, range(10)):
+            connections = []
+            # The earlier ones are larger, and so would commit later.
+            for size in [200_000, 100_000, 1]:
+                connections.append(socket.create_connection((url.hostname, url.port)))
+                head = f"PUT {url.path}{name} HTTP/1.1\r\nHost: h\r\nContent-Length: {size}\r\n\r\n"
+                connections[-1].sendall(head.encode() + bytes(size - 1))
+            for connection in connections:
+                connection.sendall(b"\0")
+            for connection in connections:
+                with connection:
+                    self.assertEqual(connection.recv(12), b"HTTP/1.1 200")
+            self.assert_holds(name, b"\0")
+
+    @needs_ffmpeg
+    def test_ffmpeg_writes_hls_and_reads_it_back(self):
+        source = ["-f", "lavfi", "-i", "testsrc=duration=30:size=160x120:rate=10"]
+        self.tool("ffmpeg", "-v", "error", *source, "-c:v", "mpeg2video", "-g", "10", "master.ts")
+        for folder, options in {"plain": [], "persistent": ["-http_persistent", "1"]}.items():
+            hls = ["-f", "hls", "-hls_time", "1", "-hls_list_size", "0", "-method", "PUT", *options]
+            target = self.prefix_url(folder, "PUT") + "index.m3u8"
+            self.tool("ffmpeg", "-v", "error", "-i", "master.ts", "-c", "copy", *hls, target)
+            # ffmpeg does not wait for its answers.
+            playlist, deadline = self.prefix_url(folder) + "index.m3u8", time.monotonic() + 30
+            while len(self.names(folder)) < 31 or b"ENDLIST" not in fetch("GET", playlist)[1]:
+                self.assertLess(time.monotonic(), deadline, f"{folder}: {self.names(folder)}")
+            count = ["-count_frames", "-show_entries", "stream=nb_read_frames", "-of", "csv=p=0"]
+            self.assertIn("300", run("ffprobe", "-v", "error", *count, playlist))
+
+
+class Attacks(PrefixCase):
+    def setUp(self):
+        super().setUp()
+        for name in ["secret", "out-of-reach", "out/own"]:
+            self.put(name, b"classified" if name != "out/own" else b"own")
+        self.all = self.prefix_url("out/", "GET,PUT,DELETE")
+        self.root = self.all.removesuffix("out/")
+        self.assertEqual(fetch("GET", self.all + "own"), (200, b"own"))
+
+    def tearDown(self):
+        self.assertEqual(self.names(), ["out-of-reach", "out/own", "secret"])
+        self.assert_holds("secret", b"classified")
+        self.assert_holds("out/own", b"own")
+
+    def assert_denied(self, method, url, headers=None, statuses=(403,)):
+        status, body = fetch(method, url, b"x" if method in ("PUT", "POST") else None, headers)
+        self.assertIn(status, statuses, f"{method} {url}: {body}")
+
+    def test_no_path_leaves_the_prefix(self):
+        climbs = ["../", "%2e%2e/", "%2E%2E%2F", "..%2f", "a/../../", "./../", "..\\", "..%5c"]
+        urls = [f"{self.all}{climb}secret" for climb in climbs]
+        urls += [
+            self.root + name for name in ["secret", "out-of-reach", "out", "OUT/own", "/out/own"]
+        ]
+        urls += [self.root + "out%252Fown", self.all + "%c0%ae%c0%ae/secret", self.all + ".."]
+        urls += [self.all.replace(self.bucket, "another") + "own", self.root]
+        for url in urls:
+            for method in ["GET", "HEAD", "PUT", "DELETE"]:
+                self.assert_denied(method, url)
+
+    def test_a_name_is_decoded_only_once(self):
+        self.assert_error(fetch("GET", self.all + "%252e%252e/secret"), 404, "NoSuchKey")
+        self.assert_error(fetch("GET", self.all + "own%3Facl"), 404, "NoSuchKey")
+
+    def test_the_host_cannot_name_another_bucket(self):
+        self.assert_denied("GET", self.all + "own", {"Host": f"{self.bucket}.localhost"})
+
+    def test_no_bit_of_the_capability_can_be_changed(self):
+        text = self.all.split("/")[4]
+        capability = base64.urlsafe_b64decode(text + "==")
+        forgeries = [capability[:length] for length in range(len(capability))]
+        for bit in range(8 * len(capability)):
+            forgeries.append((int.from_bytes(capability) ^ 1 << bit).to_bytes(len(capability)))
+        for forged in forgeries:
+            forged = base64.urlsafe_b64encode(forged).decode().rstrip("=")
+            self.assert_denied("GET", self.all.replace(text, forged) + "own")
+
+    def test_a_url_allows_only_its_methods(self):
+        for granted, others in {
+            "GET": "PUT DELETE POST PATCH",
+            "PUT": "GET HEAD DELETE POST",
+        }.items():
+            url = self.prefix_url("out/", granted) + "own"
+            for method in others.split():
+                self.assert_denied(method, url, {"X-HTTP-Method-Override": granted})
+
+    def test_it_cannot_copy_list_or_reach_a_sub_resource(self):
+        source = f"/{self.bucket}/secret"
+        self.assert_denied("PUT", self.all + "loot", {"x-amz-copy-source": source})
+        self.assert_denied("PUT", f"{self.all}loot?x-amz-copy-source={source}", statuses=[501])
+        self.assert_denied("PUT", self.all + "own", {"x-amz-acl": "public-read"}, [400])
+        self.assert_denied("GET", self.all + "own?response-content-type=text/html", statuses=[400])
+        whole = self.prefix_url("", "GET,PUT,DELETE")
+        for method, target in [
+            *(("GET", it) for it in ["", "?list-type=2", "?versions", "?uploads", "?policy"]),
+            *(("GET", "out/own?" + it) for it in ["acl", "tagging", "uploadId=1"]),
+            *(("PUT", it) for it in ["", "?policy", "?cors", "?acl", "?lifecycle", "out/own?acl"]),
+            *(("DELETE", it) for it in ["", "?policy", "out/own?tagging"]),
+            ("PUT", "out/own?partNumber=1&uploadId=1"),
+            ("POST", "?delete"),
+            ("POST", "out/own?uploads"),
+        ]:
+            self.assert_denied(method, whole + target)
+
+    def test_it_expires(self):
+        url = self.prefix_url("out/", "GET", "--expires=1s") + "own"
+        time.sleep(2)
+        status, body = fetch("GET", url)
+        self.assertEqual(status, 403)
+        self.assertIn(b"expired", body)
+
+    def test_once_revoked_it_fails_at_every_front_and_no_other_url_does(self):
+        other, spared = Front(), self.prefix_url("out/")
+        self.addCleanup(other.stop)
+        urls = [self.all + "own", self.all.replace(self.front.endpoint, other.endpoint) + "own"]
+        self.assertEqual([fetch("GET", url)[0] for url in urls], [200, 200])
+        self.tool("keelhaul", "presign", "--revoke", self.all)
+        for url in urls:
+            self.assert_denied("GET", url)
+            self.assert_denied("PUT", url)
+        self.assertEqual(fetch("GET", spared + "own")[0], 200)
+
+    def test_it_stays_revoked_in_a_later_bucket_of_that_name(self):
+        self.tool("keelhaul", "presign", "--revoke", self.all)
+        self.tool("aws", "s3", "rb", "--force", f"s3://{self.bucket}")
+        self.s3.create_bucket(Bucket=self.bucket)
+        for name in ["secret", "out-of-reach", "out/own"]:
+            self.put(name, b"classified" if name != "out/own" else b"own")
+        # It returns only when every front has read the settings again.
+        self.s3.delete_bucket_cors(Bucket=self.bucket)
+        self.assert_denied("GET", self.all + "own")

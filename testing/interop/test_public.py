@@ -1,0 +1,167 @@
+"""Public reading and CORS: what they are for, and attacks on them."""
+
+import json
+
+from .harness import Front, RawCase, exchange, fetch
+
+
+class PublicCase(RawCase):
+    def setUp(self):
+        super().setUp()
+        self.root = f"{self.front.endpoint}/{self.bucket}"
+        for name in ["hls/a.ts", "hls-private", "secret"]:
+            self.put(name, name.encode())
+
+    def statement(self, action="s3:GetObject", resource="/hls/*", **more) -> dict:
+        resource = f"arn:aws:s3:::{self.bucket}{resource}"
+        return {"Effect": "Allow", "Principal": "*", "Action": action, "Resource": resource} | more
+
+    def publish(self, *statements, s3=None) -> str:
+        policy = json.dumps({"Version": "2012-10-17", "Statement": statements or self.statement()})
+        (s3 or self.s3).put_bucket_policy(Bucket=self.bucket, Policy=policy)
+        return policy
+
+    def status(self, target: str, method="GET", headers=None) -> int:
+        return fetch(method, self.root + target, None, headers)[0]
+
+
+class Public(PublicCase):
+    def test_a_policy_opens_a_prefix_at_every_front_until_it_is_deleted(self):
+        other = Front()
+        self.addCleanup(other.stop)
+        urls = [f"{front.endpoint}/{self.bucket}/hls/a.ts" for front in (self.front, other)]
+        self.assertEqual([fetch("GET", url)[0] for url in urls], [403, 403])
+        policy = self.publish()
+        self.assertEqual([fetch("GET", url) for url in urls], [(200, b"hls/a.ts")] * 2)
+        self.assertEqual(other.client().get_bucket_policy(Bucket=self.bucket)["Policy"], policy)
+        self.assertEqual(self.status("/hls/missing"), 404)
+        self.s3.delete_bucket_policy(Bucket=self.bucket)
+        self.assertEqual([fetch("GET", url)[0] for url in urls], [403, 403])
+
+    def test_an_acl_opens_a_whole_bucket_to_reads_and_not_to_lists(self):
+        with self.refused(400, "AccessControlListNotSupported"):
+            self.put("new", ACL="public-read")
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.put("new", ACL="public-read")
+        self.assertEqual([self.status("/secret"), self.status("")], [200, 403])
+        acl = self.s3.get_bucket_acl(Bucket=self.bucket)
+        self.assertEqual([it["Permission"] for it in acl["Grants"]], ["FULL_CONTROL", "READ"])
+        with self.refused(400, "AccessControlListNotSupported"):
+            self.s3.put_object_acl(**self.at("secret"), ACL="private")
+        private = {"Owner": acl["Owner"], "Grants": acl["Grants"][:1]}
+        self.s3.put_bucket_acl(Bucket=self.bucket, AccessControlPolicy=private)
+        self.assertEqual(self.status("/secret"), 403)
+
+    def test_a_policy_can_open_the_lists_of_a_prefix(self):
+        condition = {"StringLike": {"s3:prefix": ["hls/*"]}}
+        self.publish(self.statement("s3:ListBucket", "", Condition=condition))
+        status, body = fetch("GET", self.root + "?list-type=2&prefix=hls/&start-after=a")
+        self.assertEqual((status, body.count(b"<Key>")), (200, 1))
+        for target in ["", "?prefix=hls", "?Prefix=hls/", "?versions&prefix=hls/", "/hls/a.ts"]:
+            self.assertEqual(self.status(target), 403, target)
+        self.assertIn(self.status("?prefix=hls/&prefix="), [400, 403])
+
+
+class Attacks(PublicCase):
+    def test_nothing_else_is_open_beside_a_public_prefix(self):
+        self.publish()
+        names = ["secret", "hls-private", "hls", "HLS/a.ts", "/hls/a.ts", "hls%252Fa.ts"]
+        names += [f"hls/{up}secret" for up in ["../", "%2e%2e/", "..%2F", "..%5C", "a/../../"]]
+        queries = ["", "?prefix=hls/", "?list-type=2", "?versions", "?uploads", "?policy", "?cors"]
+        queries += ["/hls/a.ts?acl", "/hls/a.ts?tagging", "/hls/a.ts?attributes"]
+        for target in [f"/{name}" for name in names] + queries:
+            self.assertEqual(self.status(target), 403, target)
+        for method in ["PUT", "DELETE", "POST"]:
+            for target in (
+                ["/hls/a.ts?uploads", "?delete"] if method == "POST" else ["/hls/a.ts", ""]
+            ):
+                self.assertEqual(self.status(target, method), 403, (method, target))
+        self.assertEqual(self.status("?policy", "DELETE"), 403)
+        copy = {"x-amz-copy-source": f"/{self.bucket}/secret"}
+        self.assertEqual(self.status("/hls/loot", "PUT", copy), 403)
+        form = {"url": self.root, "fields": {"key": "hls/loot"}}
+        self.assertEqual(self.post(form, b"x")[0], 403)
+        self.assertEqual(self.status("/hls/a.ts?response-content-type=text/html"), 400)
+        self.assertEqual(fetch("GET", self.front.endpoint + "/")[0], 403)
+        self.assertEqual(self.status("-missing/hls/a.ts"), 403)
+        self.assertEqual(self.names(), ["hls-private", "hls/a.ts", "secret"])
+
+    def test_a_policy_that_is_not_understood_is_refused_whole(self):
+        everything = self.statement(resource="/*")
+        for statement in [
+            self.statement(Effect="Deny"),
+            self.statement("s3:*"),
+            self.statement("s3:PutObject"),
+            self.statement(Principal={"AWS": "arn:aws:iam::1:root"}),
+            self.statement(Condition={"IpAddress": {"aws:SourceIp": "10.0.0.0/8"}}),
+            self.statement(Condition={"StringLike": {"s3:prefix": "a", "aws:Referer": "b"}}),
+            self.statement(resource="/${aws:username}/*"),
+        ]:
+            with self.refused(501, "NotImplemented"):
+                self.publish(everything, statement)
+        for statement in [self.statement(resource="-other/*"), self.statement(NotResource="x")]:
+            with self.refused(400, "MalformedPolicy"):
+                self.publish(everything, statement)
+        self.assertEqual(self.status("/secret"), 403)
+
+    def test_a_key_cannot_publish_or_expire_what_it_cannot_read_or_delete(self):
+        front = self.front_with_grants("manage,write:*", f"all:{self.bucket}/hls/")
+        rule = {"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 1}}
+        for key in ["key-0", "key-1"]:
+            s3 = front.client((key, "secret"))
+            with self.refused(403, "AccessDenied"):
+                self.publish(s3=s3)
+            with self.refused(403, "AccessDenied"):
+                s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+            with self.refused(403, "AccessDenied"):
+                s3.put_bucket_lifecycle_configuration(
+                    Bucket=self.bucket, LifecycleConfiguration={"Rules": [rule]}
+                )
+
+    def test_a_later_bucket_of_the_same_name_is_private(self):
+        self.publish()
+        self.tool("aws", "s3", "rb", "--force", f"s3://{self.bucket}")
+        self.s3.create_bucket(Bucket=self.bucket)
+        with self.refused(404, "NoSuchBucketPolicy"):
+            self.s3.get_bucket_policy(Bucket=self.bucket)
+
+
+class Cors(PublicCase):
+    def test_a_browser_is_told_what_the_rules_allow_and_gains_no_right(self):
+        page = {"Origin": "https://www.example.com"}
+        asks = page | {"Access-Control-Request-Method": "GET"}
+        self.assertEqual(self.status("/hls/a.ts", "OPTIONS", asks), 403)
+        rule = {
+            "AllowedOrigins": ["https://*.example.com"],
+            "AllowedMethods": ["GET"],
+            "AllowedHeaders": ["Range"],
+            "ExposeHeaders": ["ETag"],
+            "MaxAgeSeconds": 60,
+        }
+        self.s3.put_bucket_cors(Bucket=self.bucket, CORSConfiguration={"CORSRules": [rule]})
+        self.assertEqual(self.s3.get_bucket_cors(Bucket=self.bucket)["CORSRules"], [rule])
+        self.publish()
+        by_prefix = self.tool("keelhaul", "presign", "--prefix", f"kh://{self.bucket}").strip()
+        for url in [self.root + "/hls/a.ts", by_prefix + "secret", self.url("secret")]:
+            answer = exchange(
+                "OPTIONS", url, None, asks | {"Access-Control-Request-Headers": "range"}
+            )
+            self.assertEqual(answer.status, 200)
+            self.assertEqual(answer.headers["Access-Control-Allow-Headers"], "range")
+            answer = exchange("GET", url, None, page)
+            self.assertEqual(answer.status, 200)
+            self.assertEqual(answer.headers["Access-Control-Allow-Origin"], page["Origin"])
+            self.assertEqual(answer.headers["Access-Control-Expose-Headers"], "ETag")
+            self.assertIn("Origin", exchange("GET", url).headers["Vary"])
+        self.assertEqual(self.status("/secret", "GET", page), 403)
+        for change in [
+            {"Origin": "https://www.example.com.evil.test"},
+            {"Access-Control-Request-Method": "PUT"},
+            {"Access-Control-Request-Headers": "range, authorization"},
+        ]:
+            answer = exchange("OPTIONS", self.root + "/hls/a.ts", None, asks | change)
+            self.assertEqual(
+                (answer.status, answer.headers["Access-Control-Allow-Origin"]), (403, None)
+            )
+        self.s3.delete_bucket_cors(Bucket=self.bucket)
+        self.assertEqual(self.status("/hls/a.ts", "OPTIONS", asks), 403)
