@@ -54,6 +54,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [One name must not hold up collection](fair-collection.md) | One proof for each name in a pass, and expiry rules take turns. |
 | [Starting with an unreadable sector](unreadable-sectors.md) | A storage node treats it as damage, and destroys nothing that it may name. |
 | [The checker](checker.md) | Rules first, then a search. It catches every planted defect, and its audit closed two holes. |
+| [Histories from several machines](clocks-across-machines.md) | Parts measure their clocks against each other, and pass word of their puts, so that some reads are judged with no clock. |
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways past the rows' checksums: a wrong revision, and a wrong page length. |
 | [The fault suite](fault-suite.md) | Faults come from outside the processes. The worst bugs that it found were in the catalog member. |
 | [Creep](creep.md) | Abandonment is counted in the catalog too. Its own growth was receipts that the purge passed over, and fences. |

@@ -27,7 +27,7 @@ func main() { os.Exit(run(os.Args[1:], os.Stdout)) }
 func run(arguments []string, out io.Writer) int {
 	var options judge.Options
 	flags := flag.NewFlagSet("keelhaul-check HISTORY...", flag.ContinueOnError)
-	flags.DurationVar(&options.ClockError, "clock-error", 0, "the most by which two clients' clocks differ")
+	flags.DurationVar(&options.ClockError, "clock-error", 0, "the most by which two clients' clocks differ, beyond what they measured")
 	flags.Float64Var(&options.MinSuccess, "min-success", 0.999, "the share of calls that must be answered")
 	flags.IntVar(&options.ReadBacks, "read-backs", 1, "how often each written key must be read at the end")
 	flags.DurationVar(&options.Timeout, "timeout", 2*time.Minute, "when to give up the search for an order")
@@ -92,6 +92,17 @@ func summarise(out io.Writer, report judge.Report) {
 	}
 	for _, broken := range slices.Sorted(maps.Keys(report.Cases)) {
 		fmt.Fprintf(out, "violations of %s: %d\n", broken, report.Cases[broken])
+	}
+	for _, clock := range report.Clocks {
+		if clock.Measurements == 0 {
+			fmt.Fprintf(out, "the clock of part %d was not measured, so only --clock-error allows for it\n", clock.Part)
+			continue
+		}
+		fmt.Fprintf(out, "the clock of part %d was %.3f to %.3f ms ahead of part 0's, and always known to within %.3f\n",
+			clock.Part, clock.LowMs, clock.HighMs, clock.WidestMs)
+	}
+	if report.Witnesses > 0 {
+		fmt.Fprintf(out, "%d reads followed word of a put, and were judged with no clock\n", report.Witnesses)
 	}
 	for _, reason := range report.Undecided {
 		fmt.Fprintln(out, "cannot tell:", reason)

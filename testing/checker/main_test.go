@@ -186,6 +186,44 @@ func TestTheTermsOfAJudgement(t *testing.T) {
 	}
 }
 
+// part is a section from a process that has a clock of its own.
+func part(clock string, follows []string, lines ...line) string {
+	header, _ := json.Marshal(line{"clock": clock, "follows": follows})
+	return strings.Replace(section(true, lines...), "{", strings.TrimSuffix(string(header), "}")+",", 1)
+}
+
+func ahead(at, low, high int64) line {
+	return line{"type": "clock", "at_ns": at * 1e6, "low_ns": low * 1e6, "high_ns": high * 1e6}
+}
+
+func TestClocksThatDiffer(t *testing.T) {
+	first := part("first", nil, put("a", 10, 20, 1), put("b", 30, 40, 2))
+	other := func(lines ...line) string { return first + part("other", nil, lines...) }
+	old, gone := func() line { return get(100, 101, 1, "a") }, missing(100, 101).with("after", "b")
+	for name, c := range map[string][3]string{
+		"not measured":            {other(old()), "--json", "P4.h"},
+		"perhaps far ahead":       {other(old(), ahead(100, 50, 60)), "--json", judge.Pass},
+		"not so far ahead":        {other(old(), ahead(100, 50, 59)), "--json", "P4.h"},
+		"ahead soon after":        {other(old(), ahead(90, 0, 1), ahead(110, 60, 60)), "--json", judge.Pass},
+		"ahead only later":        {other(old(), ahead(90, 0, 1), ahead(110, 0, 1), ahead(120, 60, 60)), "--json", "P4.h"},
+		"measured long after":     {other(old(), ahead(60_100, 0, 1)), "--json", judge.Pass},
+		"perhaps far behind":      {other(get(1, 2, 2, "b"), ahead(1, -28, 0)), "--json", judge.Pass},
+		"not so far behind":       {other(get(1, 2, 2, "b"), ahead(1, -27, 0)), "--json", "P4.b"},
+		"behind, and hiding one":  {other(get(25, 26, 1, "a"), ahead(25, -17, -16)), "--json", "P4.h"},
+		"a read-back behind":      {first + part("late", []string{"first"}, get(1, 2, 2, "b").final()), "--read-backs=1", judge.Pass},
+		"a lost write, behind":    {first + part("late", []string{"first"}, get(21, 22, 1, "a").final()), "--json", "P1.a"},
+		"word of what was read":   {other(old().with("after", "a")), "--clock-error=1h", judge.Pass},
+		"word of a newer put":     {other(old().with("after", "b")), "--clock-error=1h", "P4.h"},
+		"word, and no object":     {other(gone), "--clock-error=1h", "P4.a"},
+		"word, and a delete":      {other(gone, del("d", 50, 60, 2)), "--clock-error=1h", judge.Pass},
+		"word, and an old delete": {other(gone, del("d", 21, 22, 1)), "--clock-error=1h", "P4.a"},
+	} {
+		if got := check(t, c[0], c[1]); got != c[2] {
+			t.Errorf("%s: %s, and should be %s", name, got, c[2])
+		}
+	}
+}
+
 func TestAFindingIsDrawn(t *testing.T) {
 	folder := t.TempDir()
 	check(t, section(true, put("a", 1, 2, 1), get(3, 4, 1, "a"), missing(5, 6)), "--draw", folder)

@@ -51,6 +51,9 @@ pub enum Error {
     /// Histories cannot be read back.
     #[error("cannot read back: {0}")]
     ReadBack(&'static str),
+    /// The other parts could not reach this one.
+    #[error("cannot listen for the other parts")]
+    Listen(#[source] io::Error),
     /// The system would not give us threads.
     #[error("cannot start threads")]
     Threads(#[source] io::Error),

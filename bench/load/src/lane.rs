@@ -183,6 +183,7 @@ impl Lane {
             },
             unknown_length: class.unknown_length,
             conditional: class.conditional.is_some_and(|it| rng.random_bool(it.chance)),
+            after: None,
             resend: resend.map(|resend| resend.after.map_or(Duration::ZERO, |after| after.0)),
         })
     }

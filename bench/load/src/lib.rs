@@ -7,18 +7,21 @@
 //! - A `lane` is one class on one connection. It plans operations, in a closed loop or when the
 //!   `metronome` says that one has arrived.
 //! - An `operation` asks the `store`, judges its answer, and tells the class's `meter`.
+//! - A `witness` records what the `peers`, which are the other parts, say of clocks and of puts.
 //! - A `body` makes or checks the `content`, as fast as its `flow` allows.
 
 mod body;
 mod content;
 mod error;
 mod flow;
+mod gather;
 mod history;
 mod keys;
 mod lane;
 mod meter;
 mod metronome;
 mod operation;
+mod peers;
 mod prefill;
 mod read_back;
 mod rendezvous;
@@ -28,9 +31,11 @@ mod run;
 mod session;
 mod store;
 mod timeline;
+mod witness;
 mod workload;
 
 pub use error::Error;
+pub use gather::{Gathered, gather, upload};
 pub use read_back::{ReadBack, read_back};
 pub use report::Report;
 pub use run::{Options, run};

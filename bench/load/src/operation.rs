@@ -38,6 +38,8 @@ pub(crate) struct Operation<'a> {
     pub conditional: bool,
     /// Send the write again, this long after its answer.
     pub resend: Option<Duration>,
+    /// Another part has said that this put has succeeded.
+    pub after: Option<OpId>,
 }
 
 /// One call of the client library, which may make several attempts.
@@ -75,6 +77,7 @@ impl<'a> Operation<'a> {
             unknown_length: false,
             conditional: false,
             resend: None,
+            after: None,
         }
     }
 
@@ -116,6 +119,7 @@ impl<'a> Operation<'a> {
         match (self.op, &result) {
             (Op::Put, Ok(())) => {
                 self.key.saved(before, call.answer.object.as_ref().and_then(|o| o.version));
+                self.session.peers.get().inspect(|it| it.pass_word(self.id, &self.key.name));
             }
             (Op::Delete, Ok(())) => {
                 self.key.seen(None);
@@ -261,6 +265,7 @@ impl<'a> Operation<'a> {
             range: self.range.as_ref().map(|range| [range.start, range.end]),
             prefix: (self.op == Op::List).then_some(&self.key.set().prefix),
             condition: call.request.condition,
+            after: self.after,
             intended_ns: if call.resend { call.started } else { self.intended }.into(),
         };
         let mut attempts = trace.take();

@@ -51,7 +51,7 @@ pub fn read_back(
         .map_err(|source| Error::Workload { path: histories[0].clone(), source })?;
 
     run::runtime("bench-read-back")?.block_on(async {
-        let bucket = Bucket::Existing(header.bucket);
+        let bucket = Bucket::Existing { name: header.bucket, follows: header.follows };
         let session = Arc::new(Session::open(workload, Part::WHOLE, target, bucket, record).await?);
         let start = |(turn, name)| tokio::spawn(read(session.clone(), turn, name));
         let mut reads =

@@ -4,9 +4,11 @@
 //! message counts only if it quotes a random word that its reader has just made up:
 //!
 //! 1. The leader posts its word in `call`.
-//! 2. Part I posts the leader's word and its own in `ready-I`.
-//! 3. When all have, the leader posts each part's word and the start time in `go-I`.
+//! 2. Part I posts the leader's word and its own in `ready-I`, with its address.
+//! 3. When all have, the leader posts each part's word and the start time in `go-I`, with its own
+//!    address and that of the part after I.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -15,9 +17,13 @@ use crate::Error;
 use crate::body::Producer;
 use crate::content::{Content, OpId};
 use crate::flow::Flow;
+use crate::peers::Neighbours;
 use crate::session::Session;
 use crate::store::{Failure, Request};
 use crate::timeline::unix_time;
+
+/// Where the leader posts its word, which is also the name of the run.
+pub(crate) const CALL: &str = "call";
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -27,63 +33,78 @@ const NOTICE: Duration = Duration::from_secs(3);
 /// The other parts may be far behind with their prefill.
 const TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
-/// Waits until every part has called this, and says when they all start.
-pub(crate) async fn agree_on_start(session: &Session) -> Result<Instant, Error> {
-    let board = Board { session, word: format!("{:x}", rand::random::<u64>()) };
+/// Waits until every part has called this, and says when they all start. `address` is where this
+/// part hears from the others, if it does.
+pub(crate) async fn meet(
+    session: &Session,
+    address: Option<SocketAddr>,
+) -> Result<(Instant, Neighbours), Error> {
+    let address = address.map_or("none".to_owned(), |address| address.to_string());
+    let board = Board { session, word: format!("{:x}", rand::random::<u64>()), address };
     let agree =
         async { if session.part.index == 0 { board.lead().await } else { board.follow().await } };
     let agreed = tokio::time::timeout(TIMEOUT, agree).await;
-    let start = agreed.unwrap_or_else(|_| Err(Failure::error("they did not come in 15 minutes")));
-    let start = start.map_err(Error::store("meet the other parts"))?;
+    let agreed = agreed.unwrap_or_else(|_| Err(Failure::error("they did not come in 15 minutes")));
+    let (start, neighbours) = agreed.map_err(Error::store("meet the other parts"))?;
     // The machines' clocks decide, unless they are too far apart to be right.
     let now = Instant::now();
-    Ok(now + start.saturating_sub(unix_time(now)).min(NOTICE))
+    Ok((now + start.saturating_sub(unix_time(now)).min(NOTICE), neighbours))
 }
 
 struct Board<'a> {
     session: &'a Session,
     word: String,
+    address: String,
 }
 
 impl Board<'_> {
-    async fn lead(&self) -> Result<Duration, Failure> {
-        self.post("call".to_owned(), self.word.clone()).await?;
-        let mut words = Vec::new();
+    async fn lead(&self) -> Result<(Duration, Neighbours), Failure> {
+        self.post(CALL.to_owned(), self.word.clone()).await?;
+        let (mut words, mut addresses) = (Vec::new(), Vec::new());
         for part in 1..self.session.part.count {
-            loop {
-                if let Some(word) = self.reply(&format!("ready-{part}")).await? {
-                    break words.push((part, word));
+            let [word, address] = loop {
+                if let Some(reply) = self.reply(&format!("ready-{part}")).await? {
+                    break reply;
                 }
                 tokio::time::sleep(POLL).await;
-            }
+            };
+            words.push((part, word));
+            addresses.push(address);
         }
+        addresses.push(self.address.clone());
         let start = unix_time(Instant::now() + NOTICE);
-        let go =
-            |(part, word)| self.post(format!("go-{part}"), format!("{word}:{}", start.as_micros()));
-        try_join_all(words.into_iter().map(go)).await?;
-        Ok(start)
+        let go = |((part, word), next)| {
+            let message = format!("{word},{},{},{next}", start.as_micros(), self.address);
+            self.post(format!("go-{part}"), message)
+        };
+        try_join_all(words.into_iter().zip(&addresses[1..]).map(go)).await?;
+        let next = addresses[0].parse().ok();
+        Ok((start, Neighbours { run: self.word.clone(), first: None, next }))
     }
 
-    async fn follow(&self) -> Result<Duration, Failure> {
-        let (part, mut answered) = (self.session.part.index, None);
+    async fn follow(&self) -> Result<(Duration, Neighbours), Failure> {
+        let (part, mut run) = (self.session.part.index, String::new());
         loop {
-            let call = self.read("call").await?;
-            if let Some(call) = call.filter(|call| answered.as_ref() != Some(call)) {
-                self.post(format!("ready-{part}"), format!("{call}:{}", self.word)).await?;
-                answered = Some(call);
+            if let Some(call) = self.read(CALL).await?.filter(|call| *call != run) {
+                let message = format!("{call},{},{}", self.word, self.address);
+                self.post(format!("ready-{part}"), message).await?;
+                run = call;
             }
-            if let Some(micros) = self.reply(&format!("go-{part}")).await? {
-                return micros.parse().map(Duration::from_micros).map_err(Failure::error);
+            if let Some([start, first, next]) = self.reply(&format!("go-{part}")).await? {
+                let start = start.parse().map(Duration::from_micros).map_err(Failure::error)?;
+                let (first, next) = (first.parse().ok(), next.parse().ok());
+                return Ok((start, Neighbours { run, first, next }));
             }
             tokio::time::sleep(POLL).await;
         }
     }
 
-    /// The rest of a message that quotes our word.
-    async fn reply(&self, place: &str) -> Result<Option<String>, Failure> {
+    /// The other fields of a message whose first is our word.
+    async fn reply<const N: usize>(&self, place: &str) -> Result<Option<[String; N]>, Failure> {
         let message = self.read(place).await?.unwrap_or_default();
-        let quoting = message.split_once(':').filter(|(word, _)| *word == self.word);
-        Ok(quoting.map(|(_, rest)| rest.to_owned()))
+        let mut fields = message.split(',').map(str::to_owned);
+        let is_ours = fields.next().as_ref() == Some(&self.word);
+        Ok(Vec::from_iter(fields).try_into().ok().filter(|_| is_ours))
     }
 
     async fn read(&self, place: &str) -> Result<Option<String>, Failure> {
@@ -103,6 +124,6 @@ impl Board<'_> {
 }
 
 /// No set's prefix has a full stop in it.
-fn name(place: &str) -> String {
+pub(crate) fn name(place: &str) -> String {
     format!("bench.parts/{place}")
 }

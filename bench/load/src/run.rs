@@ -1,6 +1,8 @@
 //! A run from start to end: connect, prefill, meet the other parts, load, report.
 
 use std::fs::File;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,10 +13,12 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout_at};
 
 use crate::lane::{Lane, Traffic};
+use crate::peers::{Endpoint, Neighbours};
 use crate::report::{ReconnectReport, Recorder, Report};
 use crate::session::{Bucket, Session, bucket_name};
 use crate::store::{Client, Target};
 use crate::timeline::{GRACE, Timeline, unix_time};
+use crate::witness::Witness;
 use crate::workload::{Action, Class, Event, Part, Workload};
 use crate::{Error, metronome, prefill, rendezvous};
 
@@ -35,6 +39,9 @@ pub struct Options {
     pub bucket: Option<String>,
     /// Where to record every attempt.
     pub history: Option<PathBuf>,
+    /// Where to hear from the other parts, by UDP, if a history is kept. By default it is any port,
+    /// at the address from which this machine reaches the store.
+    pub listen: Option<SocketAddr>,
     /// Is told when a phase begins.
     pub progress: fn(&str),
 }
@@ -55,13 +62,35 @@ pub fn run(workload: Workload, mut target: Target, options: &Options) -> Result<
         let history = options.history.as_deref();
         let session = Session::open(workload, options.part, &target, bucket, history).await?;
         let session = Arc::new(session);
-        let start = prepare(&session, options, &runtimes).await?;
+        let endpoint = listen(&target, options).map_err(Error::Listen)?;
+        let (start, neighbours) = prepare(&session, endpoint.as_ref(), options, &runtimes).await?;
+        let timeline = Timeline::new(&session.workload, start);
+        let run = neighbours.as_ref().map(|it| it.run.clone()).unwrap_or_default();
+        let witness = endpoint.zip(neighbours).map(|(endpoint, neighbours)| {
+            let peers = session.peers.get_or_init(|| endpoint.join(neighbours));
+            Witness::start(session.clone(), peers.clone(), timeline.end)
+        });
         let (warmup, duration) = (session.workload.warmup, session.workload.duration);
         (options.progress)(&format!("warming up for {warmup}, then measuring for {duration}"));
-        let report = load(&session, Timeline::new(&session.workload, start), &runtimes).await?;
+        let report = load(&session, timeline, &runtimes).await?;
+        if let Some(witness) = witness {
+            witness.stop().await?;
+        }
         session.close()?;
-        Ok(report)
+        Ok(Report { run, ..report })
     })
+}
+
+/// Parts talk to each other only for the sake of a history that can be judged.
+fn listen(target: &Target, options: &Options) -> io::Result<Option<Endpoint>> {
+    match target {
+        Target::Keelhaul(config) if options.part.count > 1 && options.history.is_some() => {
+            let mut gateways = config.gateways.iter().flat_map(|it| it.to_socket_addrs()).flatten();
+            Endpoint::bind(options.listen, gateways.next().ok_or(io::ErrorKind::NotFound)?)
+                .map(Some)
+        }
+        _ => Ok(None),
+    }
 }
 
 /// Making and checking bulk bytes, and waking hundreds of thousands of paced streams, is kept out
@@ -77,12 +106,13 @@ pub(crate) fn runtime(name: &str) -> Result<Runtime, Error> {
     builder.thread_name(name).global_queue_interval(2).enable_all().build().map_err(Error::Threads)
 }
 
-/// Says when the warm-up starts.
+/// Says when the warm-up starts, and who the other parts are.
 async fn prepare(
     session: &Arc<Session>,
+    endpoint: Option<&Endpoint>,
     options: &Options,
     runtimes: &Runtimes,
-) -> Result<Instant, Error> {
+) -> Result<(Instant, Option<Neighbours>), Error> {
     let mut filled = Vec::new();
     for (index, set) in session.workload.sets.iter().enumerate().filter(|(_, set)| set.count > 0) {
         if set.prefill && options.prefill {
@@ -94,18 +124,22 @@ async fn prepare(
         }
     }
     session.ready().await?;
-    let start = if session.part.count > 1 {
+    let agreed = if session.part.count > 1 {
         (options.progress)(&format!("part {} is waiting for the others", session.part));
-        rendezvous::agree_on_start(session).await?
+        let (start, neighbours) = rendezvous::meet(session, endpoint.map(|it| it.address)).await?;
+        (start, Some(neighbours))
     } else {
         // Time to set up the streams, so that the first arrivals are not late.
         let streams = session.clients.iter().map(|client| {
             client.connections.len() as u32 * session.workload.streams_of(client.number, |_| true)
         });
-        Instant::now() + Duration::from_millis(10) + Duration::from_micros(5) * streams.sum()
+        (
+            Instant::now() + Duration::from_millis(10) + Duration::from_micros(5) * streams.sum(),
+            None,
+        )
     };
     filled.into_iter().for_each(|set| set.mark_prefilled());
-    Ok(start)
+    Ok(agreed)
 }
 
 async fn load(

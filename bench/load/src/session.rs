@@ -1,7 +1,8 @@
 //! What a run's operations share: the clients, the keys and the history.
 
+use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,9 +12,10 @@ use crate::Error;
 use crate::history::{Header, History};
 use crate::keys::Keys;
 use crate::meter::StreamGauge;
+use crate::peers::Peers;
 use crate::rng::SplitMix;
 use crate::store::{Client, Connection, Connector, Shape, Target};
-use crate::timeline::unix_time;
+use crate::timeline::{clock_name, unix_time};
 use crate::workload::{Op, Part, Workload};
 
 const HISTORY_FORMAT: u32 = 1;
@@ -34,12 +36,18 @@ pub(crate) struct Session {
     pub sets: Vec<Keys>,
     pub gauge: Arc<StreamGauge>,
     pub history: Option<History>,
+    /// Set once the parts have met, if there are several and a history is kept.
+    pub peers: OnceLock<Arc<Peers>>,
 }
 
 /// Whether a session may make its bucket.
 pub(crate) enum Bucket {
     Make(String),
-    Existing(String),
+    /// `follows` names the clocks of the sessions that have ended in it.
+    Existing {
+        name: String,
+        follows: BTreeSet<String>,
+    },
 }
 
 impl Session {
@@ -54,7 +62,7 @@ impl Session {
         if part.count > workload.clients {
             return Err(Error::TooManyParts);
         }
-        let (Bucket::Make(name) | Bucket::Existing(name)) = &bucket;
+        let (Bucket::Make(name) | Bucket::Existing { name, .. }) = &bucket;
         let gauge = Arc::<StreamGauge>::default();
         let connector = Connector::new(target, name, gauge.clone())?;
         let client = |number| {
@@ -68,11 +76,12 @@ impl Session {
         };
         let clients: Vec<_> = part.share(workload.clients).map(client).collect::<Result<_, _>>()?;
         let first = &clients[0].connections[0];
-        let new_bucket = match bucket {
-            Bucket::Make(_) => {
-                first.make_bucket().await.map_err(Error::store("make the bucket"))?
-            }
-            Bucket::Existing(_) => false,
+        let (new_bucket, follows) = match &bucket {
+            Bucket::Make(_) => (
+                first.make_bucket().await.map_err(Error::store("make the bucket"))?,
+                BTreeSet::new(),
+            ),
+            Bucket::Existing { follows, .. } => (false, follows.clone()),
         };
         let header = Header {
             format: HISTORY_FORMAT,
@@ -81,6 +90,8 @@ impl Session {
             part,
             seed: workload.seed,
             workload: workload.text.clone(),
+            clock: clock_name(),
+            follows,
         };
         Ok(Self {
             part,
@@ -91,6 +102,7 @@ impl Session {
             sets: (0..workload.sets.len()).map(|set| Keys::new(&workload, set, part)).collect(),
             gauge,
             history: history.map(|path| History::append(path, &header)).transpose()?,
+            peers: OnceLock::new(),
             workload,
         })
     }

@@ -59,3 +59,9 @@ pub(crate) fn unix_time(moment: Instant) -> Duration {
     (unix + moment.saturating_duration_since(anchor))
         .saturating_sub(anchor.saturating_duration_since(moment))
 }
+
+/// Tells the clock of [`unix_time`] in this process from that of any other.
+pub(crate) fn clock_name() -> String {
+    static NAME: LazyLock<u64> = LazyLock::new(rand::random);
+    format!("{:x}", *NAME)
+}

@@ -8,7 +8,7 @@
 pub enum Defect {
     /// `no-sync`: a storage node says that a chunk is saved without having synced it.
     NoSync,
-    /// `stale-read`: a gateway answers from what the catalog said earlier.
+    /// `stale-read`: a gateway answers with the first version of a name that it found.
     StaleRead,
     /// `no-receipt`: a commit does not look for its key's receipt.
     NoReceipt,

@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 pub use builder::Builder;
 pub use cluster::{Cluster, NodeStatus, http_get};
-pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network};
+pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, skew_program};
 pub use programs::{checker, keelhaul};
 
 /// Long enough for a busy machine. It bounds a hang; it is not a speed target.

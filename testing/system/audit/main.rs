@@ -9,4 +9,5 @@ mod coverage;
 // A release build has no defects to plant.
 #[cfg(debug_assertions)]
 mod defects;
+mod parts;
 mod trial;

@@ -1,5 +1,6 @@
 //! What the lines of a history hold.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ pub(crate) enum Line<'a> {
         #[serde(skip_serializing_if = "Option::is_none")]
         result: Option<&'a Verdict<'a>>,
     },
+    Clock(ClockBounds),
     End,
 }
 
@@ -36,6 +38,33 @@ pub(crate) struct Header {
     pub seed: u64,
     /// The text of the workload file.
     pub workload: String,
+    /// Names the process whose clock gave the section's times.
+    #[serde(default)]
+    pub clock: String,
+    /// The clocks of the sections that had ended before this one began.
+    #[serde(default)]
+    pub follows: BTreeSet<String>,
+}
+
+/// When this process's clock showed `at_ns`, it was ahead of the first part's by at least `low_ns`,
+/// and at most `high_ns`.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct ClockBounds {
+    at_ns: u64,
+    low_ns: i64,
+    high_ns: i64,
+}
+
+impl ClockBounds {
+    /// `answered` is by the first part's clock, and the other two are by ours.
+    pub(crate) fn of_ping(sent: u64, answered: u64, returned: u64) -> Self {
+        let ahead = |ours: u64| ours.wrapping_sub(answered).cast_signed();
+        Self { at_ns: sent.midpoint(returned), low_ns: ahead(sent), high_ns: ahead(returned) }
+    }
+
+    pub(crate) fn width_ns(&self) -> u64 {
+        self.high_ns.abs_diff(self.low_ns)
+    }
 }
 
 /// What the application asked for.
@@ -55,6 +84,9 @@ pub(crate) struct Subject<'a> {
     pub prefix: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub condition: Option<Condition>,
+    /// Word of this put's success had come before the call began.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<OpId>,
     pub intended_ns: Moment,
 }
 

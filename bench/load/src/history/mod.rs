@@ -13,7 +13,9 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-pub(crate) use self::lines::{Answer, Attempt, Header, Line, Outcome, Subject, Verdict};
+pub(crate) use self::lines::{
+    Answer, Attempt, ClockBounds, Header, Line, Outcome, Subject, Verdict,
+};
 use crate::Error;
 
 /// Lines gather in several buffers, so that clients do not wait for each other.
@@ -99,14 +101,18 @@ impl Trace {
     }
 }
 
-/// The header of the first section, and every key that the histories touch.
+/// The header of the first section, and every key that the histories touch. The header is made to
+/// follow all the sections.
 pub(crate) fn touched_keys(paths: &[PathBuf]) -> Result<(Header, BTreeSet<String>), Error> {
     #[derive(Deserialize)]
     #[serde(tag = "type", rename_all = "lowercase")]
     enum Skimmed {
         Start(Header),
-        Attempt { key: String },
-        End,
+        Attempt {
+            key: String,
+        },
+        #[serde(other)]
+        Other,
     }
 
     let (mut first, mut keys) = (None::<Header>, BTreeSet::new());
@@ -115,12 +121,14 @@ pub(crate) fn touched_keys(paths: &[PathBuf]) -> Result<(Header, BTreeSet<String
             let line = line.and_then(|line| Ok(serde_json::from_str(&line)?));
             match line.map_err(Error::file(path))? {
                 Skimmed::Start(header) => {
-                    if first.get_or_insert_with(|| header.clone()).bucket != header.bucket {
+                    let first = first.get_or_insert_with(|| header.clone());
+                    if first.bucket != header.bucket {
                         return Err(Error::ReadBack("the histories are of different buckets"));
                     }
+                    first.follows.insert(header.clock);
                 }
                 Skimmed::Attempt { key } => drop(keys.insert(key)),
-                Skimmed::End => {}
+                Skimmed::Other => {}
             }
         }
     }

@@ -19,6 +19,9 @@ use crate::workload::Part;
 pub struct Report {
     pub(crate) workload: String,
     pub(crate) bucket: String,
+    /// What the parts agreed to call the run. It is empty if there was only one.
+    #[serde(default)]
+    pub(crate) run: String,
     pub(crate) parts: Vec<Part>,
     /// When counting began.
     pub(crate) start_unix_s: f64,
@@ -108,7 +111,7 @@ impl Report {
             let parts = report.parts.first().map(|part| part.count);
             (report.bucket.clone(), report.duration_s, report.reconnects.len(), classes, parts)
         };
-        if shape(&self) != shape(&other) {
+        if shape(&self) != shape(&other) || self.run != other.run {
             return Err(Error::Merge("they are not of the same run"));
         }
         if other.parts.iter().any(|part| self.parts.contains(part)) {

@@ -45,7 +45,7 @@ impl Objects<'_> {
     /// The object's current version, in one linearizable read.
     pub async fn get(self, bucket: BucketName<'_>, name: &str) -> Result<Option<Object>> {
         let found = self.find(bucket, name, None).await?;
-        if Defect::StaleRead.is_planted() {
+        if Defect::StaleRead.is_planted() && found.is_some() {
             static CACHE: Mutex<BTreeMap<String, Option<Object>>> = Mutex::new(BTreeMap::new());
             return Ok(CACHE.lock().entry(name.to_owned()).or_insert(found).clone());
         }

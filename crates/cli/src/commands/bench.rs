@@ -1,9 +1,10 @@
 //! `keelhaul bench`: runs a workload, checks every byte, and reports.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
-use keelhaul_load::{Adjustments, Options, Part, Report, S3Config, Target, Workload};
+use keelhaul_load::{Adjustments, Gathered, Options, Part, Report, S3Config, Target, Workload};
 use keelhaul_model::units::Time;
 
 use crate::remote::Cluster;
@@ -23,7 +24,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
     /// Write a JSON line for each attempt
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", group = "record")]
     history: Option<PathBuf>,
     /// Run only these classes
     #[arg(long, value_name = "CLASS,...", value_delimiter = ',')]
@@ -55,11 +56,17 @@ pub(crate) struct Args {
     /// Run one share of the clients and of the prefill, together with the other parts
     #[arg(long, value_name = "I/N", default_value_t = Part::WHOLE)]
     part: Part,
+    /// Where a part that keeps a history hears from the others, by UDP [default: any port]
+    #[arg(long, value_name = "IP:PORT", requires = "part")]
+    listen: Option<SocketAddr>,
+    /// Afterwards, leave this part's report and history in the bucket, for --gather
+    #[arg(long, requires = "part", conflicts_with = "s3")]
+    upload: bool,
     /// The bucket to make or use [default: named after the workload]
     #[arg(long, value_name = "NAME")]
     bucket: Option<String>,
     /// End the history by reading every key that it touched
-    #[arg(long, requires = "history")]
+    #[arg(long, requires = "record")]
     read_back: bool,
     /// In place of a run: read every key that these histories touched, and append to --history
     #[arg(long, group = "task", value_name = "HISTORY", num_args = 1..)]
@@ -67,14 +74,21 @@ pub(crate) struct Args {
     /// In place of a run: add up the reports of a run's parts
     #[arg(long, group = "task", value_name = "REPORT", num_args = 1..)]
     merge: Vec<PathBuf>,
+    /// In place of a run: save in this folder what the parts of the latest run have uploaded, and
+    /// add up their reports
+    #[arg(long, groups = ["task", "record"], value_name = "FOLDER", requires = "bucket")]
+    gather: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     if let Some(file) = &args.file {
         return run_workload(file, &args);
     }
+    if let Some((out, bucket)) = args.gather.as_ref().zip(args.bucket.as_ref()) {
+        return gather(bucket, out, &args);
+    }
     let Some((first, others)) = args.merge.split_first() else {
-        return read_back(&args.read_back_of, &args);
+        return read_back(&args.read_back_of, args.history.as_deref(), &args);
     };
     let whole =
         others.iter().try_fold(Report::load(first)?, |sum, part| sum.merge(Report::load(part)?));
@@ -97,10 +111,32 @@ fn run_workload(file: &Path, args: &Args) -> anyhow::Result<()> {
         prefill: !args.no_prefill,
         bucket: args.bucket.clone(),
         history: args.history.clone(),
+        listen: args.listen,
         progress: |phase| eprintln!("{phase}"),
     };
-    publish(&keelhaul_load::run(workload, target(args)?, &options)?, args)?;
-    if args.read_back { read_back(args.history.as_slice(), args) } else { Ok(()) }
+    let (report, history) =
+        (keelhaul_load::run(workload, target(args)?, &options)?, args.history.as_deref());
+    let mut result = publish(&report, args);
+    if args.read_back && result.is_ok() {
+        result = read_back(args.history.as_slice(), history, args);
+    }
+    // A part that saw a wrong answer is the one whose history is wanted most.
+    if args.upload {
+        keelhaul_load::upload(&report, history, args.cluster.config()?)?;
+    }
+    result
+}
+
+fn gather(bucket: &str, out: &Path, args: &Args) -> anyhow::Result<()> {
+    let Gathered { report, histories } =
+        keelhaul_load::gather(bucket, out, args.cluster.config()?)?;
+    report.save(&out.join("report.json"))?;
+    let (result, record) = (publish(&report, args), out.join("read-back.jsonl"));
+    if args.read_back {
+        ensure!(!histories.is_empty(), "no part kept a history, so there is nothing to read back");
+        read_back(&histories, Some(&record), args)?;
+    }
+    result
 }
 
 fn publish(report: &Report, args: &Args) -> anyhow::Result<()> {
@@ -112,8 +148,8 @@ fn publish(report: &Report, args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read_back(histories: &[PathBuf], args: &Args) -> anyhow::Result<()> {
-    let summary = keelhaul_load::read_back(histories, &target(args)?, args.history.as_deref())?;
+fn read_back(histories: &[PathBuf], record: Option<&Path>, args: &Args) -> anyhow::Result<()> {
+    let summary = keelhaul_load::read_back(histories, &target(args)?, record)?;
     println!("{summary}");
     if let Some(problem) = summary.first_problem {
         bail!("not every key reads back: {problem}");

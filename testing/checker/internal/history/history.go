@@ -24,6 +24,9 @@ type History struct {
 	byID      map[string]*Operation
 	byKey     map[scopedKey]*Operation
 	inSection bool
+	clocks    map[string]*Clock
+	// clock is that of the section which is being read.
+	clock *Clock
 }
 
 // Operation is every call that shares an id, or an identity, a name and an idempotency key.
@@ -51,7 +54,7 @@ type scopedKey struct {
 
 // New returns an empty history. Give it each file with Read, and then call Finish.
 func New() *History {
-	return &History{byID: map[string]*Operation{}, byKey: map[scopedKey]*Operation{}}
+	return &History{byID: map[string]*Operation{}, byKey: map[scopedKey]*Operation{}, clocks: map[string]*Clock{}}
 }
 
 // Named returns the operation that has this id, or nil.
@@ -119,6 +122,16 @@ func (h *History) add(line *Line) error {
 		return fmt.Errorf("the buckets %s and %s are mixed", h.Bucket, line.Bucket)
 	case line.Type == "start":
 		h.Bucket, h.NewBucket, h.inSection = line.Bucket, h.NewBucket || line.NewBucket, true
+		h.clock = h.clockNamed(line.Clock)
+		h.clock.Part = max(h.clock.Part, line.Part.Index)
+		// A process that reads its own history back has one clock for both sections.
+		if !slices.Contains(line.Follows, line.Clock) {
+			for _, name := range line.Follows {
+				h.clock.follows = append(h.clock.follows, h.clockNamed(name))
+			}
+		}
+	case line.Type == "clock" && h.inSection:
+		h.clock.Bounds = append(h.clock.Bounds, line.Bounds)
 	case line.Type == "end" && h.inSection:
 		h.inSection = false
 	case line.Type == "attempt" && h.inSection:
@@ -149,7 +162,8 @@ func (h *History) addAttempt(line *Line) error {
 
 	same := func(call *Call) bool { return call.ID == line.ID && call.Resend == line.Resend }
 	if !slices.ContainsFunc(operation.Calls, same) {
-		operation.Calls = append(operation.Calls, &Call{ID: line.ID, Resend: line.Resend})
+		call := &Call{ID: line.ID, Resend: line.Resend}
+		operation.Calls, h.clock.calls = append(operation.Calls, call), append(h.clock.calls, call)
 	}
 	call := operation.Calls[slices.IndexFunc(operation.Calls, same)]
 	call.Attempts = append(call.Attempts, line.Attempt)
@@ -159,6 +173,7 @@ func (h *History) addAttempt(line *Line) error {
 }
 
 // Finish puts attempts and calls in order, and makes sure that none is missing or there twice.
+// It then puts all times on one clock.
 func (h *History) Finish() error {
 	if len(h.Operations) == 0 {
 		return errors.New("the history has no operations")
@@ -174,6 +189,7 @@ func (h *History) Finish() error {
 		}
 		slices.SortFunc(operation.Calls, func(a, b *Call) int { return cmp.Compare(a.Start(), b.Start()) })
 	}
+	h.alignClocks()
 	h.byKey = nil
 	return nil
 }

@@ -10,9 +10,14 @@ import (
 type Line struct {
 	Type string `json:"type"`
 
-	Format    int    `json:"format"`
-	Bucket    string `json:"bucket"`
-	NewBucket bool   `json:"new_bucket"`
+	Format    int                 `json:"format"`
+	Bucket    string              `json:"bucket"`
+	NewBucket bool                `json:"new_bucket"`
+	Part      struct{ Index int } `json:"part"`
+	Clock     string              `json:"clock"`
+	Follows   []string            `json:"follows"`
+
+	Bounds
 
 	ID     string `json:"id"`
 	Resend bool   `json:"resend"`
@@ -31,6 +36,8 @@ type Request struct {
 	Range     *[2]uint64 `json:"range"`
 	Prefix    string     `json:"prefix"`
 	Condition Condition  `json:"condition"`
+	// After names a put. Word of its success had come before the request began.
+	After string `json:"after"`
 }
 
 // IsWrite says whether the request may change its key.

@@ -1,7 +1,7 @@
 // Package judge holds a history against the promises in docs/spec/guarantees.md.
 //
 // Plain rules come first, since they can name the case that was broken: those about one call
-// (calls.go), one write (writes.go), one key (key.go) and the whole run (service.go). A key that
+// (calls.go), one write (writes.go), one key (key.go, clocks.go) and the whole run (service.go). A key that
 // passes them must then be linearizable.
 package judge
 
@@ -20,7 +20,7 @@ import (
 
 // Options are the terms of a judgement.
 type Options struct {
-	// ClockError is the most by which the clocks of two clients differ.
+	// ClockError is the most by which the clocks of two clients differ, beyond what was measured.
 	ClockError time.Duration
 	// MinSuccess is the share of calls, and of reads, that must get an answer.
 	MinSuccess float64
@@ -47,6 +47,10 @@ type Report struct {
 	Answered    int     `json:"answered"`
 	SuccessRate float64 `json:"success_rate"`
 	Violations  int     `json:"violations"`
+	// Witnesses counts the reads that were judged with no clock.
+	Witnesses int `json:"witnesses"`
+	// Clocks has each part but the first, whose clock is the reference.
+	Clocks []ClockReport `json:"clocks"`
 	// Cases counts the violations of each case. Findings has the first few of each.
 	Cases     map[string]int `json:"cases"`
 	Findings  []Finding      `json:"findings"`
@@ -83,6 +87,7 @@ func Judge(h *history.History, options Options) Report {
 
 	report := j.report
 	report.Attempts, report.Operations, report.Keys = h.Attempts, len(h.Operations), len(j.keys)
+	report.Clocks = describeClocks(h)
 	slices.SortStableFunc(report.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Case, b.Case), cmp.Compare(a.Key, b.Key))
 	})

@@ -43,6 +43,11 @@ func (j *judge) checkKey(k *key, deadline time.Time) {
 	k.checkWriters(find)
 	k.checkSizes(find, j.history.NewBucket)
 	k.checkRemovals(find)
+	if witnesses := k.checkWitnesses(find, j.history); witnesses > 0 {
+		j.mutex.Lock()
+		j.report.Witnesses += witnesses
+		j.mutex.Unlock()
+	}
 	k.checkFreshness(find)
 	if k.broken {
 		return

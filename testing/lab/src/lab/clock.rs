@@ -14,21 +14,39 @@ pub(super) struct Clocks {
     dir: PathBuf,
 }
 
+/// Gives the program that `command` runs a wall clock that is wrong by so much. It needs no
+/// privilege, and keeps its files in the new folder `dir`.
+pub fn skew_program(command: &mut Command, dir: PathBuf, milliseconds: i64) {
+    let clocks = Clocks::in_folder(dir);
+    command.envs(clocks.add("program"));
+    clocks.skew("program", milliseconds);
+}
+
 impl Clocks {
     pub(super) fn new(cluster: &Cluster) -> Self {
-        let dir = cluster.dir().join("clocks");
+        let clocks = Self::in_folder(cluster.dir().join("clocks"));
+        for node in cluster.nodes() {
+            for (variable, path) in clocks.add(&node.name) {
+                cluster.set_env(&node.name, variable, &path.to_string_lossy());
+            }
+        }
+        clocks
+    }
+
+    fn in_folder(dir: PathBuf) -> Self {
         let (source, library) = (dir.join("clock.c"), dir.join("clock.so"));
         fs::create_dir(&dir).expect("a folder for the clocks");
         fs::write(&source, include_str!("clock.c")).expect("writing clock.c");
         let flags = ["-D_GNU_SOURCE", "-O", "-shared", "-fPIC", "-o"];
         stdout_of(Command::new("cc").args(flags).arg(&library).arg(source).arg("-ldl"));
-        for node in cluster.nodes() {
-            let skew = dir.join(&node.name);
-            fs::write(&skew, 0i64.to_ne_bytes()).expect("a skew file");
-            cluster.set_env(&node.name, "LD_PRELOAD", &library.to_string_lossy());
-            cluster.set_env(&node.name, "KEELHAUL_TEST_SKEW", &skew.to_string_lossy());
-        }
         Self { dir }
+    }
+
+    /// Makes a clock that is right, and gives the environment with which a process uses it.
+    fn add(&self, name: &str) -> [(&'static str, PathBuf); 2] {
+        let skew = self.dir.join(name);
+        fs::write(&skew, 0i64.to_ne_bytes()).expect("a skew file");
+        [("LD_PRELOAD", self.dir.join("clock.so")), ("KEELHAUL_TEST_SKEW", skew)]
     }
 
     pub(super) fn skew(&self, name: &str, milliseconds: i64) {
