@@ -34,7 +34,7 @@ dist: build
 	scripts/dist $(TARGET)/release/keelhaul $(TARGET)/python-release/wheel/*.whl dist
 
 ## Packs the crates as for a registry, and builds each from its package. It publishes nothing.
-UNPUBLISHED := $(addprefix --exclude keelhaul-,bare-relay lab python sim)
+UNPUBLISHED := $(addprefix --exclude keelhaul-,bare-relay fill lab python sim)
 CARGO_PACKAGE := $(CARGO) package --locked --allow-dirty --workspace $(UNPUBLISHED)
 crates: setup
 	$(CARGO_PACKAGE)
@@ -62,7 +62,7 @@ TEST_JOBS ?= 4
 OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 # Always the same packages, or Cargo would choose other features, and build everything again.
 CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
-RUST_SUITES := $(sort $(basename $(notdir $(wildcard crates/*/tests/* testing/*/tests/* testing/system/*))))
+RUST_SUITES := $(sort $(basename $(notdir $(wildcard bench/*/tests/* crates/*/tests/* testing/*/tests/* testing/system/*))))
 # The longest come first, so that none of them is left to run alone at the end.
 LONGEST_PARTS := test-rust/security test-rust/keeper
 TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \

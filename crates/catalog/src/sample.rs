@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{BucketId, GroupId, Stamp, Version, now_ms};
+use keelhaul_model::object::Metadata;
+use keelhaul_model::{BucketId, GroupId, ShardId, Stamp, Version};
+use rand::Rng;
 
 use crate::client::map;
 use crate::format::commands::Entry;
@@ -16,41 +18,59 @@ const BUCKET_ID: BucketId = BucketId(1);
 const OBJECT_BYTES: std::ops::Range<u32> = 4_000..256_000;
 const GROUPS: u32 = 256;
 const DAY_MS: u64 = 86_400_000;
+const ROOT: ShardId = ShardId(0);
+/// The start of 2026. It is fixed, so that members which are filled apart agree.
+const MADE_MS: u64 = 1_767_225_600_000;
 
-/// A catalog of one shard and one bucket, for benchmarks. Its objects' chunks do not exist.
+/// A new catalog with one bucket, as one of its shards holds it. It is for benchmarks.
 #[derive(Debug)]
 pub struct Sample {
     map: ClusterMap,
     bucket: Bytes,
-    made_ms: u64,
+    shard: ShardId,
 }
 
 impl Sample {
-    /// `map` must list one shard. Its stripes and its range are filled in, if they are missing.
+    /// The root shard's part. The stripes and ranges of `map` are filled in, if they are missing.
     pub fn new(map: ClusterMap, bucket: BucketName<'_>) -> Self {
-        Self { map: map::complete(map), bucket: bucket.tuple(), made_ms: now_ms() }
+        Self { map: map::complete(map), bucket: bucket.tuple(), shard: ROOT }
     }
 
-    /// The rows that the shard needs beside its objects: the map, the range's guard and the bucket.
+    /// The part of the shard that has this id.
+    #[must_use]
+    pub fn for_shard(self, shard: ShardId) -> Self {
+        Self { shard, ..self }
+    }
+
+    /// Whether `name` is in one of the shard's ranges.
+    pub fn owns(&self, name: &str) -> bool {
+        let position = Position::new(self.map.stripes, BUCKET_ID, name);
+        let range = self.map.ranges.iter().rfind(|range| *range.start <= *position.as_bytes());
+        range.is_some_and(|range| range.shard == self.shard)
+    }
+
+    /// The rows that the shard needs beside its objects: its ranges' guards, and if it is the
+    /// root, the map and the bucket.
     pub fn base_rows(&self) -> Vec<(Bytes, Bytes)> {
-        let bucket = Bucket { id: BUCKET_ID, created_ms: self.made_ms, ..Bucket::default() };
+        let bucket = Bucket { id: BUCKET_ID, created_ms: MADE_MS, ..Bucket::default() };
         let mut entries = Vec::from(map::entries(&self.map));
         entries.push(Entry::new(Space::Bucket.key(&self.bucket), Some(&bucket)));
         entries.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: BUCKET_ID.0 })));
-        for range in &self.map.ranges {
+        entries.retain(|_| self.shard == ROOT);
+        for range in self.map.ranges.iter().filter(|range| range.shard == self.shard) {
             let guard = Guard { epoch: range.epoch, ..Guard::default() };
             entries.push(Entry::new(keys::guard(&range.start, range.epoch), Some(&guard)));
         }
         entries.into_iter().filter_map(|entry| Some((entry.key, entry.value?))).collect()
     }
 
-    /// The row that a library's put of a small object would have left, some time in the last day.
+    /// The row that a library's put of a small object would have left, though its chunk does not exist.
     /// Its ids and checksums are random, so it compresses no better than a real one.
     ///
     /// A key's second byte is the name's stripe. Within a stripe, keys are in the order of names.
     pub fn object_row(&self, name: &str) -> (Bytes, Bytes) {
-        let age_ms = rand::random_range(0..DAY_MS);
-        let (modified_ms, size) = (self.made_ms - age_ms, rand::random_range(OBJECT_BYTES));
+        let since_ms = rand::random_range(0..DAY_MS);
+        let (modified_ms, size) = (MADE_MS + since_ms, rand::random_range(OBJECT_BYTES));
         let upload = UploadId { started_ms: modified_ms - 10, random: rand::random() };
         let chunk = Chunk {
             scheme: 0,
@@ -74,6 +94,26 @@ impl Sample {
         };
         let record =
             Record::new(&key, &receipt, Layout { extents, ..Layout::default() }, None, None);
+        (Position::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
+    }
+
+    /// The row of an object that has no bytes, and so can be read, and passes an audit.
+    pub fn empty_object_row(
+        &self,
+        name: &str,
+        metadata: Metadata,
+        random: &mut impl Rng,
+    ) -> (Bytes, Bytes) {
+        let modified_ms = MADE_MS + random.random_range(0..DAY_MS);
+        let key = WriteKey::from_digest(random.random(), modified_ms - 10);
+        let receipt = Receipt {
+            request: random.random(),
+            version: Version(1),
+            modified_ms,
+            brief: true,
+            ..Receipt::lasting(&key, Stamp(0))
+        };
+        let record = Record::new(&key, &receipt, Layout::default(), Some(metadata), None);
         (Position::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
     }
 }

@@ -42,6 +42,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Epoch, GroupId, now_ms};
 use keelhaul_node::{Node, Shutdown};
+pub use placement::first_map;
 pub use roster::{Roster, Storage};
 use tokio::sync::{Mutex, watch};
 

@@ -32,7 +32,7 @@ pub(crate) enum Standing {
 }
 
 /// The map of a new cluster.
-pub(crate) fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap, Error> {
+pub fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap, Error> {
     let copies = roster.copies;
     if !matches!(copies, 1 | 3) {
         return Err(Error::Roster(format!("`copies` must be 1 or 3, not {copies}")));
