@@ -94,17 +94,19 @@ impl<'a> Pass<'a> {
         tokio::join!(scans, references.chunks(batch).for_each(|batch| self.check(batch)));
     }
 
-    /// Checks these chunks, and all that the manifests among them list.
-    async fn check(&self, batch: Vec<Reference>) {
+    /// Checks these chunks, and all that the manifests among them list. `None` is a record that
+    /// names no chunk. It takes a chunk's time, or empty objects would be scanned with no rest.
+    async fn check(&self, batch: Vec<Option<Reference>>) {
         let (started, count) = (Instant::now(), batch.len());
-        let (manifests, data): (Vec<_>, _) = batch.into_iter().partition(|it| it.extent.depth > 0);
+        let (manifests, data): (Vec<_>, _) =
+            batch.into_iter().flatten().partition(|it| it.extent.depth > 0);
         persist(|| self.record_losses(&data)).await;
         drop(data);
         self.keep_pace(count, started).await;
         for manifests in manifests.chunks(PARALLEL_MANIFESTS) {
             let reads = manifests.iter().map(|manifest| persist(|| self.listed_by(manifest)));
             let listed = futures::future::join_all(reads).await;
-            Box::pin(self.check(listed.into_iter().flatten().collect())).await;
+            Box::pin(self.check(listed.into_iter().flatten().map(Some).collect())).await;
         }
     }
 
@@ -190,16 +192,24 @@ impl Reference {
 
 impl Records {
     /// Sends every chunk that these records name in one range of the catalog.
-    async fn scan(self, pass: &Pass<'_>, range: Cursor, mut sender: mpsc::Sender<Reference>) {
+    async fn scan(
+        self,
+        pass: &Pass<'_>,
+        range: Cursor,
+        mut sender: mpsc::Sender<Option<Reference>>,
+    ) {
         let mut next = Some(range);
         while let Some(cursor) = next {
             let page = persist(|| self.page(pass, &cursor)).await;
             for (owner, layout) in page.items {
+                if layout.extents.is_empty() {
+                    let _ = sender.feed(None).await;
+                }
                 let owner = Arc::new(owner);
                 for extent in layout.extents {
                     let root = Key::of(&extent.chunk.unwrap_or_default());
                     let reference = Reference { owner: owner.clone(), root, extent };
-                    let _ = sender.feed(reference).await; // The receiver outlasts us.
+                    let _ = sender.feed(Some(reference)).await; // The receiver outlasts us.
                 }
             }
             next = page.next;
