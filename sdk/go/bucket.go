@@ -13,20 +13,24 @@ import (
 type BucketInfo struct {
 	Name    string
 	Created time.Time
+	// Feed says that it records its changes, for Watch.
+	Feed bool
 }
 
 func bucketFrom(wire *pb.BucketInfo) BucketInfo {
-	return BucketInfo{wire.Name, time.UnixMilli(int64(wire.CreatedMs))}
+	return BucketInfo{wire.Name, time.UnixMilli(int64(wire.CreatedMs)), wire.Feed}
 }
 
 // BucketOptions may be nil.
 type BucketOptions struct {
 	Key Key
+	// Feed makes the new bucket record its changes, for Watch.
+	Feed bool
 }
 
 // CreateBucket makes a bucket, or fails with ErrBucketExists.
 func (c *Client) CreateBucket(ctx context.Context, bucket string, options *BucketOptions) (BucketInfo, error) {
-	create := &pb.CreateBucket{Bucket: bucket, Key: orDefault(options).Key.wire()}
+	create := &pb.CreateBucket{Bucket: bucket, Key: orDefault(options).Key.wire(), Feed: orDefault(options).Feed}
 	request := &pb.Request{Operation: &pb.Request_CreateBucket{CreateBucket: create}}
 	var info pb.BucketInfo
 	if err := c.begin(ctx, "create bucket", bucket, "", request).writing(create.Key).call(&info); err != nil {

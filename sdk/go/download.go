@@ -24,6 +24,9 @@ type GetOptions struct {
 	// Version, unless it is 0, is the version to read. One that has been replaced stays readable
 	// for a grace time, so several ranges can be read from the same.
 	Version uint64
+	// Wait is how long to wait for the object, if there is none yet, before failing with
+	// ErrNotFound. The get holds a stream slot meanwhile.
+	Wait time.Duration
 }
 
 // Reader is a download. All its bytes are verified, and belong to one version, even if it has to
@@ -59,7 +62,7 @@ func (c *Client) Get(ctx context.Context, bucket, name string, options *GetOptio
 		get.Version = new(options.Version)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	r := &Reader{cancel: cancel, op: c.begin(ctx, "get", bucket, name, &pb.Request{Operation: &pb.Request_Get{Get: get}})}
+	r := &Reader{cancel: cancel, op: c.begin(ctx, "get", bucket, name, &pb.Request{Operation: &pb.Request_Get{Get: get}}).waiting(&get.WaitMs, options.Wait)}
 	context.AfterFunc(ctx, func() { c.memory.Leave((*readerMemory)(r)) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -72,6 +75,7 @@ func (c *Client) Get(ctx context.Context, bucket, name string, options *GetOptio
 		}
 	}
 	r.op.progressed()
+	r.op.waitsUntil = time.Time{}
 	r.lastRead = time.Now()
 	return r, nil
 }

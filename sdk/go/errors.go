@@ -57,6 +57,8 @@ const (
 	ErrVersionGone      Code = 0x0222
 	ErrBadRange         Code = 0x0223
 	ErrUploadNotFound   Code = 0x0224
+	ErrNoFeed           Code = 0x0225
+	ErrCursorExpired    Code = 0x0226
 	ErrConditionFailed  Code = 0x0230
 	ErrKeyReused        Code = 0x0231
 	ErrBucketExists     Code = 0x0232 // also matches fs.ErrExist
@@ -82,6 +84,8 @@ var codeNames = map[Code]string{
 	ErrVersionGone:      "that version is gone",
 	ErrBadRange:         "the range selects no bytes",
 	ErrUploadNotFound:   "no such multipart upload is open",
+	ErrNoFeed:           "the bucket keeps no feed of its changes",
+	ErrCursorExpired:    "the feed no longer has all the changes after that cursor",
 	ErrConditionFailed:  "condition failed",
 	ErrKeyReused:        "the idempotency key was used for another request",
 	ErrBucketExists:     "the bucket exists",

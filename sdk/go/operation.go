@@ -25,6 +25,8 @@ const (
 	budgetPause = 500 * time.Millisecond
 	// firstWindow lets a body of up to 256 KiB arrive in one round trip (O-38).
 	firstWindow = 16
+	// waitIsProgress is how long an attempt must have waited for a write to show that all was well.
+	waitIsProgress = 10 * time.Second
 	// maxPage bounds a body that is gathered in memory. A list's page takes about 1 MiB at most.
 	maxPage = 16 << 20
 )
@@ -46,6 +48,10 @@ type operation struct {
 	// bodyMayChange is set if each attempt reads the body anew. The key's result may then be an
 	// earlier attempt's, although this one is told that the key was used for other bytes.
 	bodyMayChange bool
+
+	waitMs     *uint32   // the field of request that says how long to wait for a write, or nil
+	waitsUntil time.Time // over all attempts
+	opened     time.Time // the last attempt
 }
 
 func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
@@ -56,6 +62,14 @@ func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *
 // writing marks the operation as a write, whose request holds key.
 func (o *operation) writing(key *pb.IdempotencyKey) *operation {
 	o.key = key
+	return o
+}
+
+// waiting lets the operation wait for a write, as field tells the gateway (O-101).
+func (o *operation) waiting(field *uint32, wait time.Duration) *operation {
+	if wait > 0 {
+		o.waitMs, o.waitsUntil = field, time.Now().Add(min(wait, math.MaxUint32*time.Millisecond))
+	}
 	return o
 }
 
@@ -73,6 +87,11 @@ func (o *operation) open(opening mux.Opening) error {
 	if o.key != nil && len(o.key.Id) == 0 { // only now is the gateways' clock known (O-16)
 		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
 		cryptorand.Read(o.key.Id)
+	}
+	if o.waitMs != nil {
+		o.opened, opening.Wait = time.Now(), max(time.Until(o.waitsUntil), 0)
+		*o.waitMs = uint32((opening.Wait + time.Millisecond - 1).Milliseconds())
+		opening.Small = opening.Small && opening.Wait == 0
 	}
 	o.request.TimeLeftMs = 0
 	if o.request.GetPut() == nil || opening.Trailer != nil { // any other put goes at its own pace
@@ -149,6 +168,10 @@ func (o *operation) recover(err error) error {
 		return o.fail(err)
 	}
 
+	if o.opened.Before(o.waitsUntil) && time.Since(o.opened) >= waitIsProgress {
+		o.progressed()
+		o.opened = time.Now()
+	}
 	if o.failures == 0 {
 		o.failingSince = time.Now()
 	}

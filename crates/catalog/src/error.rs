@@ -14,6 +14,12 @@ pub enum Error {
     /// The bucket holds objects.
     #[error("the bucket is not empty")]
     BucketNotEmpty,
+    /// The bucket was made without a feed.
+    #[error("the bucket keeps no feed of its changes")]
+    NoFeed,
+    /// Some changes after the cursor have been removed, or it is from before a restore.
+    #[error("the feed no longer has all the changes after that cursor")]
+    CursorExpired,
     /// The version has been collected, or never existed.
     #[error("that version no longer exists")]
     VersionGone,
@@ -81,6 +87,8 @@ impl From<Error> for keelhaul_model::Error {
             Error::BucketNotFound => return ErrorKind::BucketNotFound.into(),
             Error::BucketExists => return ErrorKind::BucketExists.into(),
             Error::BucketNotEmpty => return ErrorKind::BucketNotEmpty.into(),
+            Error::NoFeed => return ErrorKind::NoFeed.into(),
+            Error::CursorExpired => return ErrorKind::CursorExpired.into(),
             Error::VersionGone => return ErrorKind::VersionGone.into(),
             Error::ConditionFailed => return ErrorKind::ConditionFailed.into(),
             Error::KeyReused => return ErrorKind::KeyReused.into(),

@@ -58,6 +58,7 @@ mod source;
 #[cfg(feature = "object_store")]
 pub mod store;
 mod upload;
+mod watch;
 
 pub use client::{Builder, Client};
 pub use config::Config;
@@ -65,8 +66,8 @@ pub use download::{Chunk, Download};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
 pub use keelhaul_model::object::{
-    Attributes, BucketInfo, ListPage, Metadata, MultipartInfo, MultipartPage, ObjectInfo, PartInfo,
-    PartPage, Tag, Written,
+    Attributes, BucketInfo, Change, ChangeKind, ChangePage, ListPage, Metadata, MultipartInfo,
+    MultipartPage, ObjectInfo, PartInfo, PartPage, Tag, Written,
 };
 pub use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 pub use keelhaul_mux::Budget;
@@ -75,8 +76,10 @@ pub use key::Key;
 pub use multipart::{CompleteOptions, Multipart, MultipartId, MultipartOptions};
 pub use observer::{Attempt, AttemptOutcome, Observer};
 pub use options::{
-    Condition, CopyOptions, DeleteOptions, GetOptions, ListOptions, PutOptions, Range,
+    BucketOptions, Condition, CopyOptions, DeleteOptions, GetOptions, ListOptions, PutOptions,
+    Range,
 };
 pub use settings::{BucketSettings, LifecycleRule, RevokedUrl};
 pub use source::{FileSource, Pages, ReaderSource, Source};
 pub use upload::Upload;
+pub use watch::{Watch, WatchFrom};

@@ -1,7 +1,7 @@
 //! What every operation does around its attempts: open a stream, and recover from a fault.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_model::object::{IdempotencyKey, Request, request};
@@ -52,9 +52,35 @@ impl Opening {
     }
 }
 
+/// The time for which an operation may wait for a write, over all its attempts.
+#[derive(Clone, Copy)]
+pub(crate) struct Wait(Option<tokio::time::Instant>);
+
+impl Wait {
+    /// The most that a request can say, which is 49 days.
+    const LONGEST: Duration = Duration::from_millis(u32::MAX as u64);
+
+    pub(crate) fn new(time: Duration) -> Self {
+        Self((!time.is_zero()).then(|| tokio::time::Instant::now() + time.min(Self::LONGEST)))
+    }
+
+    /// Rounded up, so that the wait is never cut short.
+    pub(crate) fn left_ms(self) -> u32 {
+        let left = self.0.map_or(Duration::ZERO, |until| until - tokio::time::Instant::now());
+        left.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
+    }
+}
+
 impl Operation {
     pub(crate) fn read(client: &Client) -> Self {
         Self::new(client, Effect::Read)
+    }
+
+    /// A read that may wait for a write.
+    pub(crate) fn waiting(client: &Client, wait: Wait) -> Self {
+        let mut operation = Self::read(client);
+        operation.retry.waits_until = wait.0;
+        operation
     }
 
     pub(crate) fn write(client: &Client, key: Option<Key>) -> Self {
@@ -70,8 +96,9 @@ impl Operation {
     pub(crate) async fn open(
         &mut self,
         request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
-        opening: Opening,
+        mut opening: Opening,
     ) -> Result<Exchange> {
+        opening.is_small &= self.retry.waits_until.is_none();
         let started = Instant::now();
         let open = |link: &Link| {
             let key = self.key_for(link, started).map(|key| key.to_wire());
@@ -102,6 +129,11 @@ impl Operation {
             Ok(opened) => opened,
             Err(error) => return Err(self.give_up(error)),
         };
+
+        // The request may have been made before the wait for a slot, with all the time that was left then.
+        if let Some(until) = &mut self.retry.waits_until {
+            *until += started.elapsed();
+        }
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
         if opening.is_small {

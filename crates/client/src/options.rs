@@ -1,6 +1,7 @@
 //! What can be asked of each operation.
 
 use std::ops;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::object::{self, condition, range};
@@ -32,6 +33,18 @@ pub struct GetOptions {
     /// Read this version, which stays readable for a grace time after it is replaced or deleted.
     /// Use it so that several ranges come from one version.
     pub version: Option<u64>,
+    /// If there is no such object, wait up to this long for one, and only then fail with
+    /// `NotFound`. The get holds a stream slot meanwhile, and any wait for a slot may come on top.
+    pub wait: Duration,
+}
+
+/// Options for [`Client::create_bucket_with`](crate::Client::create_bucket_with).
+#[derive(Clone, Debug, Default)]
+pub struct BucketOptions {
+    /// In place of the one that the library would make.
+    pub key: Option<Key>,
+    /// Keep a feed of its changes, for [`Client::watch`](crate::Client::watch).
+    pub feed: bool,
 }
 
 /// Options for [`Client::delete`](crate::Client::delete).

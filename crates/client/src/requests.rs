@@ -13,8 +13,8 @@ use crate::error::{Fault, Result};
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::{
-    BucketInfo, Client, Condition, CopyOptions, DeleteOptions, Entry, ErrorKind, Key, ListOptions,
-    ListPage, ObjectInfo, Written,
+    BucketInfo, BucketOptions, Client, Condition, CopyOptions, DeleteOptions, Entry, ErrorKind,
+    Key, ListOptions, ListPage, ObjectInfo, Written,
 };
 
 /// Several times the largest page of a list.
@@ -123,13 +123,19 @@ impl Client {
 
     /// Makes a bucket.
     pub async fn create_bucket(&self, bucket: &str) -> Result<BucketInfo> {
-        self.create_bucket_with(bucket, None).await
+        self.create_bucket_with(bucket, BucketOptions::default()).await
     }
 
-    /// Makes a bucket, with `key` in place of the one that the library would make.
-    pub async fn create_bucket_with(&self, bucket: &str, key: Option<Key>) -> Result<BucketInfo> {
-        let request =
-            |key| Request::CreateBucket(object::CreateBucket { bucket: bucket.to_owned(), key });
+    /// Makes a bucket, with options.
+    pub async fn create_bucket_with(
+        &self,
+        bucket: &str,
+        options: BucketOptions,
+    ) -> Result<BucketInfo> {
+        let BucketOptions { key, feed } = options;
+        let request = |key| {
+            Request::CreateBucket(object::CreateBucket { bucket: bucket.to_owned(), key, feed })
+        };
         Operation::write(self, key).call(request, Reply::Answer, |_| None).await
     }
 

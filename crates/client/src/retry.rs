@@ -19,6 +19,9 @@ const MAX_FAILURES: u32 = 100;
 /// Another gateway or replica may do better, but damage that persists will not mend in a moment.
 const MAX_GARBLED: u8 = 3;
 
+/// An attempt that waits for a write this long without failing has shown that all was well.
+const WAIT_IS_PROGRESS: Duration = Duration::from_secs(10);
+
 /// Stands for "never" where a timeout is too long to add to the clock.
 const FOREVER: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
 
@@ -90,6 +93,8 @@ pub(crate) struct Retry {
     has_retried: bool,
     /// An attempt sent its end mark, and its outcome never came back.
     in_doubt: bool,
+    /// Until then the gateway may rightly be silent, since it is waiting for a write.
+    pub(crate) waits_until: Option<Instant>,
 }
 
 impl Retry {
@@ -103,12 +108,14 @@ impl Retry {
             garbled,
             has_retried,
             in_doubt,
+            waits_until: None,
         }
     }
 
     /// When the operation gives up, unless it makes progress first.
     pub(crate) fn limit(&self) -> Instant {
-        let limit = self.progress_at + self.limits.timeout.min(FOREVER);
+        let since = self.waits_until.map_or(self.progress_at, |it| it.max(self.progress_at));
+        let limit = since + self.limits.timeout.min(FOREVER);
         self.limits.deadline.map_or(limit, |deadline| deadline.min(limit))
     }
 
@@ -156,6 +163,13 @@ impl Retry {
             }
             _ => return Err(self.verdict(fault)),
         };
+        let is_waiting = self.waits_until.is_some_and(|until| Instant::now() < until);
+        if is_waiting {
+            if self.progress_at.elapsed() >= WAIT_IS_PROGRESS {
+                self.forget_failures();
+            }
+            self.restart_clock();
+        }
         // Work that loses its connection is not extra load, and the pool paces the redial.
         let is_moving = self.failures == 0 && matches!(fault, Fault::Lost(_));
         let mut is_paid = is_moving || budget.try_spend();

@@ -98,6 +98,11 @@ pub(crate) async fn send_report(
     until_overdue(sent, short_of_memory(call)).await
 }
 
+/// Sends a body for which the request has been charged already.
+pub(crate) async fn send_held(call: Call<'_>, body: &[u8]) -> Answer {
+    until_overdue(document::send(call.stream, body), short_of_memory(call)).await
+}
+
 async fn short_of_memory(call: Call<'_>) {
     sleep(GRACE).await;
     call.gateway.node.budget().pressure().await;

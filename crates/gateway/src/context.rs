@@ -19,7 +19,12 @@ pub(crate) fn of(
         Some(Operation::Copy(_) | Operation::CompleteMultipart(_)) => Priority::Bulk,
         _ => Priority::Small,
     };
-    // Bulk work takes as long as it takes, and is never ended for being slow (O-25, O-75).
-    let time_left = time_left::decode(time_left_ms).filter(|_| priority.is_small());
+    // Bulk work is never ended for being slow, and a request that waits has its own limit (O-75).
+    let waits = match operation {
+        Some(Operation::Get(get)) => get.wait_ms > 0,
+        Some(Operation::Watch(watch)) => watch.wait_ms > 0,
+        _ => false,
+    };
+    let time_left = time_left::decode(time_left_ms).filter(|_| priority.is_small() && !waits);
     RequestContext { id, tenant, priority, deadline: time_left.map(|left| Instant::now() + left) }
 }

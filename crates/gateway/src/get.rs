@@ -36,6 +36,13 @@ pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
     Ok(Bytes::new())
 }
 
+/// Sends an object that has been found already.
+pub(crate) async fn send(call: Call<'_>, object: Object, range: Option<object::Range>) -> Answer {
+    let mut download = Box::pin(Download::start(call, object, range)).await?;
+    download.run().await?;
+    Ok(Bytes::new())
+}
+
 /// The object that a read means, if it exists and meets the read's condition (O-34, O-35).
 pub(crate) async fn find(
     call: Call<'_>,
@@ -49,11 +56,17 @@ pub(crate) async fn find(
         Some(version) => catalog.objects().get_version(bucket, name, Version(version)).await?,
         None => catalog.objects().get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
     };
+    check(condition, &object)?;
+    Ok(object)
+}
+
+/// Fails unless `object` meets a read's condition.
+pub(crate) fn check(condition: Option<Condition>, object: &Object) -> Result<(), Error> {
     if !holds(condition.as_ref(), Some(&object.info)) {
         let reason = format!("the object has version {}", object.info.version);
         return Err(Error::new(ErrorKind::ConditionFailed, reason));
     }
-    Ok(object)
+    Ok(())
 }
 
 /// The bytes that `range` selects from an object of `size` bytes (O-36).

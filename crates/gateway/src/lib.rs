@@ -29,6 +29,7 @@ mod session;
 mod settings;
 mod validate;
 pub mod view;
+mod wait;
 
 use std::sync::Arc;
 
@@ -112,6 +113,7 @@ pub async fn run(
         replicas,
         metrics,
         dealt,
+        shutdown: shutdown.clone(),
     });
     let gauges = Gauges(Arc::downgrade(&gateway));
     gateway.node.register(|registry| registry.register_collector(Box::new(gauges)));

@@ -21,19 +21,36 @@ pub(crate) enum Kind {
     List,
     Multipart,
     Bucket,
+    /// Apart from other gets, whose times it would hide.
+    WaitingGet,
+    Watch,
     Admin,
     /// Turned away before its operation was known.
     Rejected,
 }
 
-const KINDS: [&str; 10] =
-    ["put", "get", "copy", "head", "delete", "list", "multipart", "bucket", "admin", "rejected"];
+const KINDS: [&str; 12] = [
+    "put",
+    "get",
+    "copy",
+    "head",
+    "delete",
+    "list",
+    "multipart",
+    "bucket",
+    "waiting_get",
+    "watch",
+    "admin",
+    "rejected",
+];
 const OUTCOMES: [&str; 4] = ["done", "refused", "failed", "unknown"];
 
 impl Kind {
     pub(crate) fn of(operation: &Operation) -> Self {
         match operation {
             Operation::Put(_) => Self::Put,
+            Operation::Get(get) if get.wait_ms > 0 => Self::WaitingGet,
+            Operation::Watch(_) => Self::Watch,
             Operation::Get(_) => Self::Get,
             Operation::Copy(_) => Self::Copy,
             Operation::Head(_) => Self::Head,

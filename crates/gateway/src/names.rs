@@ -50,7 +50,11 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
 pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &create.bucket, "")?;
     let key = call.session.key(create.key.as_ref())?;
-    Ok(encode(&call.catalog().buckets().create(bucket, key).await?))
+    let catalog = call.catalog();
+    Ok(encode(&match create.feed {
+        true => catalog.buckets().create_with_feed(bucket, key).await?,
+        false => catalog.buckets().create(bucket, key).await?,
+    }))
 }
 
 pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answer {

@@ -16,7 +16,7 @@ use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, ServerStream, Service};
-use keelhaul_node::Node;
+use keelhaul_node::{Node, Shutdown};
 use keelhaul_queue::RequestContext;
 use prost::Message;
 use tokio::sync::watch;
@@ -28,7 +28,7 @@ use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::reach::Reach;
 use crate::session::Session;
-use crate::{admin, context, copy, get, multipart, names, put, settings, validate};
+use crate::{admin, context, copy, get, multipart, names, put, settings, validate, wait};
 
 /// How many other gateways a WELCOME names, and how many bytes of it they may take.
 const MAX_WELCOME_GATEWAYS: usize = 64;
@@ -51,7 +51,7 @@ pub(crate) struct Gateway {
     pub(crate) access: Access,
     pub(crate) cpu: Arc<CpuQueue>,
     pub(crate) reach: Reach,
-    /// For lists of objects.
+    /// For lists of objects, and pages of feeds.
     pub(crate) list_memory: WorkingMemory,
     /// For status reports, which may wait long for a keeper.
     pub(crate) status_memory: WorkingMemory,
@@ -64,6 +64,7 @@ pub(crate) struct Gateway {
     pub(crate) observer: Observer,
     /// How far round the list of gateways this one has dealt.
     pub(crate) dealt: AtomicU64,
+    pub(crate) shutdown: Shutdown,
 }
 
 /// One request that is being served. It is a single pointer, since every future keeps two copies.
@@ -102,7 +103,7 @@ impl Call<'_> {
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
             Kind::Admin => return Ok(()),
-            Kind::Get | Kind::Head | Kind::Rejected => Step::Lookup,
+            Kind::Get | Kind::WaitingGet | Kind::Head | Kind::Rejected => Step::Lookup,
             _ => Step::Write,
         };
         self.gateway.cpu.admit(self.context, step).await
@@ -247,11 +248,13 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
     }
     Ok(match operation {
         Operation::Put(put) => put::put(call, Box::new(put)).boxed(),
+        Operation::Get(get) if get.wait_ms > 0 => wait::get(call, get).boxed(),
         Operation::Get(get) => get::get(call, get).boxed(),
         Operation::Copy(copy) => copy::copy(call, copy).boxed(),
         Operation::Head(head) => call.work(move || names::head(call, head)).boxed(),
         Operation::Delete(delete) => call.work(move || names::delete(call, delete)).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),
+        Operation::Watch(watch) => wait::watch(call, watch).boxed(),
         Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
         Operation::ConfigureBucket(it) => settings::configure(call, it).boxed(),

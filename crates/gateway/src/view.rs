@@ -75,16 +75,25 @@ pub enum Wait {
     Catalog,
     /// Only its turn on a core.
     Cpu,
+    /// Some client, to write the name that it wants or watches.
+    Write,
 }
 
 impl Wait {
     /// In order.
-    pub const ALL: [Self; 6] =
-        [Self::Client, Self::Network, Self::Credit, Self::Disk, Self::Catalog, Self::Cpu];
+    pub const ALL: [Self; 7] = [
+        Self::Client,
+        Self::Network,
+        Self::Credit,
+        Self::Disk,
+        Self::Catalog,
+        Self::Cpu,
+        Self::Write,
+    ];
 
     /// As in JSON and in metrics.
     pub fn name(self) -> &'static str {
-        ["client", "network", "credit", "disk", "catalog", "cpu"][self as usize]
+        ["client", "network", "credit", "disk", "catalog", "cpu", "write"][self as usize]
     }
 }
 

@@ -49,6 +49,10 @@ pub struct Config {
     /// attempt of an upload may take. Default: 24 hours.
     #[serde(default = "seconds::<86_400>")]
     pub retention: Time,
+    /// How long a change stays in its bucket's feed. A reader that is further behind gets an error.
+    /// Default: 24 hours.
+    #[serde(default = "seconds::<86_400>")]
+    pub feed_retention: Time,
     /// The most that repairs and moves write to any one storage node. Clients' traffic on that
     /// node counts against it, down to a quarter, unless a chunk has no copy or piece to spare.
     /// A piece that is computed counts as all that is read for it.

@@ -62,7 +62,11 @@ impl Metrics {
                 ("orphan_chunks", "Chunks deleted that had no note", &metrics.orphan_chunks),
                 ("expired_uploads", "Unfinished uploads given up on", &metrics.expired_uploads),
                 ("expired_objects", "Objects deleted by expiry rules", &metrics.expired_objects),
-                ("purged_records", "Old receipts, tombstones and fences", &metrics.purged_records),
+                (
+                    "purged_records",
+                    "Old receipts, tombstones, fences and changes",
+                    &metrics.purged_records,
+                ),
             ] {
                 registry.register(name, help, counter.clone());
             }

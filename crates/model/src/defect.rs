@@ -26,6 +26,8 @@ pub enum Defect {
     NoSparePiece,
     /// `any-position`: a node that returns at another position passes its old pieces off as new.
     AnyPosition,
+    /// `no-delete-in-feed`: a delete is committed without its entry in the feed.
+    NoDeleteInFeed,
 }
 
 impl Defect {
@@ -47,6 +49,7 @@ impl Defect {
             Self::DirtyParity => "dirty-parity",
             Self::NoSparePiece => "no-spare-piece",
             Self::AnyPosition => "any-position",
+            Self::NoDeleteInFeed => "no-delete-in-feed",
         };
         *PLANTED == name
     }

@@ -115,6 +115,8 @@ error_kinds! {
     VersionGone = 0x0222, "that version no longer exists";
     BadRange = 0x0223, "the range is outside the object";
     UploadNotFound = 0x0224, "no such multipart upload";
+    NoFeed = 0x0225, "the bucket keeps no feed of its changes";
+    CursorExpired = 0x0226, "the feed no longer has all the changes after that cursor";
     ConditionFailed = 0x0230, "condition failed";
     KeyReused = 0x0231, "the idempotency key was used for a different request";
     BucketExists = 0x0232, "the bucket exists";

@@ -35,6 +35,9 @@ pub const MAX_TRANSFER_BLOCKS: u32 = 64;
 /// The most entries in a page of a list.
 pub const MAX_LIST_ENTRIES: u32 = 1000;
 
+/// The longest cursor of a feed.
+pub const MAX_CURSOR_BYTES: usize = 6144;
+
 /// The most that a [`Tag`](crate::object::Tag) may take when encoded. It must fit in an end mark.
 pub const MAX_TAG_BYTES: usize = 224;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_client::{
-    self as client, Config, CopyOptions, DeleteOptions, FileSource, GetOptions, ListOptions,
-    PutOptions, Range, Source,
+    self as client, BucketOptions, Config, CopyOptions, DeleteOptions, FileSource, GetOptions,
+    ListOptions, PutOptions, Range, Source, WatchFrom,
 };
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -101,7 +101,9 @@ impl Client {
         start: i64,
         end: Option<u64>,
         version: Option<u64>,
+        wait: f64,
     ) -> PyResult<Call> {
+        let wait = seconds(wait)?;
         let range = match (u64::try_from(start), end) {
             (Ok(0), None) => None,
             (Ok(start), None) => Some(Range::From(start)),
@@ -111,7 +113,7 @@ impl Client {
         };
         let client = self.pool(py)?;
         Call::new(py, at.url(), async move {
-            let options = GetOptions { range, version, condition: None };
+            let options = GetOptions { range, version, wait, condition: None };
             Ok(Opened { download: client.get(&at.0, &at.1, options).await?, url: at.url() })
         })
     }
@@ -160,10 +162,24 @@ impl Client {
         })
     }
 
-    fn create_bucket(&self, py: Python, bucket: String) -> PyResult<Call> {
-        let client = self.pool(py)?;
+    /// `after` is a cursor, "start" or "now".
+    fn changes(&self, py: Python, at: At, after: String, wait: f64) -> PyResult<Call> {
+        let (client, wait) = (self.pool(py)?, seconds(wait)?);
+        let from = match after.as_str() {
+            "now" => WatchFrom::Now,
+            "start" => WatchFrom::Start,
+            _ => WatchFrom::Cursor(after),
+        };
+        Call::new(py, at.url(), async move {
+            let page = client.changes(&at.0, &at.1, &from, wait).await?;
+            Ok((page.changes.into_iter().map(convert::change).collect::<Vec<_>>(), page.cursor))
+        })
+    }
+
+    fn create_bucket(&self, py: Python, bucket: String, feed: bool) -> PyResult<Call> {
+        let (client, options) = (self.pool(py)?, BucketOptions { feed, key: None });
         Call::new(py, format!("kh://{bucket}"), async move {
-            Ok(client.create_bucket(&bucket).await.map(drop)?)
+            Ok(client.create_bucket_with(&bucket, options).await.map(drop)?)
         })
     }
 
@@ -203,6 +219,11 @@ impl Client {
 
 fn connect(py: Python, config: &Config) -> PyResult<Local<client::Client>> {
     Local::new(py, || client::Client::new(config.clone()).map_err(bad_config))
+}
+
+/// Infinity is as long as can be.
+fn seconds(seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds.clamp(f64::MIN, u32::MAX.into())).map_err(bad_config)
 }
 
 fn bad_config(error: impl ToString) -> PyErr {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use keelhaul_client::{Condition, Error, Key, Metadata, ObjectInfo, PutOptions, Written};
+use keelhaul_client::{
+    Change, ChangeKind, Condition, Error, Key, Metadata, ObjectInfo, PutOptions, Written,
+};
 use pyo3::prelude::*;
 use tokio::task::JoinError;
 
@@ -54,6 +56,15 @@ pub(crate) fn info(object: ObjectInfo) -> Info {
 
 pub(crate) fn written(new: Written) -> (u64, u64, u64, u64) {
     (new.version, new.size, new.checksum, new.modified_ms)
+}
+
+/// Name, kind, version, size, time in milliseconds and cursor.
+pub(crate) fn change(change: Change) -> (String, &'static str, u64, u64, u64, String) {
+    let kind = match change.kind() {
+        ChangeKind::Put => "put",
+        ChangeKind::Delete => "delete",
+    };
+    (change.name, kind, change.version, change.size, change.modified_ms, change.cursor)
 }
 
 /// What a call is about, for its exception.

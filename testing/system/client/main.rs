@@ -5,6 +5,7 @@
 mod bad_input;
 mod bursts;
 mod commands;
+mod feeds;
 mod guides;
 mod memory;
 mod multipart;

@@ -177,7 +177,7 @@ impl Rude {
             "list-multiparts" => {
                 Operation::ListMultiparts(ListMultiparts { bucket, prefix, ..Default::default() })
             }
-            "create-bucket" => Operation::CreateBucket(CreateBucket { bucket, key }),
+            "create-bucket" => Operation::CreateBucket(CreateBucket { bucket, key, feed: false }),
             "delete-bucket" => {
                 Operation::DeleteBucket(DeleteBucket { bucket: "x".repeat(63), key })
             }

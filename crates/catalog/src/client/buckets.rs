@@ -13,7 +13,7 @@ use super::retry::Retry;
 use super::router::{Bounds, Destination, Router};
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
 use crate::format::keys::{self, Position, Space};
-use crate::format::records::{Bucket, CREATE_BUCKET, DELETE_BUCKET};
+use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
 use crate::{Error, Result, WriteKey, format};
 
@@ -36,15 +36,18 @@ impl BucketName<'_> {
     }
 }
 
-/// Bucket ids by their names' tuples. An entry may be stale, but never silently.
+/// Each bucket's id, and whether it has a feed, by its name's tuple. An entry may be stale, but
+/// never silently.
 #[derive(Default)]
-pub(super) struct Cache(RwLock<HashMap<Bytes, BucketId>>);
+pub(super) struct Cache(RwLock<HashMap<Bytes, (BucketId, bool)>>);
 
 /// A bucket that existed when this process last looked.
 #[derive(Debug)]
 pub(super) struct Known {
     name: Bytes,
     pub(super) id: BucketId,
+    /// If this is stale, every range knows better.
+    pub(super) has_feed: bool,
 }
 
 /// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
@@ -69,25 +72,44 @@ pub struct Buckets<'a> {
 impl Buckets<'_> {
     /// Makes a bucket, or replays the result that `key` had.
     pub async fn create(self, bucket: BucketName<'_>, key: WriteKey) -> Result<BucketInfo> {
+        self.make(bucket, key, false).await
+    }
+
+    /// The same, for a bucket that keeps a [feed](crate::Feeds) of its changes.
+    pub async fn create_with_feed(
+        self,
+        bucket: BucketName<'_>,
+        key: WriteKey,
+    ) -> Result<BucketInfo> {
+        self.make(bucket, key, true).await
+    }
+
+    async fn make(
+        self,
+        bucket: BucketName<'_>,
+        key: WriteKey,
+        has_feed: bool,
+    ) -> Result<BucketInfo> {
         let name = bucket.tuple();
-        let create = Action::CreateBucket(BucketRequest { name: name.clone(), key });
+        let request = BucketRequest { name: name.clone(), key, has_feed };
+        let (digest, create) = (request.creation(), Action::CreateBucket(request));
         let receipt =
             match self.router.execute(Destination::Root, create, &mut self.router.retry()).await? {
                 Reply::Decided(receipt) => receipt,
                 other => return Err(other.unexpected()),
             };
         self.cache.0.write().remove(&name);
-        let created_ms = receipt.answer(CREATE_BUCKET)?.modified_ms;
+        let created_ms = receipt.answer(digest)?.modified_ms;
         if let Ok(Some(record)) = self.record(&name, &mut self.router.retry()).await {
             self.reopen_everywhere(record).await;
         }
-        Ok(BucketInfo { name: bucket.name.to_owned(), created_ms })
+        Ok(BucketInfo { name: bucket.name.to_owned(), created_ms, feed: has_feed })
     }
 
     /// Removes an empty bucket, or replays the result that `key` had.
     pub async fn delete(self, bucket: BucketName<'_>, key: WriteKey) -> Result<()> {
         let (name, retry) = (bucket.tuple(), &mut self.router.retry());
-        let request = BucketRequest { name: name.clone(), key };
+        let request = BucketRequest { name: name.clone(), key, has_feed: false };
         let mut begin = BeginBucketDelete { request, examined: None, was_empty: false };
         loop {
             let action = Action::BeginBucketDelete(begin.clone());
@@ -120,7 +142,8 @@ impl Buckets<'_> {
         let info = |(position, record): &(Bytes, Bytes)| {
             let name = keys::unescape(&position[prefix.len()..]);
             let name = name.ok_or_else(|| Error::Corrupt("a bucket's name".into()))?;
-            Ok(BucketInfo { name, created_ms: format::decode::<Bucket>(record)?.created_ms })
+            let Bucket { created_ms, has_feed, .. } = format::decode(record)?;
+            Ok(BucketInfo { name, created_ms, feed: has_feed })
         };
         let buckets = rows.iter().take(PAGE_BUCKETS).map(info).collect::<Result<_>>()?;
         Ok(BucketPage { buckets, more: rows.len() > PAGE_BUCKETS })
@@ -152,16 +175,17 @@ impl Buckets<'_> {
 
     pub(super) async fn resolve(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
         let name = bucket.tuple();
-        if let Some(&id) = self.cache.0.read().get(&name) {
-            return Ok(Known { name, id });
+        if let Some(&(id, has_feed)) = self.cache.0.read().get(&name) {
+            return Ok(Known { name, id, has_feed });
         }
-        let id = self.record(&name, retry).await?.ok_or(Error::BucketNotFound)?.id;
+        let Bucket { id, has_feed, .. } =
+            self.record(&name, retry).await?.ok_or(Error::BucketNotFound)?;
         let mut cache = self.cache.0.write();
         if cache.len() >= MAX_CACHED {
             cache.clear();
         }
-        cache.insert(name.clone(), id);
-        Ok(Known { name, id })
+        cache.insert(name.clone(), (id, has_feed));
+        Ok(Known { name, id, has_feed })
     }
 
     /// The bucket, and the position of an object's name in it.

@@ -6,6 +6,7 @@
 pub(crate) mod backup;
 pub(crate) mod buckets;
 pub(crate) mod collect;
+pub(crate) mod feed;
 pub(crate) mod leadership;
 pub(crate) mod list;
 pub(crate) mod map;
@@ -20,6 +21,7 @@ mod routes;
 pub(crate) mod scanner;
 mod settings;
 mod shard;
+pub(crate) mod waiter;
 pub(crate) mod write;
 
 use std::io::{Read, Seek, Write};
@@ -32,6 +34,7 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 
 use self::collect::Collector;
+use self::feed::Feeds;
 use self::moves::Moves;
 use self::multipart::Multiparts;
 use self::objects::Objects;
@@ -102,6 +105,11 @@ impl Catalog {
     /// For uploads in parts.
     pub fn multiparts(&self) -> Multiparts<'_> {
         Multiparts(self)
+    }
+
+    /// For reading and trimming buckets' feeds of changes.
+    pub fn feeds(&self) -> Feeds<'_> {
+        Feeds(self)
     }
 
     /// For going through all the records of one kind.

@@ -17,9 +17,9 @@ use super::routes::Range;
 use crate::engine::{Query, Work};
 use crate::format::commands::{self, Action, Intent, WriteStep};
 use crate::format::keys::{self, Note};
-use crate::format::records::{GarbageRecord, Record};
+use crate::format::records::{BucketState, GarbageRecord, Record};
 use crate::format::replies::Reply;
-use crate::{BucketName, Catalog, Error, Result, Write, WriteKey, WriteRequest, format};
+use crate::{BucketName, Catalog, Error, Result, Waiter, Write, WriteKey, WriteRequest, format};
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,12 +44,22 @@ pub struct Objects<'a>(pub(super) &'a Catalog);
 impl Objects<'_> {
     /// The object's current version, in one linearizable read.
     pub async fn get(self, bucket: BucketName<'_>, name: &str) -> Result<Option<Object>> {
-        let found = self.find(bucket, name, None).await?;
+        let found = self.find(bucket, name, None, None).await?;
         if Defect::StaleRead.is_planted() && found.is_some() {
             static CACHE: Mutex<BTreeMap<String, Option<Object>>> = Mutex::new(BTreeMap::new());
             return Ok(CACHE.lock().entry(name.to_owned()).or_insert(found).clone());
         }
         Ok(found)
+    }
+
+    /// Like [`Self::get`]. If there is no object, `waiter` can then wait until there may be one.
+    pub async fn get_or_follow(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        waiter: &mut Waiter,
+    ) -> Result<Option<Object>> {
+        self.find(bucket, name, None, Some(waiter)).await
     }
 
     /// A version that is current, or that was replaced or deleted and has not been collected.
@@ -59,7 +69,7 @@ impl Objects<'_> {
         name: &str,
         version: Version,
     ) -> Result<Object> {
-        self.find(bucket, name, Some(version)).await?.ok_or(Error::VersionGone)
+        self.find(bucket, name, Some(version), None).await?.ok_or(Error::VersionGone)
     }
 
     /// One page of a tenant's bucket. It fails if any shard that might contribute does.
@@ -97,7 +107,8 @@ impl Objects<'_> {
         let (bucket, position) = buckets.locate(bucket, name, retry).await?;
         buckets.router.admit(Work::Command, &position, retry).await?;
         let request = request_digest(&[b"delete", &condition.unwrap_or_default().encode_to_vec()]);
-        let intent = Intent { position, key, request, condition, ..Intent::default() };
+        let has_feed = bucket.has_feed;
+        let intent = Intent { position, key, request, condition, has_feed, ..Intent::default() };
         let step = Some(WriteStep::Delete(()));
         let action =
             || Action::Write(commands::Write { intent: intent.clone(), step: step.clone() });
@@ -115,6 +126,7 @@ impl Objects<'_> {
         bucket: BucketName<'_>,
         name: &str,
         version: Option<Version>,
+        waiter: Option<&mut Waiter>,
     ) -> Result<Option<Object>> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
@@ -126,10 +138,13 @@ impl Objects<'_> {
             keys.extend(version.map(|version| position.garbage(Note::Version(version))));
             Query { keys, span: None }
         };
-        let (.., answer) =
+        let (range, _, answer) =
             buckets.router.read(Destination::At(position.as_bytes()), retry, query).await?;
-        let (closure, record) = (&answer.values[0], &answer.values[1]);
-        if closure.is_some() {
+        if let Some(waiter) = waiter {
+            waiter.follow(&range, position.object());
+        }
+        let (state, record) = (&answer.values[0], &answer.values[1]);
+        if BucketState::shows_closed(state)? {
             buckets.current_record(&bucket, retry).await?;
         }
         let current = record.as_ref().map(Object::decode).transpose()?;

@@ -20,6 +20,7 @@ use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{self, Position, Space};
+use crate::format::records::BucketState;
 use crate::format::replies::Reply;
 use crate::{Error, Result, format};
 
@@ -196,7 +197,8 @@ impl Router {
         let Answer { values, rows, next, clock, .. } = answer;
         let rows = rows.into_iter().map(|(key, value)| (key.slice(1..), value)).collect();
         let next = next.map(|key| key[1..].to_vec()).or_else(|| cut(&range));
-        Ok(Scan { rows, next, closed: values.iter().any(Option::is_some), range, guard, clock })
+        let closed = values.first().map_or(Ok(false), BucketState::shows_closed)?;
+        Ok(Scan { rows, next, closed, range, guard, clock })
     }
 
     /// The first rows of `bounds`. There are fewer than its limit only if there are no more.

@@ -64,6 +64,10 @@ impl Range {
         Self { guard_key: keys::guard(&start, epoch), shard, start, end, epoch }
     }
 
+    pub(crate) fn contains(&self, position: &[u8]) -> bool {
+        *self.start <= *position && self.end.as_deref().is_none_or(|end| position < end)
+    }
+
     pub(crate) fn command(&self, action: Action) -> Command {
         shard::command(self.start.clone(), self.epoch, action)
     }

@@ -107,6 +107,7 @@ impl Write {
             Some(part) => request_digest(&[b"part", &part.encode_to_vec()]),
             None => request.digest(),
         };
+        let has_feed = bucket.has_feed;
         Ok(Self(Arc::new(Attempt {
             catalog: catalog.clone(),
             bucket,
@@ -119,6 +120,7 @@ impl Write {
                 based_on,
                 upload: Some(upload),
                 part,
+                has_feed,
             },
             same_body,
             in_doubt: AtomicBool::default(),

@@ -11,8 +11,8 @@ use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
 use keelhaul_queue::{RequestContext, Tenant};
 use prometheus_client::registry::Registry;
-pub use remote::Remote;
 pub use remote::protocol::{Query, Span};
+pub use remote::{Remote, Subscription};
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;
@@ -43,6 +43,9 @@ pub trait Engine: Send + Sync + 'static {
     /// Has the shard [evaluate](crate::evaluate::evaluate) `command`, and gives the answer once the
     /// effects are committed.
     fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>>;
+
+    /// Has the shard report the writes of `key`. Must be called inside a tokio runtime.
+    fn subscribe(&self, key: &[u8]) -> Subscription;
 
     /// Asks each of the shard's members how it is.
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>>;

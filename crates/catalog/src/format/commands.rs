@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
 use keelhaul_model::object::{Condition, Metadata, Tag};
-use keelhaul_model::{Epoch, Stamp};
+use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
 use super::guard::Departure;
 use super::keys::Position;
-use super::records::{Bucket, Outcome, Progress};
+use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress};
 
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
@@ -24,7 +24,7 @@ pub(crate) struct Command {
     pub(crate) sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24"
     )]
     pub(crate) action: Option<Action>,
 }
@@ -66,6 +66,8 @@ pub(crate) enum Action {
     ClearParts(ClearParts),
     #[prost(message, tag = "18")]
     Purge(Purge),
+    #[prost(message, tag = "24")]
+    TrimFeed(TrimFeed),
 
     /// Starts to log the changes to the positions that are to move.
     #[prost(message, tag = "19")]
@@ -140,6 +142,9 @@ pub(crate) struct Intent {
     /// Set if the body is a part of a multipart upload.
     #[prost(message, optional, tag = "7")]
     pub(crate) part: Option<PartNumber>,
+    /// Whether the bucket had a feed when the sender looked it up.
+    #[prost(bool, tag = "8")]
+    pub(crate) has_feed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -295,6 +300,16 @@ pub(crate) struct BucketRequest {
     pub(crate) name: Bytes,
     #[prost(message, required, tag = "2")]
     pub(crate) key: WriteKey,
+    /// The bucket is to be made with a feed.
+    #[prost(bool, tag = "3")]
+    pub(crate) has_feed: bool,
+}
+
+impl BucketRequest {
+    /// What the receipt of a creation has in place of a digest.
+    pub(crate) fn creation(&self) -> u64 {
+        if self.has_feed { CREATE_BUCKET_WITH_FEED } else { CREATE_BUCKET }
+    }
 }
 
 /// Marks a bucket as being deleted, or gives the delete its result at once.
@@ -407,6 +422,16 @@ pub(crate) struct PurgeLimits {
     /// The date of the oldest upload in the range that holds a checkpoint.
     #[prost(uint64, optional, tag = "3")]
     pub(crate) oldest_upload_ms: Option<u64>,
+}
+
+/// Removes the oldest entries of a bucket's feed in this range. Its sender has seen that they are due.
+#[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub(crate) struct TrimFeed {
+    #[prost(message, required, tag = "1")]
+    pub(crate) bucket_id: BucketId,
+    #[prost(uint64, repeated, tag = "2")]
+    pub(crate) numbers: Vec<u64>,
 }
 
 /// Gives the departing positions up, if the destination has every entry of the move's log.

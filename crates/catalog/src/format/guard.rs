@@ -41,6 +41,9 @@ pub(crate) struct Guard {
     /// The same for the receipts that are not brief.
     #[prost(message, required, tag = "8")]
     pub(crate) lasting_before_ms: Stamp,
+    /// The number of the first entry of any feed. A restore raises it, to void earlier cursors.
+    #[prost(uint64, tag = "9")]
+    pub(crate) feed_origin: u64,
 }
 
 impl Guard {

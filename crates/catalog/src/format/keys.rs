@@ -62,7 +62,8 @@ pub(crate) enum Space {
 
     /// By the start of its range.
     Guard = b'e',
-    /// By the start of its range, and bucket id. With the suffix `g`, the bucket's generation.
+    /// By the start of its range, and bucket id. With the suffix `g`, the bucket's generation, and
+    /// with `f` and a number, an entry of its feed. Both halves of a range that is split get them all.
     Closure = b'x',
 
     // These belong to one shard, and never move.
@@ -132,6 +133,18 @@ pub(crate) fn generation(range_start: &[u8], bucket_id: BucketId) -> Bytes {
     [&closure(range_start, bucket_id)[..], b"g"].concat().into()
 }
 
+/// It lies there too.
+pub(crate) fn feed_entry(range_start: &[u8], bucket_id: BucketId, number: u64) -> Bytes {
+    [&closure(range_start, bucket_id)[..], b"f", &number.to_be_bytes()].concat().into()
+}
+
+/// The bucket's id and the entry's number, if what follows [`closures`] in a key is a feed's.
+pub(crate) fn parse_feed_entry(suffix: &[u8]) -> Option<(BucketId, u64)> {
+    let (bucket_id, rest) = suffix.split_first_chunk()?;
+    let number = rest.strip_prefix(b"f")?.try_into().ok()?;
+    Some((BucketId(u64::from_be_bytes(*bucket_id)), u64::from_be_bytes(number)))
+}
+
 /// The keys of the move that has this epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct MoveKeys(pub(crate) Epoch);
@@ -139,6 +152,9 @@ pub(crate) struct MoveKeys(pub(crate) Epoch);
 impl MoveKeys {
     /// On the destination: the epoch of the last move that began to arrive there.
     pub(crate) const LATEST: Bytes = Bytes::from_static(b"-latest");
+
+    /// On the source: the epoch of the last move that it released. Waiters subscribe to it.
+    pub(crate) const RELEASED: Bytes = Bytes::from_static(b"-released");
 
     /// On the destination: how far the move has come.
     pub(crate) fn arrival(self) -> Bytes {

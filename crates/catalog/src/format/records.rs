@@ -2,16 +2,18 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::{Metadata, ObjectInfo, PartInfo, Tag};
+use keelhaul_model::object::{ChangeKind, Metadata, ObjectInfo, PartInfo, Tag};
 use keelhaul_model::{BucketId, Stamp, Version};
 use prost::{Enumeration, Message};
 
 use super::commands::WriteKey;
+use super::guard::Guard;
 use crate::{Error, Result};
 
 // What the receipts of buckets have in place of a request's digest.
 pub(crate) const CREATE_BUCKET: u64 = 1;
 pub(crate) const DELETE_BUCKET: u64 = 2;
+pub(crate) const CREATE_BUCKET_WITH_FEED: u64 = 3;
 
 /// How far a move has come, on its destination. It stays for ever, to stop movers that wake late.
 #[derive(Clone, PartialEq, Message)]
@@ -313,6 +315,73 @@ pub(crate) struct Bucket {
     /// How many deletes have succeeded. It tells a bucket from earlier ones of its name and id.
     #[prost(uint64, tag = "5")]
     pub(crate) generation: u64,
+    /// It never changes within a generation.
+    #[prost(bool, tag = "6")]
+    pub(crate) has_feed: bool,
+}
+
+/// What one range knows of a bucket. Every write reads it.
+///
+/// A range has none until the bucket's first delete or the first entry of its feed. Until then the
+/// bucket has had only one generation, so a caller's word on whether it has a feed cannot be stale.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct BucketState {
+    /// The number of the last delete that the range has heard of: see [`Bucket::closings`].
+    #[prost(uint64, tag = "1")]
+    pub(crate) closings: u64,
+    /// That delete is over, and the bucket exists.
+    #[prost(bool, tag = "2")]
+    pub(crate) is_reopened: bool,
+    #[prost(bool, tag = "3")]
+    pub(crate) has_feed: bool,
+    /// The number of the oldest entry that the feed has here.
+    #[prost(uint64, tag = "4")]
+    pub(crate) feed_start: u64,
+    /// The number that its next entry will have.
+    #[prost(uint64, tag = "5")]
+    pub(crate) feed_end: u64,
+}
+
+impl BucketState {
+    /// `has_feed` is the caller's word, which counts only if there is no record.
+    pub(crate) fn decode_or_new(
+        value: &Option<Bytes>,
+        guard: &Guard,
+        has_feed: bool,
+    ) -> Result<Self> {
+        let (feed_start, feed_end) = (guard.feed_origin, guard.feed_origin);
+        let new = Self { has_feed, feed_start, feed_end, ..Self::default() };
+        Ok(super::decode_value(value)?.unwrap_or(new))
+    }
+
+    /// Whether a delete has stopped the bucket's writes. Only the root shard knows how it ended.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.closings > 0 && !self.is_reopened
+    }
+
+    /// The same, of a record that may be absent.
+    pub(crate) fn shows_closed(value: &Option<Bytes>) -> Result<bool> {
+        Ok(super::decode_value(value)?.as_ref().is_some_and(Self::is_closed))
+    }
+}
+
+/// One change in a bucket's feed.
+#[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub(crate) struct FeedEntry {
+    /// Of the commit.
+    #[prost(message, required, tag = "1")]
+    pub(crate) stamp_ms: Stamp,
+    #[prost(string, tag = "2")]
+    pub(crate) name: String,
+    #[prost(enumeration = "ChangeKind", tag = "3")]
+    pub(crate) kind: i32,
+    #[prost(message, required, tag = "4")]
+    pub(crate) version: Version,
+    #[prost(uint64, tag = "5")]
+    pub(crate) size: u64,
+    #[prost(uint64, tag = "6")]
+    pub(crate) modified_ms: u64,
 }
 
 /// A record that is one number, such as the last bucket id or the epoch of the cluster map.

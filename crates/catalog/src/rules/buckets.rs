@@ -10,7 +10,7 @@ use super::view::View;
 use crate::Result;
 use crate::format::commands::{BeginBucketDelete, BucketRequest, DecideBucketDelete, WriteKey};
 use crate::format::keys::{LAST_BUCKET_ID, Space};
-use crate::format::records::{Bucket, CREATE_BUCKET, Counter, DELETE_BUCKET, Outcome, Receipt};
+use crate::format::records::{Bucket, BucketState, Counter, DELETE_BUCKET, Outcome, Receipt};
 use crate::format::replies::Reply;
 use keelhaul_model::BucketId;
 
@@ -18,9 +18,9 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
     if let Break(reply) = admit(view, request)? {
         return Ok(reply);
     }
-    let BucketRequest { name, key } = request;
+    let BucketRequest { name, key, has_feed } = request;
     if view.has(&Space::Bucket.key(name)) {
-        return Ok(decide(view, name, key, CREATE_BUCKET, Outcome::BucketExists));
+        return Ok(decide(view, name, key, request.creation(), Outcome::BucketExists));
     }
     view.need_room()?;
     let record = match view.get(&Space::FormerBucket.key(name))? {
@@ -31,8 +31,11 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
             Bucket { id: BucketId(id), ..Bucket::default() }
         }
     };
-    view.put(Space::Bucket.key(name), &Bucket { created_ms: view.sent_ms, ..record });
-    Ok(decide(view, name, key, CREATE_BUCKET, Outcome::Done))
+    view.put(
+        Space::Bucket.key(name),
+        &Bucket { created_ms: view.sent_ms, has_feed: *has_feed, ..record },
+    );
+    Ok(decide(view, name, key, request.creation(), Outcome::Done))
 }
 
 /// Gives the delete's result, or else the bucket's record. If no delete has marked that, the sender
@@ -42,7 +45,7 @@ pub(super) fn begin_delete(view: &mut View<'_>, command: &BeginBucketDelete) -> 
     if let Break(reply) = admit(view, &command.request)? {
         return Ok(reply);
     }
-    let BucketRequest { name, key } = &command.request;
+    let BucketRequest { name, key, .. } = &command.request;
     let Some(mut record) = view.get::<Bucket>(&Space::Bucket.key(name))? else {
         return Ok(decide(view, name, key, DELETE_BUCKET, Outcome::BucketNotFound));
     };
@@ -83,24 +86,30 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     Ok(Reply::DONE)
 }
 
-/// A closure holds the number of the delete that made it: see [`Bucket::closings`].
 pub(super) fn close(view: &mut View<'_>, marked: &Bucket) -> Result<Reply> {
-    let key = view.closure_key(marked.id);
-    if view.count(&key)? < marked.closings {
-        view.put(key, &Counter { value: marked.closings });
+    let state = view.bucket_state(marked.id, marked.has_feed)?;
+    if state.closings < marked.closings {
+        let closed = BucketState { closings: marked.closings, is_reopened: false, ..state };
+        view.put(view.bucket_state_key(marked.id), &closed);
     }
     Ok(Reply::DONE)
 }
 
 pub(super) fn reopen(view: &mut View<'_>, open: &Bucket) -> Result<Reply> {
-    let key = view.closure_key(open.id);
-    if view.get::<Counter>(&key)?.is_some_and(|closure| closure.value <= open.closings) {
-        view.remove(key);
-        // A closure that a paused deleter put late is lifted with an old record.
-        let key = view.generation_key(open.id);
-        if view.count(&key)? < open.generation {
-            view.put(key, &Counter { value: open.generation });
-        }
+    let Bucket { id, closings, generation, has_feed, .. } = *open;
+    let mut state = view.bucket_state(id, has_feed)?;
+    if !state.is_closed() || state.closings > closings {
+        return Ok(Reply::DONE);
+    }
+    if !has_feed {
+        // Changes go unrecorded from here on, so no earlier cursor may be good in a later feed.
+        state.feed_end = state.feed_end.saturating_add(1);
+        state.feed_start = state.feed_end;
+    }
+    let reopened = BucketState { closings, is_reopened: true, has_feed, ..state };
+    view.put(view.bucket_state_key(id), &reopened);
+    if generation > 0 {
+        view.put(view.generation_key(id), &Counter { value: generation });
     }
     Ok(Reply::DONE)
 }

@@ -7,6 +7,7 @@
 mod buckets;
 mod checkpoints;
 mod collect;
+mod feed;
 mod moves;
 mod multipart;
 pub(crate) mod purge;
@@ -70,6 +71,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::ExpireMultipart(expire) => multipart::expire(view, &expire),
         Action::ClearParts(clear) => multipart::clear_parts(view, &clear),
         Action::Purge(purge) => purge::purge(view, purge),
+        Action::TrimFeed(trim) => feed::trim(view, &trim),
         Action::BeginMove(departure) => Ok(moves::begin(view, departure)),
         Action::Freeze(epoch) => Ok(moves::freeze(view, Epoch(epoch))),
         Action::Thaw(frozen) => Ok(moves::thaw(view, &frozen)),

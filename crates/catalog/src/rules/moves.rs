@@ -76,6 +76,7 @@ pub(super) fn release(view: &mut View<'_>, Release { epoch, delivered }: Release
     }
     view.guard.epoch = epoch;
     view.put(keys.leftovers(), &());
+    view.put(MoveKeys::RELEASED, &Counter { value: epoch.0 });
     Ok(set_departure(view, None))
 }
 

@@ -25,7 +25,7 @@ use crate::{Error, Result};
 pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Reply> {
     let CreateMultipart { position, key, put_key, request, fresh, metadata, tag } = command;
     let (at, for_put) = (&position, put_key.is_some());
-    if view.is_closed(at) {
+    if view.is_closed(at)? {
         return Ok(Reply::CLOSED);
     }
     let mut is_reserved = false;
@@ -71,7 +71,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
 
 pub(super) fn abort(view: &mut View<'_>, command: &AbortMultipart) -> Result<Reply> {
     let AbortMultipart { position: at, key, id } = command;
-    if view.is_closed(at) {
+    if view.is_closed(at)? {
         return Ok(Reply::CLOSED);
     }
     if !view.has(&at.receipt(&key.digest())) {

@@ -8,7 +8,7 @@ use crate::evaluate::{Context, Effect, Keys};
 use crate::format::commands::WriteKey;
 use crate::format::guard::Guard;
 use crate::format::keys::{self, Position};
-use crate::format::records::Counter;
+use crate::format::records::{BucketState, Counter};
 use crate::{Error, Result, format};
 
 /// Reads keys as they were before the command, and gathers the command's effects.
@@ -80,7 +80,7 @@ impl<'a> View<'a> {
         if is_expired { Err(Error::KeyExpired) } else { Ok(()) }
     }
 
-    pub(super) fn closure_key(&self, bucket_id: BucketId) -> Bytes {
+    pub(super) fn bucket_state_key(&self, bucket_id: BucketId) -> Bytes {
         keys::closure(self.range_start(), bucket_id)
     }
 
@@ -88,9 +88,23 @@ impl<'a> View<'a> {
         keys::generation(self.range_start(), bucket_id)
     }
 
+    pub(super) fn feed_entry_key(&self, bucket_id: BucketId, number: u64) -> Bytes {
+        keys::feed_entry(self.range_start(), bucket_id, number)
+    }
+
+    /// See [`BucketState::decode_or_new`].
+    pub(super) fn bucket_state(
+        &mut self,
+        bucket_id: BucketId,
+        has_feed: bool,
+    ) -> Result<BucketState> {
+        let value = self.bytes(&self.bucket_state_key(bucket_id));
+        BucketState::decode_or_new(&value, &self.guard, has_feed)
+    }
+
     /// Whether a delete of the name's bucket has stopped its writes.
-    pub(super) fn is_closed(&mut self, at: &Position) -> bool {
-        self.has(&self.closure_key(at.bucket_id()))
+    pub(super) fn is_closed(&mut self, at: &Position) -> Result<bool> {
+        BucketState::shows_closed(&self.bytes(&self.bucket_state_key(at.bucket_id())))
     }
 
     /// The [generation](format::records::Bucket::generation) of the name's bucket, if that is open.

@@ -6,14 +6,16 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use keelhaul_model::chunk::Layout;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::object::condition::Test;
-use keelhaul_model::object::{Condition, ObjectInfo};
+use keelhaul_model::object::{ChangeKind, Condition, ObjectInfo};
 use keelhaul_model::{Version, etag_digest};
 
 use super::view::View;
-use super::{checkpoints, collect, multipart};
+use super::{checkpoints, collect, feed, multipart};
 use crate::format::commands::{Content, Intent, Write, WriteStep};
 use crate::format::keys::{Note, Position};
-use crate::format::records::{GarbageRecord, Outcome, Progress, Receipt, Record, Tombstone};
+use crate::format::records::{
+    BucketState, GarbageRecord, Outcome, Progress, Receipt, Record, Tombstone,
+};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
 
@@ -32,6 +34,7 @@ pub fn holds(condition: Option<&Condition>, object: Option<&ObjectInfo>) -> bool
 
 /// What an attempt that may go on has to work with.
 pub(super) struct State {
+    bucket: BucketState,
     pub(super) record: Option<Record>,
     /// The key's checkpoint, whoever holds it.
     pub(super) progress: Option<Progress>,
@@ -73,7 +76,7 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result
         WriteStep::StartOver(()) => return Ok(checkpoints::start_over(view, &intent, state)),
         WriteStep::Checkpoint(next) => return checkpoints::save(view, &intent, state, next),
         WriteStep::Store(content) => store(view, &intent, &mut state, content)?,
-        WriteStep::Delete(()) => delete(view, &intent, &mut state),
+        WriteStep::Delete(()) => delete(view, &intent, &mut state)?,
         WriteStep::Refuse(outcome) => {
             keep(view, &intent, Receipt { outcome, ..new_receipt(view, &intent) })
         }
@@ -99,7 +102,8 @@ fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, Stat
     if let Some(receipt) = receipt.filter(|_| !is_reserved && !Defect::NoReceipt.is_planted()) {
         return Ok(Break(Reply::Decided(receipt)));
     }
-    if view.is_closed(position) {
+    let bucket = view.bucket_state(position.bucket_id(), intent.has_feed)?;
+    if bucket.is_closed() {
         return Ok(Break(Reply::CLOSED));
     }
 
@@ -120,7 +124,7 @@ fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, Stat
     {
         return Err(Error::Superseded);
     }
-    Ok(Continue(State { record, progress, is_reserved }))
+    Ok(Continue(State { bucket, record, progress, is_reserved }))
 }
 
 /// Makes `content` the object or the part, if the write's condition holds.
@@ -161,10 +165,11 @@ fn store(
     if state.is_reserved {
         view.remove(position.receipt(&intent.key.digest()));
     }
+    feed::record(view, intent, state.bucket, ChangeKind::Put, &receipt)?;
     Ok(receipt)
 }
 
-fn delete(view: &mut View<'_>, intent: &Intent, state: &mut State) -> Receipt {
+fn delete(view: &mut View<'_>, intent: &Intent, state: &mut State) -> Result<Receipt> {
     let (position, mut receipt) = (&intent.position, new_receipt(view, intent));
     if !state.meets(intent) {
         receipt.set_outcome(Outcome::ConditionFailed);
@@ -173,8 +178,9 @@ fn delete(view: &mut View<'_>, intent: &Intent, state: &mut State) -> Receipt {
         view.remove(position.object());
         let tombstone = Tombstone { stamp_ms: receipt.stamp_ms, version: receipt.version };
         view.put(position.tombstone(), &tombstone);
+        feed::record(view, intent, state.bucket, ChangeKind::Delete, &receipt)?;
     }
-    keep(view, intent, receipt)
+    Ok(keep(view, intent, receipt))
 }
 
 fn new_receipt(view: &View<'_>, intent: &Intent) -> Receipt {

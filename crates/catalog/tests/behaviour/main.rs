@@ -8,6 +8,7 @@ mod cluster_map;
 mod collection;
 mod expiry;
 mod failures;
+mod feeds;
 mod full;
 mod harness;
 mod lists;

@@ -21,7 +21,7 @@ pub(crate) fn names(prefix: &str) -> Vec<String> {
     (0..NAMES).map(|n| format!("{prefix} {n}")).collect()
 }
 
-async fn edit_map(keeper: &Gateway, edit: impl FnOnce(&mut ClusterMap)) {
+pub(crate) async fn edit_map(keeper: &Gateway, edit: impl FnOnce(&mut ClusterMap)) {
     let mut map = keeper.refresh_map().await.unwrap().as_ref().clone();
     edit(&mut map);
     keeper.update_map(map).await.unwrap();
@@ -39,7 +39,7 @@ pub(crate) async fn begin(keeper: &Gateway, stripe: u8) {
     edit_map(keeper, begin).await;
 }
 
-async fn advance_to(keeper: &Gateway, step: Step) {
+pub(crate) async fn advance_to(keeper: &Gateway, step: Step) {
     while keeper.moves().advance().await.unwrap().expect("a move") != step {}
 }
 

@@ -3,6 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use keelhaul_client::{GetOptions, Range};
+use keelhaul_model::units::Time;
 
 use super::cp::local;
 use crate::remote::{Cluster, Url};
@@ -17,14 +18,18 @@ pub(crate) struct Args {
     /// Read this version, even if it has just been replaced or deleted
     #[arg(long, value_name = "V")]
     version: Option<u64>,
+    /// If there is no such object yet, wait this long for it
+    #[arg(long, value_name = "TIME", conflicts_with = "version")]
+    wait: Option<Time>,
     #[command(flatten)]
     cluster: Cluster,
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { url, range, version, cluster } = args;
+    let Args { url, range, version, wait, cluster } = args;
     url.expect_object()?;
-    let options = GetOptions { range, version, condition: None };
+    let wait = wait.map(|time| time.0).unwrap_or_default();
+    let options = GetOptions { range, version, wait, condition: None };
     let cat = async {
         let download = cluster.connect()?.get(&url.bucket, &url.name, options).await?;
         local::drain(download, &local::stdout()?, &ProgressBar::hidden()).await

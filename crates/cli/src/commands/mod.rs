@@ -28,6 +28,7 @@ mod status_page;
 mod sync;
 mod token;
 mod top;
+mod watch;
 
 use clap::Subcommand;
 use tracing::Level;
@@ -55,6 +56,8 @@ pub(crate) enum Command {
     Stat(stat::Args),
     /// List objects, or buckets
     Ls(ls::Args),
+    /// Follow the changes to a bucket that keeps a feed
+    Watch(watch::Args),
     /// Add up the objects under a folder
     Du(du::Args),
     /// Remove objects
@@ -114,6 +117,7 @@ impl Command {
             Self::Cat(args) => runtime::block_on(Some(1), cat::run(args)),
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
+            Self::Watch(args) => runtime::block_on(Some(1), watch::run(args)),
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
             Self::S3(args) => runtime::block_on(None, s3::run(args)),

@@ -24,7 +24,7 @@ pub(crate) use self::relief::Downloads;
 use self::relief::{SharedStream, StreamSlot};
 use crate::error::Fault;
 use crate::exchange::Exchange;
-use crate::operation::{Opening, Operation};
+use crate::operation::{Opening, Operation, Wait};
 use crate::{Client, Condition, Error, GetOptions, ObjectInfo, Range, Result};
 
 /// How much [`Download::into_stream`] gathers into one piece, if it has arrived.
@@ -37,9 +37,11 @@ impl Client {
     /// Starts to read an object, and returns once its description has come.
     pub async fn get(&self, bucket: &str, name: &str, options: GetOptions) -> Result<Download> {
         let (bucket, name) = (bucket.into(), name.into());
-        let mut fetcher = Fetcher { operation: Operation::read(self), bucket, name };
+        let wait = Wait::new(options.wait);
+        let mut fetcher = Fetcher { operation: Operation::waiting(self, wait), bucket, name };
         let accept = |start| Cursor::new(start, &options);
-        let (exchange, cursor) = fetcher.open(&options, accept).await?;
+        let (exchange, cursor) = fetcher.open(&options, wait, accept).await?;
+        fetcher.operation.retry.waits_until = None;
         let stream_slot = Arc::new(StreamSlot::new(SharedStream {
             exchange: Some(exchange),
             unread_since: None,
@@ -178,11 +180,13 @@ impl Download {
         }
         let options = GetOptions {
             range: Some(Range::Bounded(self.cursor.rest())),
-            condition: None,
             version: Some(self.cursor.object.version),
+            ..GetOptions::default()
         };
-        let (exchange, ()) =
-            self.fetcher.open(&options, |start| self.cursor.resume(&start)).await?;
+        let (exchange, ()) = self
+            .fetcher
+            .open(&options, Wait::new(options.wait), |start| self.cursor.resume(&start))
+            .await?;
         self.stream_slot.lock().exchange = Some(exchange);
         Ok(())
     }
@@ -217,6 +221,7 @@ impl Fetcher {
     async fn open<T>(
         &mut self,
         options: &GetOptions,
+        wait: Wait,
         mut accept: impl FnMut(GetStart) -> Result<T, Fault>,
     ) -> Result<(Exchange, T)> {
         let Self { operation, bucket, name } = self;
@@ -227,6 +232,7 @@ impl Fetcher {
                 range: options.range.as_ref().map(Range::to_wire),
                 condition: options.condition.map(Condition::to_wire),
                 version: options.version,
+                wait_ms: wait.left_ms(),
             })
         };
         // Only the head tells whether a download is small, which here means that its first credit

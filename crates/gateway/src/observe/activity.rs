@@ -115,6 +115,8 @@ impl Activity {
             Wait::Client
         } else if is_download {
             if memory_is_short { Wait::Credit } else { Wait::Cpu }
+        } else if matches!(self.kind, Kind::WaitingGet | Kind::Watch) {
+            Wait::Write
         } else {
             // All that is left: a lookup, a commit, or an operation that moves no object.
             Wait::Catalog

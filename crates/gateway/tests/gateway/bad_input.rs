@@ -116,8 +116,13 @@ async fn a_token_must_be_genuine_and_loses_its_rights_when_it_expires() {
 async fn a_token_reaches_only_what_it_names() {
     let (cluster, owner) = Cluster::start(Plan::default()).await;
     owner.put("masters/1", b"secret").await.unwrap();
-    let create =
-        || Operation::CreateBucket(CreateBucket { bucket: "more".into(), key: fresh_key() });
+    let create = || {
+        Operation::CreateBucket(CreateBucket {
+            bucket: "more".into(),
+            key: fresh_key(),
+            feed: false,
+        })
+    };
     owner.ask(create()).await.unwrap();
     let grants = vec!["read,write,list:media/thumbs/".parse().unwrap()];
     let peer = cluster.connect(&Claims { grants, ..Claims::new(TENANT, "web", HOUR) }).await;

@@ -37,7 +37,7 @@ impl Peer {
     }
 
     pub(crate) async fn create_bucket(&self) {
-        let create = CreateBucket { bucket: BUCKET.into(), key: fresh_key() };
+        let create = CreateBucket { bucket: BUCKET.into(), key: fresh_key(), feed: false };
         self.ask(Operation::CreateBucket(create)).await.unwrap();
     }
 

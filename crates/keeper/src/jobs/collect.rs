@@ -216,3 +216,18 @@ impl Job for Purge {
         Ok(rest.max(time_to_read(purged.lasting).min(rest_for(lasting))))
     }
 }
+
+/// Removes the changes that feeds have kept for long enough.
+pub(super) struct TrimFeeds;
+
+impl Job for TrimFeeds {
+    const NAME: &str = "trim_feeds";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        /// A pass reads little more than it removes, so frequent ones only spread the work out.
+        const LONGEST_REST: Duration = Duration::from_secs(60);
+        let retention = keeper.config.feed_retention.0;
+        keeper.metrics.purged_records.inc_by(keeper.catalog.feeds().trim(retention).await?);
+        Ok(rest_for(retention).min(LONGEST_REST))
+    }
+}

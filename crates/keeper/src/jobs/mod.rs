@@ -43,6 +43,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, collect::Expire),
         run(keeper, multipart::Multiparts),
         run(keeper, collect::Purge),
+        run(keeper, collect::TrimFeeds),
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep),
     );

@@ -74,6 +74,12 @@ impl Stream {
         .await
     }
 
+    /// Gives the peer a window of `blocks` that is never taken back. It is for a trusted peer's long
+    /// stream of short messages: a window that followed their rate would be renewed after each.
+    pub fn keep_credit(&self, blocks: u32) {
+        self.shared.with(|state| state.keep_credit(self.id, blocks));
+    }
+
     /// How many blocks have arrived and not been taken.
     pub fn unread(&self) -> u32 {
         self.shared.with(|state| state.unread(self.id))

@@ -35,12 +35,6 @@ impl ServerStream {
         self.shared.with(|state| state.treat_as_small(self.id, &self.shared.small_account));
     }
 
-    /// Gives the peer a window of `blocks` that is never taken back. It is for a trusted peer's long
-    /// stream of short messages: a window that followed their rate would be renewed after each.
-    pub fn keep_credit(&self, blocks: u32) {
-        self.shared.with(|state| state.keep_credit(self.id, blocks));
-    }
-
     /// Charges the client's tenant for memory that this request holds beyond what its slot pays
     /// for. `None` if the tenant is at its limit, or the server is full.
     pub fn try_charge(&self, bytes: u64) -> Option<Charge> {

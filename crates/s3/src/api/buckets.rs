@@ -1,6 +1,6 @@
 //! Buckets.
 
-use keelhaul_client::{ErrorKind, ListOptions};
+use keelhaul_client::{BucketOptions, ErrorKind, ListOptions};
 use s3s::dto::{
     Bucket, CreateBucketInput, CreateBucketOutput, DeleteBucketInput, DeleteBucketOutput,
     HeadBucketInput, HeadBucketOutput, ListBucketsInput, ListBucketsOutput,
@@ -28,7 +28,8 @@ impl Caller {
         {
             return Err(s3_error!(NotImplemented, "Directory buckets are not supported."));
         }
-        self.client.create_bucket_with(&bucket, self.key.clone()).await.map_err(to_s3)?;
+        let options = BucketOptions { key: self.key.clone(), feed: false };
+        self.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
         if acl.is_some_and(|it| it.as_str() == PUBLIC_READ) {
             self.set_document::<()>(&bucket, ACL, PUBLIC_READ.into()).await?;
         }

@@ -17,6 +17,8 @@ mod writes;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use keelhaul_catalog::engine::remote::protocol::KeyHash;
+use keelhaul_catalog::evaluate::Effect;
 use prost::Message as _;
 use raft::eraftpb::Entry;
 
@@ -50,6 +52,7 @@ pub struct Replica<S, L: LogReader, C> {
     ticks: u64,
     next_tick: Instant,
     actions: Vec<Action<C>>,
+    written_keys: Vec<KeyHash>,
 }
 
 impl<S: Store, L: LogReader, C> Replica<S, L, C> {
@@ -74,6 +77,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
             ticks: 0,
             next_tick: now,
             actions: Vec::new(),
+            written_keys: Vec::new(),
         })
     }
 
@@ -144,6 +148,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
 
     /// Does the work that is due. `wall_ms` is only passed on to the rules.
     pub fn advance(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
+        self.written_keys.clear();
         self.count_quiet_ticks(now);
         if now >= self.next_tick {
             self.tick(now);
@@ -180,6 +185,11 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
     /// What the driver must do, in this order.
     pub fn take_actions(&mut self) -> impl Iterator<Item = Action<C>> {
         self.actions.drain(..)
+    }
+
+    /// The keys that the last [`Self::advance`] set or removed one by one, in the store.
+    pub fn written_keys(&self) -> &[KeyHash] {
+        &self.written_keys
     }
 
     /// Its store.
@@ -275,6 +285,10 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
             }
         }
         applied.member_term = self.consensus.term();
+        self.written_keys.extend(effects.iter().filter_map(|effect| match effect {
+            Effect::Put(key, _) | Effect::Delete(key) => Some(KeyHash::of(key)),
+            Effect::DeleteSpan(..) | Effect::Ingest(_) => None,
+        }));
         self.store.apply(effects, applied)?;
         self.consensus.applied(applied.position.index);
         if let Some(trim) = trim {

@@ -56,6 +56,7 @@ impl<E: Engine> Driver<E> {
             }
             self.replica.advance(now, now_ms())?;
             self.publish();
+            self.run.subscribers.report(self.replica.written_keys());
             self.act(inbox.is_empty())?;
 
             if stop_by.is_some_and(|at| now >= at || !self.replica.status().is_serving) {
@@ -113,6 +114,7 @@ impl<E: Engine> Driver<E> {
             // This waits for the disk, but a member that needs a copy has nothing else to do.
             self.run.folder.adopt(&copy)?;
             *self.run.store.write() = copy.clone();
+            self.run.subscribers.dismiss_all();
             self.run.server.metrics.refills.inc();
             self.replica.install(copy)
         } else {
@@ -130,6 +132,7 @@ impl<E: Engine> Driver<E> {
         if (old.term, old.leader, old.waiting) == (status.term, status.leader, status.waiting) {
             return;
         }
+        self.run.subscribers.dismiss_all();
         let name = |id: crate::replica::MemberId| self.run.member(id).name;
         let (term, leader) = (status.term, status.leader.map(name));
         match status.waiting {
@@ -184,6 +187,7 @@ impl<E: Engine> Drop for Driver<E> {
     fn drop(&mut self) {
         let mut status = self.run.status.write();
         (status.term, status.leader, status.is_serving) = (0, None, false);
+        self.run.subscribers.dismiss_all();
         self.run.server.metrics.has_leader.set(0);
         self.run.server.metrics.is_leader.set(0);
     }

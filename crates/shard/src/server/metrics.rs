@@ -17,6 +17,7 @@ pub(super) struct Metrics {
     pub(super) room_bytes: Gauge,
     pub(super) log_bytes: Gauge,
     pub(super) compaction_backlog_bytes: Gauge,
+    pub(super) subscriptions: Gauge,
     pub(super) commands: Counter,
     pub(super) queries: Counter,
     pub(super) dropped_requests: Counter,
@@ -60,6 +61,7 @@ impl Metrics {
                 "Bytes that compaction has yet to rewrite",
                 gauge()
             ),
+            subscriptions: add!("subscriptions", "Keys that gateways are waiting for", gauge()),
             commands: add!("commands", "Commands that it committed as the leader", counter()),
             queries: add!("queries", "Queries that it answered as the leader", counter()),
             dropped_requests: add!(

@@ -11,6 +11,7 @@ mod metrics;
 mod peers;
 mod refill;
 mod service;
+mod subscribers;
 mod upkeep;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use tokio_util::sync::DropGuard;
 use self::driver::Driver;
 use self::metrics::Metrics;
 use self::peers::Peers;
+use self::subscribers::Subscribers;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
 use crate::replica::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
@@ -81,6 +83,7 @@ struct Run<E: Engine> {
     status: RwLock<Status>,
     inbox: mpsc::Sender<Event<E>>,
     peers: Peers,
+    subscribers: Subscribers,
 }
 
 impl Server {
@@ -158,7 +161,8 @@ impl Server {
         // The driver announces a leader when that changes, and a member that is alone starts as one.
         let status = Status { leader: None, ..replica.status() };
         let (server, store, status) = (self.clone(), store.into(), status.into());
-        let run = Arc::new(Run { server, folder, log, store, status, inbox, peers });
+        let subscribers = Subscribers::new(self.metrics.subscriptions.clone());
+        let run = Arc::new(Run { server, folder, log, store, status, inbox, peers, subscribers });
 
         let (tls, budget) = (self.node.server_tls(), self.node.budget().clone());
         let transport = keelhaul_mux::Server { tls, budget, config: protocol::transport() };

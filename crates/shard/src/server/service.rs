@@ -65,6 +65,14 @@ impl<E: Engine> Service for Run<E> {
             (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
                 return self.send_store(*at_least, &stream).await;
             }
+            (Some(Operation::Subscribe(())), Session::Writer) => {
+                // It joins first, since the driver dismisses subscribers after the leader changes.
+                let subscriber = self.subscribers.join();
+                if self.status.read().leader.is_some() {
+                    subscriber.serve(&stream).await;
+                }
+                return;
+            }
             (Some(Operation::Read(read)), Session::Reader) if !has_span(read) => {
                 self.carry_out(request).await
             }

@@ -51,6 +51,8 @@ type Opening struct {
 	Small bool
 	// Timeout bounds each wait for the gateway. Any sign of life on the stream starts it anew.
 	Timeout time.Duration
+	// Wait is how long the gateway may be waiting for a write. Until HEAD, it is added to Timeout.
+	Wait time.Duration
 }
 
 // Stream is one request. Only one goroutine at a time may wait on it, and it must be closed.
@@ -58,6 +60,7 @@ type Stream struct {
 	conn    *Conn
 	request []byte
 	timeout time.Duration
+	wait    time.Duration
 	unwatch func() bool
 	changed chan struct{}
 	done    chan struct{}
@@ -98,7 +101,7 @@ type Stream struct {
 // come from the stream's methods.
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
-		conn: c, request: o.Request, timeout: o.Timeout, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
+		conn: c, request: o.Request, timeout: o.Timeout, wait: o.Wait, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
 		small: o.Small, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
@@ -307,7 +310,11 @@ func (s *Stream) release(pages int) {
 func (s *Stream) await(ready func() bool) {
 	for !s.ended && !ready() {
 		spent := s.send.spent
-		timer := time.NewTimer(s.timeout)
+		limit := s.timeout
+		if s.head == nil {
+			limit += s.wait
+		}
+		timer := time.NewTimer(limit)
 		s.conn.mu.Unlock()
 		select {
 		case <-s.changed:

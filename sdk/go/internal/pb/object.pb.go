@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What was done to a name.
+type ChangeKind int32
+
+const (
+	// It has a new version: from a put, a copy or the completion of a multipart upload.
+	ChangeKind_CHANGE_KIND_PUT ChangeKind = 0
+	// Its object was deleted, or has expired.
+	ChangeKind_CHANGE_KIND_DELETE ChangeKind = 1
+)
+
+// Enum value maps for ChangeKind.
+var (
+	ChangeKind_name = map[int32]string{
+		0: "CHANGE_KIND_PUT",
+		1: "CHANGE_KIND_DELETE",
+	}
+	ChangeKind_value = map[string]int32{
+		"CHANGE_KIND_PUT":    0,
+		"CHANGE_KIND_DELETE": 1,
+	}
+)
+
+func (x ChangeKind) Enum() *ChangeKind {
+	p := new(ChangeKind)
+	*p = x
+	return p
+}
+
+func (x ChangeKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_object_proto_enumTypes[0].Descriptor()
+}
+
+func (ChangeKind) Type() protoreflect.EnumType {
+	return &file_object_proto_enumTypes[0]
+}
+
+func (x ChangeKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeKind.Descriptor instead.
+func (ChangeKind) EnumDescriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{0}
+}
+
 // The payload of HELLO.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -253,6 +302,7 @@ type Request struct {
 	//	*Request_DeleteBucket
 	//	*Request_ListBuckets
 	//	*Request_AdminStatus
+	//	*Request_Watch
 	//	*Request_CreateMultipart
 	//	*Request_CompleteMultipart
 	//	*Request_AbortMultipart
@@ -261,6 +311,7 @@ type Request struct {
 	//	*Request_AdminApply
 	//	*Request_AdminView
 	//	*Request_AdminPolicy
+	//	*Request_ConfigureBucket
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -407,6 +458,15 @@ func (x *Request) GetAdminStatus() *AdminStatus {
 	return nil
 }
 
+func (x *Request) GetWatch() *Watch {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Watch); ok {
+			return x.Watch
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateMultipart() *CreateMultipart {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_CreateMultipart); ok {
@@ -479,6 +539,15 @@ func (x *Request) GetAdminPolicy() *AdminPolicy {
 	return nil
 }
 
+func (x *Request) GetConfigureBucket() *ConfigureBucket {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ConfigureBucket); ok {
+			return x.ConfigureBucket
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -523,6 +592,10 @@ type Request_AdminStatus struct {
 	AdminStatus *AdminStatus `protobuf:"bytes,11,opt,name=admin_status,json=adminStatus,proto3,oneof"`
 }
 
+type Request_Watch struct {
+	Watch *Watch `protobuf:"bytes,12,opt,name=watch,proto3,oneof"`
+}
+
 type Request_CreateMultipart struct {
 	CreateMultipart *CreateMultipart `protobuf:"bytes,20,opt,name=create_multipart,json=createMultipart,proto3,oneof"`
 }
@@ -555,6 +628,10 @@ type Request_AdminPolicy struct {
 	AdminPolicy *AdminPolicy `protobuf:"bytes,50,opt,name=admin_policy,json=adminPolicy,proto3,oneof"`
 }
 
+type Request_ConfigureBucket struct {
+	ConfigureBucket *ConfigureBucket `protobuf:"bytes,70,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
+}
+
 func (*Request_Put) isRequest_Operation() {}
 
 func (*Request_Get) isRequest_Operation() {}
@@ -575,6 +652,8 @@ func (*Request_ListBuckets) isRequest_Operation() {}
 
 func (*Request_AdminStatus) isRequest_Operation() {}
 
+func (*Request_Watch) isRequest_Operation() {}
+
 func (*Request_CreateMultipart) isRequest_Operation() {}
 
 func (*Request_CompleteMultipart) isRequest_Operation() {}
@@ -590,6 +669,8 @@ func (*Request_AdminApply) isRequest_Operation() {}
 func (*Request_AdminView) isRequest_Operation() {}
 
 func (*Request_AdminPolicy) isRequest_Operation() {}
+
+func (*Request_ConfigureBucket) isRequest_Operation() {}
 
 // Makes a write take effect at most once. Scoped to (identity, bucket, name).
 type IdempotencyKey struct {
@@ -1503,7 +1584,9 @@ type Get struct {
 	Range     *Range                 `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	Condition *Condition             `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
 	// Read this version, which stays readable for a grace time after it is replaced or deleted.
-	Version       *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	Version *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	// If there is no such object, wait up to this long for one (O-100).
+	WaitMs        uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1652,13 @@ func (x *Get) GetCondition() *Condition {
 func (x *Get) GetVersion() uint64 {
 	if x != nil && x.Version != nil {
 		return *x.Version
+	}
+	return 0
+}
+
+func (x *Get) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
 	}
 	return 0
 }
@@ -1972,6 +2062,271 @@ func (x *ListPage) GetNext() []byte {
 	return nil
 }
 
+// Reads one page of a bucket's feed of changes. The body is a ChangePage; the answer is empty.
+type Watch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Only names that begin with this.
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Where to begin. With neither, it is at the next change.
+	//
+	// Types that are valid to be assigned to From:
+	//
+	//	*Watch_Cursor
+	//	*Watch_Start
+	From isWatch_From `protobuf_oneof:"from"`
+	// If there is no change yet, wait up to this long for one.
+	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watch) Reset() {
+	*x = Watch{}
+	mi := &file_object_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watch) ProtoMessage() {}
+
+func (x *Watch) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watch.ProtoReflect.Descriptor instead.
+func (*Watch) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Watch) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Watch) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Watch) GetFrom() isWatch_From {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Watch) GetCursor() string {
+	if x != nil {
+		if x, ok := x.From.(*Watch_Cursor); ok {
+			return x.Cursor
+		}
+	}
+	return ""
+}
+
+func (x *Watch) GetStart() bool {
+	if x != nil {
+		if x, ok := x.From.(*Watch_Start); ok {
+			return x.Start
+		}
+	}
+	return false
+}
+
+func (x *Watch) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type isWatch_From interface {
+	isWatch_From()
+}
+
+type Watch_Cursor struct {
+	// After the change, or the page, that had this cursor.
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3,oneof"`
+}
+
+type Watch_Start struct {
+	// At the oldest change that is kept.
+	Start bool `protobuf:"varint,4,opt,name=start,proto3,oneof"`
+}
+
+func (*Watch_Cursor) isWatch_From() {}
+
+func (*Watch_Start) isWatch_From() {}
+
+// One commit that changed a name.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Kind  ChangeKind             `protobuf:"varint,2,opt,name=kind,proto3,enum=keelhaul.object.ChangeKind" json:"kind,omitempty"`
+	// The version that was written, or that was removed.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Of the version that was written; 0 for a delete.
+	Size uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	// When it was made, by a server's clock. It says nothing about order.
+	ModifiedMs uint64 `protobuf:"varint,5,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
+	// Where to go on, after this change and those before it.
+	Cursor        string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_object_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Change) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Change) GetKind() ChangeKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ChangeKind_CHANGE_KIND_PUT
+}
+
+func (x *Change) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Change) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Change) GetModifiedMs() uint64 {
+	if x != nil {
+		return x.ModifiedMs
+	}
+	return 0
+}
+
+func (x *Change) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// Some changes, or none.
+type ChangePage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Where to go on, after the whole page.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// There may be more changes already. If not, the page reaches the end of the feed.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_object_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ChangePage) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangePage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangePage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 // Writes a new object with another's bytes. The answer is Written.
 type Copy struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1994,7 +2349,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2361,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2374,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Copy) GetBucket() string {
@@ -2110,7 +2465,7 @@ type CreateMultipart struct {
 
 func (x *CreateMultipart) Reset() {
 	*x = CreateMultipart{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2477,7 @@ func (x *CreateMultipart) String() string {
 func (*CreateMultipart) ProtoMessage() {}
 
 func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2490,7 @@ func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMultipart.ProtoReflect.Descriptor instead.
 func (*CreateMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateMultipart) GetBucket() string {
@@ -2190,7 +2545,7 @@ type MultipartCreated struct {
 
 func (x *MultipartCreated) Reset() {
 	*x = MultipartCreated{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2557,7 @@ func (x *MultipartCreated) String() string {
 func (*MultipartCreated) ProtoMessage() {}
 
 func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2570,7 @@ func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartCreated.ProtoReflect.Descriptor instead.
 func (*MultipartCreated) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MultipartCreated) GetId() []byte {
@@ -2237,7 +2592,7 @@ type PartId struct {
 
 func (x *PartId) Reset() {
 	*x = PartId{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2604,7 @@ func (x *PartId) String() string {
 func (*PartId) ProtoMessage() {}
 
 func (x *PartId) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2617,7 @@ func (x *PartId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartId.ProtoReflect.Descriptor instead.
 func (*PartId) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PartId) GetMultipart() []byte {
@@ -2302,7 +2657,7 @@ type CompleteMultipart struct {
 
 func (x *CompleteMultipart) Reset() {
 	*x = CompleteMultipart{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2669,7 @@ func (x *CompleteMultipart) String() string {
 func (*CompleteMultipart) ProtoMessage() {}
 
 func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2682,7 @@ func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMultipart.ProtoReflect.Descriptor instead.
 func (*CompleteMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CompleteMultipart) GetBucket() string {
@@ -2413,7 +2768,7 @@ type AbortMultipart struct {
 
 func (x *AbortMultipart) Reset() {
 	*x = AbortMultipart{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2780,7 @@ func (x *AbortMultipart) String() string {
 func (*AbortMultipart) ProtoMessage() {}
 
 func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2793,7 @@ func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMultipart.ProtoReflect.Descriptor instead.
 func (*AbortMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AbortMultipart) GetBucket() string {
@@ -2485,7 +2840,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2852,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2865,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListParts) GetBucket() string {
@@ -2562,7 +2917,7 @@ type PartInfo struct {
 
 func (x *PartInfo) Reset() {
 	*x = PartInfo{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2929,7 @@ func (x *PartInfo) String() string {
 func (*PartInfo) ProtoMessage() {}
 
 func (x *PartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2942,7 @@ func (x *PartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInfo.ProtoReflect.Descriptor instead.
 func (*PartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PartInfo) GetNumber() uint32 {
@@ -2637,7 +2992,7 @@ type PartPage struct {
 
 func (x *PartPage) Reset() {
 	*x = PartPage{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +3004,7 @@ func (x *PartPage) String() string {
 func (*PartPage) ProtoMessage() {}
 
 func (x *PartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +3017,7 @@ func (x *PartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartPage.ProtoReflect.Descriptor instead.
 func (*PartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PartPage) GetUpload() *MultipartInfo {
@@ -2699,7 +3054,7 @@ type MultipartInfo struct {
 
 func (x *MultipartInfo) Reset() {
 	*x = MultipartInfo{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +3066,7 @@ func (x *MultipartInfo) String() string {
 func (*MultipartInfo) ProtoMessage() {}
 
 func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +3079,7 @@ func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartInfo.ProtoReflect.Descriptor instead.
 func (*MultipartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MultipartInfo) GetName() string {
@@ -2770,7 +3125,7 @@ type ListMultiparts struct {
 
 func (x *ListMultiparts) Reset() {
 	*x = ListMultiparts{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3137,7 @@ func (x *ListMultiparts) String() string {
 func (*ListMultiparts) ProtoMessage() {}
 
 func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3150,7 @@ func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultiparts.ProtoReflect.Descriptor instead.
 func (*ListMultiparts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListMultiparts) GetBucket() string {
@@ -2838,7 +3193,7 @@ type MultipartPage struct {
 
 func (x *MultipartPage) Reset() {
 	*x = MultipartPage{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +3205,7 @@ func (x *MultipartPage) String() string {
 func (*MultipartPage) ProtoMessage() {}
 
 func (x *MultipartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +3218,7 @@ func (x *MultipartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartPage.ProtoReflect.Descriptor instead.
 func (*MultipartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MultipartPage) GetUploads() []*MultipartInfo {
@@ -2885,14 +3240,16 @@ type CreateBucket struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	// A retry that finds the bucket that its own first attempt made succeeds.
-	Key           *IdempotencyKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key *IdempotencyKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Keep a feed of its changes (O-102).
+	Feed          bool `protobuf:"varint,3,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3261,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3274,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateBucket) GetBucket() string {
@@ -2934,6 +3291,13 @@ func (x *CreateBucket) GetKey() *IdempotencyKey {
 	return nil
 }
 
+func (x *CreateBucket) GetFeed() bool {
+	if x != nil {
+		return x.Feed
+	}
+	return false
+}
+
 // Removes a bucket, if it is empty. The answer is empty.
 type DeleteBucket struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2946,7 +3310,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3322,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3335,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeleteBucket) GetBucket() string {
@@ -2998,7 +3362,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3374,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3387,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListBuckets) GetStartAfter() string {
@@ -3034,16 +3398,18 @@ func (x *ListBuckets) GetStartAfter() string {
 }
 
 type BucketInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	CreatedMs     uint64                 `protobuf:"varint,2,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CreatedMs uint64                 `protobuf:"varint,2,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	// It keeps a feed of its changes.
+	Feed          bool `protobuf:"varint,3,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketInfo) Reset() {
 	*x = BucketInfo{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3421,7 @@ func (x *BucketInfo) String() string {
 func (*BucketInfo) ProtoMessage() {}
 
 func (x *BucketInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3434,7 @@ func (x *BucketInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketInfo.ProtoReflect.Descriptor instead.
 func (*BucketInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BucketInfo) GetName() string {
@@ -3085,6 +3451,13 @@ func (x *BucketInfo) GetCreatedMs() uint64 {
 	return 0
 }
 
+func (x *BucketInfo) GetFeed() bool {
+	if x != nil {
+		return x.Feed
+	}
+	return false
+}
+
 type BucketPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Buckets []*BucketInfo          `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
@@ -3096,7 +3469,7 @@ type BucketPage struct {
 
 func (x *BucketPage) Reset() {
 	*x = BucketPage{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3481,7 @@ func (x *BucketPage) String() string {
 func (*BucketPage) ProtoMessage() {}
 
 func (x *BucketPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3494,7 @@ func (x *BucketPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPage.ProtoReflect.Descriptor instead.
 func (*BucketPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BucketPage) GetBuckets() []*BucketInfo {
@@ -3138,6 +3511,317 @@ func (x *BucketPage) GetMore() bool {
 	return false
 }
 
+// Changes a bucket's settings, or only asks for them. The body is BucketSettings; the answer is empty.
+type ConfigureBucket struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Of the settings that the change is for, so that a late copy of it cannot undo a newer change.
+	Revision *uint64 `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*ConfigureBucket_Document_
+	//	*ConfigureBucket_RevokeUrl
+	//	*ConfigureBucket_Lifecycle_
+	Change        isConfigureBucket_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureBucket) Reset() {
+	*x = ConfigureBucket{}
+	mi := &file_object_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureBucket) ProtoMessage() {}
+
+func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
+func (*ConfigureBucket) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ConfigureBucket) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ConfigureBucket) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
+func (x *ConfigureBucket) GetChange() isConfigureBucket_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *ConfigureBucket) GetDocument() *ConfigureBucket_Document {
+	if x != nil {
+		if x, ok := x.Change.(*ConfigureBucket_Document_); ok {
+			return x.Document
+		}
+	}
+	return nil
+}
+
+func (x *ConfigureBucket) GetRevokeUrl() *RevokedUrl {
+	if x != nil {
+		if x, ok := x.Change.(*ConfigureBucket_RevokeUrl); ok {
+			return x.RevokeUrl
+		}
+	}
+	return nil
+}
+
+func (x *ConfigureBucket) GetLifecycle() *ConfigureBucket_Lifecycle {
+	if x != nil {
+		if x, ok := x.Change.(*ConfigureBucket_Lifecycle_); ok {
+			return x.Lifecycle
+		}
+	}
+	return nil
+}
+
+type isConfigureBucket_Change interface {
+	isConfigureBucket_Change()
+}
+
+type ConfigureBucket_Document_ struct {
+	Document *ConfigureBucket_Document `protobuf:"bytes,3,opt,name=document,proto3,oneof"`
+}
+
+type ConfigureBucket_RevokeUrl struct {
+	RevokeUrl *RevokedUrl `protobuf:"bytes,4,opt,name=revoke_url,json=revokeUrl,proto3,oneof"`
+}
+
+type ConfigureBucket_Lifecycle_ struct {
+	Lifecycle *ConfigureBucket_Lifecycle `protobuf:"bytes,5,opt,name=lifecycle,proto3,oneof"`
+}
+
+func (*ConfigureBucket_Document_) isConfigureBucket_Change() {}
+
+func (*ConfigureBucket_RevokeUrl) isConfigureBucket_Change() {}
+
+func (*ConfigureBucket_Lifecycle_) isConfigureBucket_Change() {}
+
+// What a bucket has besides its objects.
+type BucketSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with every change to the documents or the revoked URLs.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Stored, and never interpreted. The S3 front keeps a policy, an ACL, CORS rules and tags here.
+	Documents     map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RevokedUrls   []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
+	Lifecycle     []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketSettings) Reset() {
+	*x = BucketSettings{}
+	mi := &file_object_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketSettings) ProtoMessage() {}
+
+func (x *BucketSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
+func (*BucketSettings) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *BucketSettings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *BucketSettings) GetDocuments() map[string][]byte {
+	if x != nil {
+		return x.Documents
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetRevokedUrls() []*RevokedUrl {
+	if x != nil {
+		return x.RevokedUrls
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetLifecycle() []*LifecycleRule {
+	if x != nil {
+		return x.Lifecycle
+	}
+	return nil
+}
+
+// A URL for a prefix, which S3 fronts are to refuse.
+type RevokedUrl struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// When the URL stops working anyway, in Unix seconds.
+	Expires       uint64 `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedUrl) Reset() {
+	*x = RevokedUrl{}
+	mi := &file_object_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedUrl) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedUrl) ProtoMessage() {}
+
+func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
+func (*RevokedUrl) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *RevokedUrl) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RevokedUrl) GetExpires() uint64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+// Objects whose names begin with the prefix are deleted this long after they were written.
+type LifecycleRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not empty.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	AfterMs       uint64 `protobuf:"varint,3,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	Disabled      bool   `protobuf:"varint,4,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LifecycleRule) Reset() {
+	*x = LifecycleRule{}
+	mi := &file_object_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifecycleRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifecycleRule) ProtoMessage() {}
+
+func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
+func (*LifecycleRule) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *LifecycleRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetAfterMs() uint64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
 // Asks for the cluster's health. The body is a JSON object; the answer is empty.
 type AdminStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3147,7 +3831,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3843,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3856,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -3186,7 +3870,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3882,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3895,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AdminView) GetText() string {
@@ -3232,7 +3916,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3928,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3941,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -3278,7 +3962,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3974,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3987,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -3324,7 +4008,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +4020,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +4061,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +4073,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,6 +4103,104 @@ func (x *ListPage_Entry) GetObject() *ObjectInfo {
 	return nil
 }
 
+// One of `BucketSettings.documents`. Empty content removes it.
+type ConfigureBucket_Document struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureBucket_Document) Reset() {
+	*x = ConfigureBucket_Document{}
+	mi := &file_object_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureBucket_Document) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureBucket_Document) ProtoMessage() {}
+
+func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
+func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{43, 0}
+}
+
+func (x *ConfigureBucket_Document) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ConfigureBucket_Document) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+// All of `BucketSettings.lifecycle`.
+type ConfigureBucket_Lifecycle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         []*LifecycleRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureBucket_Lifecycle) Reset() {
+	*x = ConfigureBucket_Lifecycle{}
+	mi := &file_object_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureBucket_Lifecycle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
+
+func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
+func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{43, 1}
+}
+
+func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
 var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
@@ -3437,7 +4219,8 @@ const file_object_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\"G\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xa1\t\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xa0\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
@@ -3452,7 +4235,8 @@ const file_object_proto_rawDesc = "" +
 	"\rdelete_bucket\x18\t \x01(\v2\x1d.keelhaul.object.DeleteBucketH\x00R\fdeleteBucket\x12A\n" +
 	"\flist_buckets\x18\n" +
 	" \x01(\v2\x1c.keelhaul.object.ListBucketsH\x00R\vlistBuckets\x12A\n" +
-	"\fadmin_status\x18\v \x01(\v2\x1c.keelhaul.object.AdminStatusH\x00R\vadminStatus\x12M\n" +
+	"\fadmin_status\x18\v \x01(\v2\x1c.keelhaul.object.AdminStatusH\x00R\vadminStatus\x12.\n" +
+	"\x05watch\x18\f \x01(\v2\x16.keelhaul.object.WatchH\x00R\x05watch\x12M\n" +
 	"\x10create_multipart\x18\x14 \x01(\v2 .keelhaul.object.CreateMultipartH\x00R\x0fcreateMultipart\x12S\n" +
 	"\x12complete_multipart\x18\x15 \x01(\v2\".keelhaul.object.CompleteMultipartH\x00R\x11completeMultipart\x12J\n" +
 	"\x0fabort_multipart\x18\x16 \x01(\v2\x1f.keelhaul.object.AbortMultipartH\x00R\x0eabortMultipart\x12;\n" +
@@ -3463,7 +4247,8 @@ const file_object_proto_rawDesc = "" +
 	"adminApply\x12;\n" +
 	"\n" +
 	"admin_view\x18( \x01(\v2\x1a.keelhaul.object.AdminViewH\x00R\tadminView\x12A\n" +
-	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicyB\v\n" +
+	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicy\x12M\n" +
+	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucketB\v\n" +
 	"\toperation\"=\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -3535,13 +4320,14 @@ const file_object_proto_rawDesc = "" +
 	"\aBounded\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x06\n" +
-	"\x04kind\"\xc4\x01\n" +
+	"\x04kind\"\xdd\x01\n" +
 	"\x03Get\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.keelhaul.object.RangeR\x05range\x128\n" +
 	"\tcondition\x18\x04 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12\x1d\n" +
-	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x17\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMsB\n" +
 	"\n" +
 	"\b_version\"\xa9\x01\n" +
 	"\bGetStart\x123\n" +
@@ -3576,7 +4362,27 @@ const file_object_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x1aP\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\xb8\x03\n" +
+	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\x8a\x01\n" +
+	"\x05Watch\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
+	"\x06cursor\x18\x03 \x01(\tH\x00R\x06cursor\x12\x16\n" +
+	"\x05start\x18\x04 \x01(\bH\x00R\x05start\x12\x17\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMsB\x06\n" +
+	"\x04from\"\xb4\x01\n" +
+	"\x06Change\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1b.keelhaul.object.ChangeKindR\x04kind\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1f\n" +
+	"\vmodified_ms\x18\x05 \x01(\x04R\n" +
+	"modifiedMs\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\"k\n" +
+	"\n" +
+	"ChangePage\x121\n" +
+	"\achanges\x18\x01 \x03(\v2\x17.keelhaul.object.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xb8\x03\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -3652,25 +4458,58 @@ const file_object_proto_rawDesc = "" +
 	"\bafter_id\x18\x04 \x01(\fR\aafterId\"}\n" +
 	"\rMultipartPage\x128\n" +
 	"\auploads\x18\x01 \x03(\v2\x1e.keelhaul.object.MultipartInfoR\auploads\x122\n" +
-	"\x04next\x18\x02 \x01(\v2\x1e.keelhaul.object.MultipartInfoR\x04next\"Y\n" +
+	"\x04next\x18\x02 \x01(\v2\x1e.keelhaul.object.MultipartInfoR\x04next\"m\n" +
 	"\fCreateBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x121\n" +
-	"\x03key\x18\x02 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\"Y\n" +
+	"\x03key\x18\x02 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x12\x12\n" +
+	"\x04feed\x18\x03 \x01(\bR\x04feed\"Y\n" +
 	"\fDeleteBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x121\n" +
 	"\x03key\x18\x02 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\".\n" +
 	"\vListBuckets\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\tR\n" +
-	"startAfter\"?\n" +
+	"startAfter\"S\n" +
 	"\n" +
 	"BucketInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"created_ms\x18\x02 \x01(\x04R\tcreatedMs\"W\n" +
+	"created_ms\x18\x02 \x01(\x04R\tcreatedMs\x12\x12\n" +
+	"\x04feed\x18\x03 \x01(\bR\x04feed\"W\n" +
 	"\n" +
 	"BucketPage\x125\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1b.keelhaul.object.BucketInfoR\abuckets\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\r\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xb1\x03\n" +
+	"\x0fConfigureBucket\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
+	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
+	"\bdocument\x18\x03 \x01(\v2).keelhaul.object.ConfigureBucket.DocumentH\x00R\bdocument\x12<\n" +
+	"\n" +
+	"revoke_url\x18\x04 \x01(\v2\x1b.keelhaul.object.RevokedUrlH\x00R\trevokeUrl\x12J\n" +
+	"\tlifecycle\x18\x05 \x01(\v2*.keelhaul.object.ConfigureBucket.LifecycleH\x00R\tlifecycle\x1a8\n" +
+	"\bDocument\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x1aA\n" +
+	"\tLifecycle\x124\n" +
+	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
+	"\x06changeB\v\n" +
+	"\t_revision\"\xb6\x02\n" +
+	"\x0eBucketSettings\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
+	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
+	"\frevoked_urls\x18\x03 \x03(\v2\x1b.keelhaul.object.RevokedUrlR\vrevokedUrls\x12<\n" +
+	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x1a<\n" +
+	"\x0eDocumentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"6\n" +
+	"\n" +
+	"RevokedUrl\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aexpires\x18\x02 \x01(\x04R\aexpires\"n\n" +
+	"\rLifecycleRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +
+	"\bafter_ms\x18\x03 \x01(\x04R\aafterMs\x12\x1a\n" +
+	"\bdisabled\x18\x04 \x01(\bR\bdisabled\"\r\n" +
 	"\vAdminStatus\"\x1f\n" +
 	"\tAdminView\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\"+\n" +
@@ -3679,7 +4518,11 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"%\n" +
 	"\vAdminPolicy\x12\x16\n" +
-	"\x06change\x18\x01 \x01(\fR\x06changeb\x06proto3"
+	"\x06change\x18\x01 \x01(\fR\x06change*9\n" +
+	"\n" +
+	"ChangeKind\x12\x13\n" +
+	"\x0fCHANGE_KIND_PUT\x10\x00\x12\x16\n" +
+	"\x12CHANGE_KIND_DELETE\x10\x01b\x06proto3"
 
 var (
 	file_object_proto_rawDescOnce sync.Once
@@ -3693,121 +4536,144 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_object_proto_goTypes = []any{
-	(*Hello)(nil),             // 0: keelhaul.object.Hello
-	(*Welcome)(nil),           // 1: keelhaul.object.Welcome
-	(*Failure)(nil),           // 2: keelhaul.object.Failure
-	(*Request)(nil),           // 3: keelhaul.object.Request
-	(*IdempotencyKey)(nil),    // 4: keelhaul.object.IdempotencyKey
-	(*Condition)(nil),         // 5: keelhaul.object.Condition
-	(*Metadata)(nil),          // 6: keelhaul.object.Metadata
-	(*Tag)(nil),               // 7: keelhaul.object.Tag
-	(*ObjectInfo)(nil),        // 8: keelhaul.object.ObjectInfo
-	(*Put)(nil),               // 9: keelhaul.object.Put
-	(*PutStart)(nil),          // 10: keelhaul.object.PutStart
-	(*Progress)(nil),          // 11: keelhaul.object.Progress
-	(*CheckpointWanted)(nil),  // 12: keelhaul.object.CheckpointWanted
-	(*PutEnd)(nil),            // 13: keelhaul.object.PutEnd
-	(*Written)(nil),           // 14: keelhaul.object.Written
-	(*Range)(nil),             // 15: keelhaul.object.Range
-	(*Get)(nil),               // 16: keelhaul.object.Get
-	(*GetStart)(nil),          // 17: keelhaul.object.GetStart
-	(*Head)(nil),              // 18: keelhaul.object.Head
-	(*Delete)(nil),            // 19: keelhaul.object.Delete
-	(*Deleted)(nil),           // 20: keelhaul.object.Deleted
-	(*List)(nil),              // 21: keelhaul.object.List
-	(*ListPage)(nil),          // 22: keelhaul.object.ListPage
-	(*Copy)(nil),              // 23: keelhaul.object.Copy
-	(*CreateMultipart)(nil),   // 24: keelhaul.object.CreateMultipart
-	(*MultipartCreated)(nil),  // 25: keelhaul.object.MultipartCreated
-	(*PartId)(nil),            // 26: keelhaul.object.PartId
-	(*CompleteMultipart)(nil), // 27: keelhaul.object.CompleteMultipart
-	(*AbortMultipart)(nil),    // 28: keelhaul.object.AbortMultipart
-	(*ListParts)(nil),         // 29: keelhaul.object.ListParts
-	(*PartInfo)(nil),          // 30: keelhaul.object.PartInfo
-	(*PartPage)(nil),          // 31: keelhaul.object.PartPage
-	(*MultipartInfo)(nil),     // 32: keelhaul.object.MultipartInfo
-	(*ListMultiparts)(nil),    // 33: keelhaul.object.ListMultiparts
-	(*MultipartPage)(nil),     // 34: keelhaul.object.MultipartPage
-	(*CreateBucket)(nil),      // 35: keelhaul.object.CreateBucket
-	(*DeleteBucket)(nil),      // 36: keelhaul.object.DeleteBucket
-	(*ListBuckets)(nil),       // 37: keelhaul.object.ListBuckets
-	(*BucketInfo)(nil),        // 38: keelhaul.object.BucketInfo
-	(*BucketPage)(nil),        // 39: keelhaul.object.BucketPage
-	(*AdminStatus)(nil),       // 40: keelhaul.object.AdminStatus
-	(*AdminView)(nil),         // 41: keelhaul.object.AdminView
-	(*AdminApply)(nil),        // 42: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),       // 43: keelhaul.object.AdminPolicy
-	nil,                       // 44: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),     // 45: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),    // 46: keelhaul.object.ListPage.Entry
+	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
+	(*Hello)(nil),                     // 1: keelhaul.object.Hello
+	(*Welcome)(nil),                   // 2: keelhaul.object.Welcome
+	(*Failure)(nil),                   // 3: keelhaul.object.Failure
+	(*Request)(nil),                   // 4: keelhaul.object.Request
+	(*IdempotencyKey)(nil),            // 5: keelhaul.object.IdempotencyKey
+	(*Condition)(nil),                 // 6: keelhaul.object.Condition
+	(*Metadata)(nil),                  // 7: keelhaul.object.Metadata
+	(*Tag)(nil),                       // 8: keelhaul.object.Tag
+	(*ObjectInfo)(nil),                // 9: keelhaul.object.ObjectInfo
+	(*Put)(nil),                       // 10: keelhaul.object.Put
+	(*PutStart)(nil),                  // 11: keelhaul.object.PutStart
+	(*Progress)(nil),                  // 12: keelhaul.object.Progress
+	(*CheckpointWanted)(nil),          // 13: keelhaul.object.CheckpointWanted
+	(*PutEnd)(nil),                    // 14: keelhaul.object.PutEnd
+	(*Written)(nil),                   // 15: keelhaul.object.Written
+	(*Range)(nil),                     // 16: keelhaul.object.Range
+	(*Get)(nil),                       // 17: keelhaul.object.Get
+	(*GetStart)(nil),                  // 18: keelhaul.object.GetStart
+	(*Head)(nil),                      // 19: keelhaul.object.Head
+	(*Delete)(nil),                    // 20: keelhaul.object.Delete
+	(*Deleted)(nil),                   // 21: keelhaul.object.Deleted
+	(*List)(nil),                      // 22: keelhaul.object.List
+	(*ListPage)(nil),                  // 23: keelhaul.object.ListPage
+	(*Watch)(nil),                     // 24: keelhaul.object.Watch
+	(*Change)(nil),                    // 25: keelhaul.object.Change
+	(*ChangePage)(nil),                // 26: keelhaul.object.ChangePage
+	(*Copy)(nil),                      // 27: keelhaul.object.Copy
+	(*CreateMultipart)(nil),           // 28: keelhaul.object.CreateMultipart
+	(*MultipartCreated)(nil),          // 29: keelhaul.object.MultipartCreated
+	(*PartId)(nil),                    // 30: keelhaul.object.PartId
+	(*CompleteMultipart)(nil),         // 31: keelhaul.object.CompleteMultipart
+	(*AbortMultipart)(nil),            // 32: keelhaul.object.AbortMultipart
+	(*ListParts)(nil),                 // 33: keelhaul.object.ListParts
+	(*PartInfo)(nil),                  // 34: keelhaul.object.PartInfo
+	(*PartPage)(nil),                  // 35: keelhaul.object.PartPage
+	(*MultipartInfo)(nil),             // 36: keelhaul.object.MultipartInfo
+	(*ListMultiparts)(nil),            // 37: keelhaul.object.ListMultiparts
+	(*MultipartPage)(nil),             // 38: keelhaul.object.MultipartPage
+	(*CreateBucket)(nil),              // 39: keelhaul.object.CreateBucket
+	(*DeleteBucket)(nil),              // 40: keelhaul.object.DeleteBucket
+	(*ListBuckets)(nil),               // 41: keelhaul.object.ListBuckets
+	(*BucketInfo)(nil),                // 42: keelhaul.object.BucketInfo
+	(*BucketPage)(nil),                // 43: keelhaul.object.BucketPage
+	(*ConfigureBucket)(nil),           // 44: keelhaul.object.ConfigureBucket
+	(*BucketSettings)(nil),            // 45: keelhaul.object.BucketSettings
+	(*RevokedUrl)(nil),                // 46: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 47: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 48: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 49: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 50: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 51: keelhaul.object.AdminPolicy
+	nil,                               // 52: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),             // 53: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 54: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 55: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 56: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 57: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	9,  // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
-	16, // 1: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
-	18, // 2: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
-	19, // 3: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	21, // 4: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	23, // 5: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	35, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	36, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	37, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	40, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	24, // 10: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	27, // 11: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	28, // 12: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	29, // 13: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	33, // 14: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	42, // 15: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	41, // 16: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	43, // 17: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	44, // 18: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	6,  // 19: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 20: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	4,  // 21: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 22: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	6,  // 23: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	26, // 24: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	11, // 25: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	7,  // 26: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	45, // 27: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	15, // 28: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	5,  // 29: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	8,  // 30: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	5,  // 31: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	4,  // 32: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 33: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	46, // 34: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	4,  // 35: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 36: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	6,  // 37: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	5,  // 38: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	7,  // 39: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	4,  // 40: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 41: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	7,  // 42: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 43: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 44: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	6,  // 45: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	11, // 46: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	7,  // 47: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	4,  // 48: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 49: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 50: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	30, // 51: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	7,  // 52: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	32, // 53: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	32, // 54: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	4,  // 55: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	4,  // 56: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	38, // 57: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	8,  // 58: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	10, // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
+	17, // 1: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
+	19, // 2: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
+	20, // 3: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
+	22, // 4: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	27, // 5: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	39, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	40, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	41, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	48, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	24, // 10: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	28, // 11: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	31, // 12: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	32, // 13: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	33, // 14: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	37, // 15: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	50, // 16: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	49, // 17: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	51, // 18: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	44, // 19: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	52, // 20: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,  // 21: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 22: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	5,  // 23: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 24: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,  // 25: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	30, // 26: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	12, // 27: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,  // 28: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	53, // 29: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	16, // 30: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,  // 31: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,  // 32: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,  // 33: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	5,  // 34: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 35: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	54, // 36: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,  // 37: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	25, // 38: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,  // 39: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 40: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,  // 41: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,  // 42: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,  // 43: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	5,  // 44: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 45: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 46: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 47: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 48: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,  // 49: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	12, // 50: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,  // 51: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 52: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,  // 53: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	36, // 54: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	34, // 55: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,  // 56: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	36, // 57: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	36, // 58: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,  // 59: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 60: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	42, // 61: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	55, // 62: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	46, // 63: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	56, // 64: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	57, // 65: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	46, // 66: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	47, // 67: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	9,  // 68: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	47, // 69: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3826,6 +4692,7 @@ func file_object_proto_init() {
 		(*Request_DeleteBucket)(nil),
 		(*Request_ListBuckets)(nil),
 		(*Request_AdminStatus)(nil),
+		(*Request_Watch)(nil),
 		(*Request_CreateMultipart)(nil),
 		(*Request_CompleteMultipart)(nil),
 		(*Request_AbortMultipart)(nil),
@@ -3834,6 +4701,7 @@ func file_object_proto_init() {
 		(*Request_AdminApply)(nil),
 		(*Request_AdminView)(nil),
 		(*Request_AdminPolicy)(nil),
+		(*Request_ConfigureBucket)(nil),
 	}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
@@ -3850,20 +4718,30 @@ func file_object_proto_init() {
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_object_proto_msgTypes[20].OneofWrappers = []any{}
-	file_object_proto_msgTypes[23].OneofWrappers = []any{}
-	file_object_proto_msgTypes[27].OneofWrappers = []any{}
+	file_object_proto_msgTypes[23].OneofWrappers = []any{
+		(*Watch_Cursor)(nil),
+		(*Watch_Start)(nil),
+	}
+	file_object_proto_msgTypes[26].OneofWrappers = []any{}
+	file_object_proto_msgTypes[30].OneofWrappers = []any{}
+	file_object_proto_msgTypes[43].OneofWrappers = []any{
+		(*ConfigureBucket_Document_)(nil),
+		(*ConfigureBucket_RevokeUrl)(nil),
+		(*ConfigureBucket_Lifecycle_)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   47,
+			NumEnums:      1,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_object_proto_goTypes,
 		DependencyIndexes: file_object_proto_depIdxs,
+		EnumInfos:         file_object_proto_enumTypes,
 		MessageInfos:      file_object_proto_msgTypes,
 	}.Build()
 	File_object_proto = out.File

@@ -1,13 +1,14 @@
 """The Python client for Keelhaul object storage: `Client`, and `AsyncClient` for asyncio."""
 
-from ._async import AsyncClient, AsyncReader, AsyncWriter
-from ._core import Entry, ObjectInfo, WriteOptions, Written
+from ._async import AsyncClient, AsyncReader, AsyncWatch, AsyncWriter
+from ._core import Change, Entry, ObjectInfo, WriteOptions, Written
 from ._files import Reader, Writer
-from ._sync import Client
+from ._sync import Client, Watch
 from .errors import (
     AlreadyExists,
     BadRange,
     ConditionFailed,
+    CursorExpired,
     Error,
     KeyReused,
     NotFound,
@@ -21,10 +22,13 @@ __all__ = [
     "AlreadyExists",
     "AsyncClient",
     "AsyncReader",
+    "AsyncWatch",
     "AsyncWriter",
     "BadRange",
+    "Change",
     "Client",
     "ConditionFailed",
+    "CursorExpired",
     "Entry",
     "Error",
     "KeyReused",
@@ -35,6 +39,7 @@ __all__ = [
     "Reader",
     "TimedOut",
     "Unavailable",
+    "Watch",
     "WriteOptions",
     "Writer",
     "Written",

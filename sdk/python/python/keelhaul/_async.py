@@ -7,7 +7,17 @@ from contextlib import closing
 from typing import Any, Self, Unpack
 
 from . import _core, _native
-from ._core import PIECE_BYTES, Buffer, Entry, ObjectInfo, Options, StrPath, WriteOptions, Written
+from ._core import (
+    PIECE_BYTES,
+    Buffer,
+    Change,
+    Entry,
+    ObjectInfo,
+    Options,
+    StrPath,
+    WriteOptions,
+    Written,
+)
 from ._loop import run
 
 
@@ -116,6 +126,18 @@ class AsyncWriter:
         self._upload.close()
 
 
+class AsyncWatch(_core.BaseWatch):
+    """`Watch`, for `async for` in one task at a time. A cancellation loses no change."""
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Change:
+        while not self._unread:
+            self._keep(await run(self._request()))
+        return self._take()
+
+
 class AsyncClient(_core.BaseClient):
     """`Client`, for asyncio. Any number of tasks and event loops can share it.
 
@@ -165,16 +187,21 @@ class AsyncClient(_core.BaseClient):
         start: int = 0,
         end: int | None = None,
         version: int | None = None,
+        wait: float = 0,
     ) -> bytes:
-        """The bytes from `start` up to `end`, or with a negative `start`, that many at the end."""
-        async with self.reader(bucket, name, start=start, end=end, version=version) as reader:
+        """The bytes from `start` up to `end`, or with a negative `start`, that many at the end.
+
+        If there is no such object yet, it waits for one for up to `wait` seconds.
+        """
+        opening = self.reader(bucket, name, start=start, end=end, version=version, wait=wait)
+        async with opening as reader:
             return await reader.read()
 
     async def get_file(
-        self, bucket: str, name: str, path: StrPath, *, version: int | None = None
+        self, bucket: str, name: str, path: StrPath, *, version: int | None = None, wait: float = 0
     ) -> ObjectInfo:
         """Downloads to a file, which appears whole or not at all, and is synced."""
-        with closing(await run(self._pool.get((bucket, name), 0, None, version))) as download:
+        with closing(await run(self._pool.get((bucket, name), 0, None, version, wait))) as download:
             with _core.staged(path) as staged:
                 await run(download.save(staged.part))
                 await asyncio.to_thread(staged.commit)
@@ -188,11 +215,12 @@ class AsyncClient(_core.BaseClient):
         start: int = 0,
         end: int | None = None,
         version: int | None = None,
+        wait: float = 0,
     ) -> _Opening:
         """Opens an object, or a range of it. Await this, or use it in `async with`."""
 
         async def opening() -> AsyncReader:
-            return AsyncReader(await run(self._pool.get((bucket, name), start, end, version)))
+            return AsyncReader(await run(self._pool.get((bucket, name), start, end, version, wait)))
 
         return _Opening(opening())
 
@@ -224,8 +252,14 @@ class AsyncClient(_core.BaseClient):
         call = self._pool.copy((source_bucket, source_name), (bucket, name), Options(**options))
         return _core.written(await run(call))
 
-    async def create_bucket(self, bucket: str) -> None:
-        await run(self._pool.create_bucket(bucket))
+    async def watch(self, bucket: str, prefix: str = "", *, after: str = "now") -> AsyncWatch:
+        """Follows the changes to names that start with `prefix`, as `Client.watch` does."""
+        at = (bucket, prefix)
+        return AsyncWatch(self._pool, at, after, await run(self._pool.changes(at, after, 0)))
+
+    async def create_bucket(self, bucket: str, *, feed: bool = False) -> None:
+        """Makes a bucket. With `feed`, it records its changes for `watch`."""
+        await run(self._pool.create_bucket(bucket, feed))
 
     async def delete_bucket(self, bucket: str) -> None:
         """Removes a bucket, if it is empty."""

@@ -4,12 +4,13 @@ import errno
 import io
 import os
 import secrets
+from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Self, TypeAlias, TypedDict
+from typing import TYPE_CHECKING, Literal, Self, TypeAlias, TypedDict
 
 from . import _native
 
@@ -23,11 +24,14 @@ __all__ = ["Buffer"]
 StrPath: TypeAlias = str | os.PathLike[str]
 RawWritten: TypeAlias = tuple[int, int, int, int]
 RawInfo: TypeAlias = tuple[int, int, int, int, str, dict[str, str]]
+ChangeKind: TypeAlias = Literal["put", "delete"]
+RawChanges: TypeAlias = tuple[list[tuple[str, ChangeKind, int, int, int, str]], str]
 
 PIECE_BYTES = 1 << 20
 """How much to ask for at a time, when all is wanted."""
 
 _GATHER_BYTES = 64 << 10
+_WATCH_SECONDS = 60.0
 _EPOCH = datetime.fromtimestamp(0, UTC)
 
 
@@ -57,6 +61,48 @@ class Entry:
 
     name: str
     info: ObjectInfo | None
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """One commit that changed a name."""
+
+    name: str
+    kind: ChangeKind
+    version: int
+    """The version that was written, or that was removed."""
+    size: int
+    modified: datetime
+    cursor: str
+    """Where a later watch goes on, after this change."""
+
+
+class BaseWatch:
+    """A place in a feed, and the changes that have been fetched but not yet handed over."""
+
+    cursor: str
+    """Where a later watch goes on, after all the changes that this one has handed over."""
+
+    def __init__(self, pool: _native.Client, at: tuple[str, str], after: str, first: RawChanges):
+        self._pool, self._at, self.cursor = pool, at, after
+        self._keep(first)
+
+    def _request(self) -> "_native.Call[RawChanges]":
+        return self._pool.changes(self._at, self.cursor, _WATCH_SECONDS)
+
+    def _keep(self, page: RawChanges) -> None:
+        changes, self._page_cursor = page
+        self._unread = deque(
+            Change(name, kind, version, size, _EPOCH + timedelta(milliseconds=ms), cursor)
+            for name, kind, version, size, ms, cursor in changes
+        )
+        if not changes:
+            self.cursor = self._page_cursor
+
+    def _take(self) -> Change:
+        change = self._unread.popleft()
+        self.cursor = change.cursor if self._unread else self._page_cursor
+        return change
 
 
 def written(raw: RawWritten) -> Written:

@@ -57,7 +57,7 @@ class _RawReader(io.RawIOBase):
         if self._position >= self.info.size:
             return b""
         if self._download is None:
-            reopen = self._pool.get(self._at, self._position, None, self.info.version)
+            reopen = self._pool.get(self._at, self._position, None, self.info.version, 0)
             self._download = reopen.wait()
         try:
             piece = self._download.read(limit).wait()

@@ -3,11 +3,36 @@
 import io
 from collections.abc import Iterator
 from contextlib import closing
-from typing import IO, Unpack
+from typing import IO, Self, Unpack
 
 from . import _core
-from ._core import PIECE_BYTES, Buffer, Entry, ObjectInfo, Options, StrPath, WriteOptions, Written
+from ._core import (
+    PIECE_BYTES,
+    Buffer,
+    Change,
+    Entry,
+    ObjectInfo,
+    Options,
+    StrPath,
+    WriteOptions,
+    Written,
+)
 from ._files import Reader, Writer
+
+
+class Watch(_core.BaseWatch):
+    """An endless iterator of changes. It loses none to an exception, and can be used after one.
+
+    While it is not being read it holds nothing in the cluster, so it need not be closed.
+    """
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Change:
+        while not self._unread:
+            self._keep(self._request().wait())
+        return self._take()
 
 
 class Client(_core.BaseClient):
@@ -49,33 +74,35 @@ class Client(_core.BaseClient):
         start: int = 0,
         end: int | None = None,
         version: int | None = None,
+        wait: float = 0,
     ) -> bytes:
         """The bytes from `start` up to `end`, or with a negative `start`, that many at the end.
 
         A `version` stays readable for the cluster's grace time after it is replaced.
+        If there is no such object yet, it waits for one for up to `wait` seconds.
         """
         whole = io.BytesIO()
-        with closing(self._pool.get((bucket, name), start, end, version).wait()) as download:
+        with closing(self._pool.get((bucket, name), start, end, version, wait).wait()) as download:
             while piece := download.read(PIECE_BYTES).wait():
                 whole.write(piece)
         return whole.getvalue()
 
     def get_file(
-        self, bucket: str, name: str, path: StrPath, *, version: int | None = None
+        self, bucket: str, name: str, path: StrPath, *, version: int | None = None, wait: float = 0
     ) -> ObjectInfo:
         """Downloads to a file, which appears whole or not at all, and is synced."""
-        with closing(self._pool.get((bucket, name), 0, None, version).wait()) as download:
+        with closing(self._pool.get((bucket, name), 0, None, version, wait).wait()) as download:
             with _core.staged(path) as staged:
                 download.save(staged.part).wait()
                 staged.commit()
             return _core.object_info(download.info)
 
     def reader(
-        self, bucket: str, name: str, *, start: int = 0, version: int | None = None
+        self, bucket: str, name: str, *, start: int = 0, version: int | None = None, wait: float = 0
     ) -> Reader:
         """Opens an object at the offset `start`."""
         at = (bucket, name)
-        return Reader(self._pool, at, self._pool.get(at, start, None, version).wait())
+        return Reader(self._pool, at, self._pool.get(at, start, None, version, wait).wait())
 
     def head(self, bucket: str, name: str) -> ObjectInfo:
         """Describes an object."""
@@ -105,8 +132,18 @@ class Client(_core.BaseClient):
         call = self._pool.copy((source_bucket, source_name), (bucket, name), Options(**options))
         return _core.written(call.wait())
 
-    def create_bucket(self, bucket: str) -> None:
-        self._pool.create_bucket(bucket).wait()
+    def watch(self, bucket: str, prefix: str = "", *, after: str = "now") -> Watch:
+        """Follows the changes to names that start with `prefix`, in a bucket that has a feed.
+
+        `after` is a cursor, "now", or "start" for the oldest change that is kept. It gives every
+        change, and those of one name in order. Its place is fixed by the time that this returns.
+        """
+        at = (bucket, prefix)
+        return Watch(self._pool, at, after, self._pool.changes(at, after, 0).wait())
+
+    def create_bucket(self, bucket: str, *, feed: bool = False) -> None:
+        """Makes a bucket. With `feed`, it records its changes for `watch`."""
+        self._pool.create_bucket(bucket, feed).wait()
 
     def delete_bucket(self, bucket: str) -> None:
         """Removes a bucket, if it is empty."""

@@ -33,6 +33,10 @@ class BadRange(Error):
     """The range has none of the object's bytes in it."""
 
 
+class CursorExpired(Error):
+    """The feed no longer has every change after the cursor. Watch afresh, and then list."""
+
+
 class PermissionDenied(Error, PermissionError):
     """The token is not valid, or does not allow this."""
 
@@ -57,6 +61,8 @@ _KINDS: dict[str, tuple[type[Error], int]] = {
     "NotFound": (NotFound, errno.ENOENT),
     "BucketNotFound": (NotFound, errno.ENOENT),
     "VersionGone": (NotFound, errno.ESTALE),
+    "NoFeed": (Error, errno.ENOTSUP),
+    "CursorExpired": (CursorExpired, errno.ESTALE),
     "ConditionFailed": (ConditionFailed, errno.ECANCELED),
     "BucketExists": (AlreadyExists, errno.EEXIST),
     "BucketNotEmpty": (Error, errno.ENOTEMPTY),

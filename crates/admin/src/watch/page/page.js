@@ -3,7 +3,7 @@
 "use strict";
 
 const PAUSE_MS = 2000;
-const WAITS = ["client", "network", "credit", "disk", "catalog", "cpu"];
+const WAITS = ["client", "network", "credit", "disk", "catalog", "cpu", "write"];
 
 // Words and figures
 

@@ -5,16 +5,17 @@
 pub(crate) mod file;
 mod restore;
 
+use std::collections::HashSet;
 use std::io::{self, Read, Write};
 
 use keelhaul_model::cluster::{ClusterMap, Restored};
-use keelhaul_model::now_ms;
+use keelhaul_model::{BucketId, now_ms};
 
 use self::file::{Reader, Row, Writer};
 pub(super) use self::restore::restore;
 use super::router::{Bounds, Router};
 use crate::format::keys::{MAP, Space};
-use crate::format::records::Record;
+use crate::format::records::{Bucket, Record};
 use crate::{Error, format};
 
 const BATCH_ROWS: usize = 1024;
@@ -82,14 +83,31 @@ async fn copy_space(
     Ok(count)
 }
 
-/// Checks all of a backup before any of it is used. Gives its map, and its highest version.
-pub(crate) fn inspect(backup: impl Read) -> Result<(ClusterMap, u64), BackupError> {
+/// What a restore must know before it loads the first row.
+pub(crate) struct Summary {
+    map: ClusterMap,
+    highest_version: u64,
+    /// The ids of the buckets that have a feed.
+    feeds: HashSet<BucketId>,
+}
+
+/// Checks all of a backup before any of it is used.
+pub(crate) fn inspect(backup: impl Read) -> Result<Summary, BackupError> {
+    let mut feeds = HashSet::new();
     let (mut reader, mut map, mut highest) = (Reader::start(backup)?, None, 0);
     while let Some(Row { key, value, .. }) = reader.next()? {
         map = (key == MAP).then(|| format::decode(&value)).transpose()?;
         if key[0] == Space::Object as u8 {
             highest = format::decode::<Record>(&value)?.info.version.max(highest);
+        } else if key[0] == Space::Bucket as u8 {
+            // Of a bucket's two rows, the later one is restored.
+            let Bucket { id, has_feed, .. } = format::decode(&value)?;
+            if has_feed {
+                feeds.insert(id);
+            } else {
+                feeds.remove(&id);
+            }
         }
     }
-    Ok((map.ok_or(BackupError::Damaged)?, highest))
+    Ok(Summary { map: map.ok_or(BackupError::Damaged)?, highest_version: highest, feeds })
 }

@@ -6,26 +6,31 @@
 //! all, those that followed an earlier restore of the same backup included.
 //!
 //! Each object goes on from the age that it had at the backup. The time since then is not counted.
+//!
+//! A restore gives every object a new version, so it begins each feed with a put of each object.
+//! The old entries would name versions that no longer exist, and objects that were lost.
 
+use std::collections::{HashMap, HashSet};
 use std::io::{Read, Seek};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::cluster::{ClusterMap, Shard};
-use keelhaul_model::{Epoch, ShardId, Stamp, Version, now_ms};
+use keelhaul_model::object::{ChangeKind, ObjectInfo};
+use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, Version, now_ms};
 
 use super::file::{Reader, Row};
-use super::{BATCH_ROWS, BackupError, inspect};
+use super::{BATCH_ROWS, BackupError, Summary, inspect};
 use crate::client::map::{self, Maps};
 use crate::client::routes::{Range, Routes};
 use crate::engine::Query;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Dates, Guard};
 use crate::format::keys::{
-    DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
+    self, DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
-use crate::format::records::{Bucket, Counter, Record};
+use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Record};
 use crate::{Error, format};
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -38,7 +43,7 @@ pub(crate) async fn restore(
     cluster_id: &str,
     shards: &[Vec<String>],
 ) -> Result<u64, BackupError> {
-    let (old, highest_version) = inspect(&mut backup)?;
+    let Summary { map: old, highest_version, feeds } = inspect(&mut backup)?;
     let backup_ms = old.restored.unwrap_or_default().backup_ms;
     let (restored_ms, leap) = (now_ms(), now_ms() * 1000);
     if old.cluster_id != cluster_id {
@@ -55,11 +60,12 @@ pub(crate) async fn restore(
     let loading = Guard { floor: Version(leap), ..Guard::default() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
     backup.rewind()?;
-    let objects = load(maps, Reader::start(backup)?, &routes, leap).await?;
+    let objects = load(maps, Reader::start(backup)?, &routes, &feeds, leap).await?;
     // These refuse the retries whose receipts are lost, and fence every earlier upload.
     let (expired_keys, expired_uploads) = (Dates::up_to(restored_ms), Dates::up_to(restored_ms));
     let root_guard = Guard { expired_keys, expired_uploads, ..Guard::default() };
-    let guard = Guard { epoch: Epoch(leap), floor: Version(leap), ..root_guard.clone() };
+    let guard =
+        Guard { epoch: Epoch(leap), floor: Version(leap), feed_origin: leap, ..root_guard.clone() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &guard))).await?;
 
     let mut writes = Vec::from(map::entries(&map));
@@ -107,10 +113,12 @@ async fn load(
     maps: &Maps,
     mut reader: Reader<impl Read>,
     routes: &Routes,
+    feeds: &HashSet<BucketId>,
     leap: u64,
 ) -> Result<u64, BackupError> {
     let loading = Guard { floor: Version(leap), ..Guard::default() };
     let (mut objects, mut bytes, mut writes) = (0, 0, Vec::new());
+    let mut feeds = NewFeeds { buckets: feeds, leap, ends: HashMap::new() };
     let mut target = &routes.ranges[0];
     // The map is the last row, and so ends the last batch.
     while let Some(Row { key, value, age_ms }) = reader.next()? {
@@ -128,11 +136,43 @@ async fn load(
         }
         (target, objects) = (range, objects + u64::from(is_object));
         if let Some(value) = after_restore(&key, &value, age_ms, leap)? {
-            bytes += key.len() + value.len();
-            writes.push(Entry { key, value: Some(value) });
+            let in_feed = if is_object { feeds.append(range, &key, &value)? } else { Vec::new() };
+            for entry in in_feed.into_iter().chain([Entry { key, value: Some(value) }]) {
+                bytes += entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
+                writes.push(entry);
+            }
         }
     }
     Ok(objects)
+}
+
+/// The feeds that a restore is writing.
+struct NewFeeds<'a> {
+    buckets: &'a HashSet<BucketId>,
+    leap: u64,
+    /// The next number in each log, by the key of its bucket's state.
+    ends: HashMap<Bytes, u64>,
+}
+
+impl NewFeeds<'_> {
+    /// The writes that add a restored object to its bucket's feed, if that has one.
+    fn append(&mut self, range: &Range, key: &[u8], record: &Bytes) -> Result<Vec<Entry>, Error> {
+        let owner = keys::owner_at(&key[1..])?;
+        if !self.buckets.contains(&owner.bucket_id) {
+            return Ok(Vec::new());
+        }
+        let ObjectInfo { version, size, modified_ms, .. } = format::decode::<Record>(record)?.info;
+        let (name, kind) = (owner.name, ChangeKind::Put.into());
+        let (stamp_ms, version) = (Stamp(START_MS), Version(version));
+        let entry = FeedEntry { stamp_ms, name, kind, version, size, modified_ms };
+        let state_key = keys::closure(&range.start, owner.bucket_id);
+        let end = self.ends.entry(state_key.clone()).or_insert(self.leap);
+        let entry_key = keys::feed_entry(&range.start, owner.bucket_id, *end);
+        *end += 1;
+        let (feed_start, feed_end) = (self.leap, *end);
+        let state = BucketState { has_feed: true, feed_start, feed_end, ..BucketState::default() };
+        Ok(vec![Entry::new(entry_key, Some(&entry)), Entry::new(state_key, Some(&state))])
+    }
 }
 
 /// What to store for a row, if anything.

@@ -76,6 +76,11 @@ impl Maps {
         Ok(self.latest.borrow().clone())
     }
 
+    /// It is empty until a map has been read.
+    pub(crate) fn cluster_id(&self) -> String {
+        self.latest.borrow().cluster_id.clone()
+    }
+
     pub(crate) async fn exists(&self) -> Result<bool> {
         Ok(self.root.shard.get::<Counter>(MAP_EPOCH, &mut self.retry()).await?.is_some())
     }

@@ -16,7 +16,7 @@ use super::routes::Range;
 use crate::engine::Query;
 use crate::format::commands::{self, AbortMultipart, Action, PartNumber};
 use crate::format::keys::{self, Position, Space};
-use crate::format::records::{Counter, Multipart, StoredPart};
+use crate::format::records::{BucketState, Counter, Multipart, StoredPart};
 use crate::format::replies::Reply;
 use crate::{BucketName, Catalog, Error, Result, Write, WriteKey, WriteRequest, format};
 
@@ -193,7 +193,9 @@ impl Multiparts<'_> {
         loop {
             let (.., answer) =
                 buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
-            if let [None, generation, record] = &answer.values[..] {
+            if let [state, generation, record] = &answer.values[..]
+                && !BucketState::shows_closed(state)?
+            {
                 let generation = format::decode_value::<Counter>(generation)?.unwrap_or_default();
                 let record = format::decode_value::<Multipart>(record)?;
                 let record = record.filter(|record| record.is_open(generation.value));

@@ -65,7 +65,7 @@ impl Member {
         self.status.lock().is_some()
     }
 
-    fn connection(&self) -> Option<Connection> {
+    pub(super) fn connection(&self) -> Option<Connection> {
         self.connection.lock().clone().filter(Connection::is_usable)
     }
 
@@ -114,6 +114,13 @@ impl Members {
                 None => drop(timeout(PROBE_SPACING, routes.changed()).await),
             }
         }
+    }
+
+    /// Returns when requests go to another member than `route`'s.
+    pub(super) async fn moved_from(&self, route: Route) {
+        let is_elsewhere = |now: &Option<Route>| now.is_some_and(|now| now.member != route.member);
+        // `self` holds the sender, so the wait cannot fail.
+        let _ = self.route.subscribe().wait_for(is_elsewhere).await;
     }
 
     /// The fault for a request that was not sent. It also names the members that cannot be dialled.

@@ -4,6 +4,7 @@ mod batcher;
 mod members;
 pub mod protocol;
 mod read;
+mod subscriptions;
 mod timings;
 
 use std::collections::HashMap;
@@ -24,6 +25,8 @@ use self::members::{Members, Route};
 use self::protocol::{Execute, Operation, Request};
 use self::read::Reader;
 pub use self::read::is_confirmed;
+pub use self::subscriptions::Subscription;
+use self::subscriptions::Subscriptions;
 use self::timings::Timings;
 use super::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Role, Terms, Work};
 use crate::evaluate::Clock;
@@ -115,6 +118,10 @@ impl Engine for Root {
         Box::pin(async move { self.current().execute(command, terms).await })
     }
 
+    fn subscribe(&self, key: &[u8]) -> Subscription {
+        self.0.read().subscribe(key)
+    }
+
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
         Box::pin(async move { self.current().members().await })
     }
@@ -134,6 +141,7 @@ struct Shard {
     reads: Arc<Batcher<Reader>>,
     scans: Arc<Batcher<Reader>>,
     commands: Arc<Batcher<Executor>>,
+    subscriptions: Arc<Subscriptions>,
     timings: Timings,
 }
 
@@ -144,7 +152,8 @@ impl Shard {
             |limits| Batcher::new(Reader { members: members.clone() }, members.clone(), limits);
         let commands = Batcher::new(Executor(members.clone()), members.clone(), COMMANDS);
         let (reads, scans) = (reader(READS), reader(SCANS));
-        Arc::new(Self { endpoints, members, reads, scans, commands, timings: timings.clone() })
+        let (subscriptions, timings) = (Subscriptions::new(members.clone()), timings.clone());
+        Arc::new(Self { endpoints, members, reads, scans, commands, subscriptions, timings })
     }
 
     /// A member's role, once it has applied the entry with this index.
@@ -158,6 +167,12 @@ impl Shard {
                 None => return Ok(if status.leads() { Role::Leader } else { Role::Follower }),
             }
         }
+    }
+}
+
+impl Drop for Shard {
+    fn drop(&mut self) {
+        self.subscriptions.close();
     }
 }
 
@@ -182,6 +197,10 @@ impl Engine for Shard {
 
     fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
         Box::pin(self.timings.time(&self.timings.commits, self.commands.call(command, terms)))
+    }
+
+    fn subscribe(&self, key: &[u8]) -> Subscription {
+        self.subscriptions.subscribe(key)
     }
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::ShardId;
+use keelhaul_model::checksum::BodySum;
 use keelhaul_mux::{
     BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, ServerStream, Stream,
 };
@@ -52,7 +53,7 @@ pub struct Request {
     #[prost(bool, tag = "2")]
     pub relay: bool,
     /// With none, the member only gives its status.
-    #[prost(oneof = "Operation", tags = "3, 4, 5, 6")]
+    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7")]
     pub operation: Option<Operation>,
 }
 
@@ -71,6 +72,56 @@ pub enum Operation {
     /// Among members only: send the files of a store that has applied the entry with this index.
     #[prost(uint64, tag = "6")]
     CopyStore(u64),
+    /// Report changes to keys. Each block of both bodies is a [`Notice`], and neither ends.
+    #[prost(message, tag = "7")]
+    Subscribe(()),
+}
+
+/// The credit that each end of a [subscription's](Operation::Subscribe) stream keeps open.
+pub const SUBSCRIPTION_WINDOW: u32 = 16;
+
+/// Stands for a key in a subscription. Two keys that share one cost only a needless read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyHash(pub u64);
+
+impl KeyHash {
+    /// The key's CRC-64/NVME.
+    pub fn of(key: &[u8]) -> Self {
+        let mut sum = BodySum::default();
+        sum.update(key);
+        Self(sum.checksum)
+    }
+}
+
+/// One message on a [subscription's](Operation::Subscribe) stream. Its keys are [`KeyHash`]es.
+#[derive(Clone, PartialEq, Message)]
+pub struct Notice {
+    /// To a member: subscribe to these. From it: these are subscribed to, and may have changed.
+    #[prost(fixed64, repeated, tag = "1")]
+    pub keys: Vec<u64>,
+    /// To a member: these are no longer wanted. From it: there is no memory for these.
+    #[prost(fixed64, repeated, tag = "2")]
+    pub dropped: Vec<u64>,
+}
+
+impl Notice {
+    /// So many keys, in both lists together, fit in a block.
+    pub const MAX_KEYS: usize = BLOCK_SIZE / size_of::<u64>() - 1;
+
+    /// Whether it says nothing.
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.dropped.is_empty()
+    }
+
+    /// Queues it as one block.
+    pub async fn send(&self, stream: &Stream) -> Result<(), keelhaul_mux::Error> {
+        send_body(stream, &self.encode_to_vec()).await
+    }
+
+    /// The peer's next, or `None` if the stream is of no further use.
+    pub async fn receive(stream: &Stream) -> Option<Self> {
+        Self::decode(&*stream.recv().await.ok()??).ok()
+    }
 }
 
 /// A batch of queries.

@@ -66,9 +66,16 @@ impl World {
     }
 
     pub(crate) fn gateway_with_timeout(&self, timeout: Duration) -> Gateway {
+        self.gateway_with(Options { timeout, map_poll: Duration::from_millis(50) })
+    }
+
+    pub(crate) fn gateway_that_never_polls(&self) -> Gateway {
+        self.gateway_with(Options { timeout: TIMEOUT, map_poll: 100 * TIMEOUT })
+    }
+
+    fn gateway_with(&self, options: Options) -> Gateway {
         let (inner, tap) = (Arc::new(self.shards.connect()), Arc::<Tap>::default());
         let cluster = Arc::new(tap::Tapped::<dyn Cluster> { inner, tap: tap.clone() });
-        let options = Options { timeout, map_poll: Duration::from_millis(50) };
         Gateway { catalog: Catalog::new(cluster, options), tap }
     }
 

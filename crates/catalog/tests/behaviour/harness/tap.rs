@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
-use keelhaul_catalog::engine::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Terms, Work};
+use keelhaul_catalog::engine::{
+    Answer, Cluster, Engine, Fault, MemberStatus, Query, Subscription, Terms, Work,
+};
 use keelhaul_model::cluster::Shard;
 use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
@@ -142,6 +144,10 @@ impl Engine for Tapped<dyn Engine> {
             self.tap.counts.lock().commits += 1;
             Ok(answer)
         })
+    }
+
+    fn subscribe(&self, key: &[u8]) -> Subscription {
+        self.inner.subscribe(key)
     }
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {

@@ -1,0 +1,249 @@
+//! Reading a bucket's feed of changes.
+//!
+//! Each range keeps its own log of a bucket's changes, so a reader follows one log for each range,
+//! and its cursor is a place in each. When a range is split, both halves get the whole log, and a
+//! reader of either passes over the other's names. So all that a name has had done to it is always
+//! in one log, in order, under the numbers that it was given. `journal/feed.md` has the alternatives.
+
+mod cursor;
+mod trim;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{select_all, try_join_all};
+use keelhaul_model::limits::MAX_CURSOR_BYTES;
+use keelhaul_model::object::watch::From;
+use keelhaul_model::object::{Change, ChangePage};
+use prost::Message;
+
+use self::cursor::{Cursor, Scope, range_id};
+use super::buckets::Known;
+use super::retry::Retry;
+use super::router::Destination;
+use super::routes::Range;
+use crate::engine::{Query, Span};
+use crate::format::keys::{self, Position};
+use crate::format::records::{BucketState, FeedEntry};
+use crate::{BucketName, Catalog, Error, Result, Waiter, format};
+
+/// How many entries are read for one page, from all ranges together.
+const PAGE_ENTRIES: usize = 512;
+/// A page ends with the change that takes it past this.
+const PAGE_BYTES: usize = 64 << 10;
+
+/// The catalog's feeds. Get it from [`Catalog::feeds`].
+#[derive(Clone, Copy)]
+pub struct Feeds<'a>(pub(super) &'a Catalog);
+
+impl Feeds<'_> {
+    /// Begins to read the changes to names that start with `prefix`. With no `from`, it reads those
+    /// that are yet to come.
+    pub async fn open(
+        self,
+        bucket: BucketName<'_>,
+        prefix: String,
+        from: Option<&From>,
+    ) -> Result<FeedReader> {
+        let (catalog, retry) = (self.0.clone(), &mut self.0.router.retry());
+        let bucket = catalog.buckets().resolve(bucket, retry).await?;
+        let routes = catalog.router.maps.routes(retry).await?;
+        let scope = Scope::new(&catalog.router.maps.cluster_id(), bucket.id);
+        let cursor = match from {
+            Some(From::Cursor(text)) => Cursor::from_text(text, scope)?,
+            _ => Cursor { ranges: vec![range_id(&routes.ranges[0])], numbers: vec![0] },
+        };
+        let (stripes, logs) = (routes.stripes, Vec::new());
+        let mut reader = FeedReader { catalog, bucket, prefix, stripes, scope, cursor, logs };
+        reader.follow_map(retry).await?;
+        if !matches!(from, Some(From::Cursor(_))) {
+            let is_from_start = from == Some(&From::Start(true));
+            for Fetched { index, state, .. } in reader.fetch(0, retry).await? {
+                reader.cursor.numbers[index] =
+                    if is_from_start { state.feed_start } else { state.feed_end };
+            }
+        }
+        Ok(reader)
+    }
+
+    /// Removes the changes that are older than `retention`, and says how many.
+    pub async fn trim(self, retention: Duration) -> Result<u64> {
+        trim::trim(&self.0.router, retention).await
+    }
+}
+
+/// One request's place in a feed. The shards keep nothing for it, except while it waits.
+pub struct FeedReader {
+    catalog: Catalog,
+    bucket: Known,
+    prefix: String,
+    stripes: u32,
+    scope: Scope,
+    /// It has one number for each of `logs`.
+    cursor: Cursor,
+    logs: Vec<Log>,
+}
+
+/// The part of a feed that one range has.
+struct Log {
+    range: Arc<Range>,
+    may_have_more: bool,
+    waiter: Waiter,
+}
+
+/// What one read of a log found.
+struct Fetched {
+    /// Into [`FeedReader::logs`].
+    index: usize,
+    state: BucketState,
+    /// From the cursor on.
+    entries: VecDeque<FeedEntry>,
+}
+
+impl FeedReader {
+    /// The most memory that [`Self::read`] uses while it runs.
+    pub const READ_BYTES: u64 = 2 * (PAGE_ENTRIES * 1280 + PAGE_BYTES) as u64;
+
+    /// What it holds while it waits.
+    pub fn waiting_bytes(&self) -> u64 {
+        self.logs.len() as u64 * (Waiter::BYTES + size_of::<Log>() as u64)
+    }
+
+    /// The next changes, which may be none.
+    pub async fn read(&mut self) -> Result<ChangePage> {
+        let mut fetched = self.fetch(PAGE_ENTRIES, &mut self.catalog.router.retry()).await?;
+        let is_kept = |Fetched { index, state, .. }: &Fetched| {
+            (state.feed_start..=state.feed_end).contains(&self.cursor.numbers[*index])
+        };
+        if !fetched.iter().all(is_kept) {
+            return Err(Error::CursorExpired);
+        }
+
+        // Only each log's own order is promised. Merging by date makes the rest look natural.
+        let date = |it: &Fetched| Some(it.entries.front()?.modified_ms);
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        while bytes < PAGE_BYTES
+            && let Some(log) =
+                fetched.iter_mut().filter(|it| date(it).is_some()).min_by_key(|it| date(it))
+            && let Some(entry) = log.entries.pop_front()
+        {
+            self.cursor.numbers[log.index] += 1;
+            if self.selects(&entry.name, &self.logs[log.index].range) {
+                let FeedEntry { name, kind, version, size, modified_ms, .. } = entry;
+                let cursor = self.cursor_text()?;
+                let change = Change { name, kind, version: version.0, size, modified_ms, cursor };
+                bytes += change.encoded_len();
+                changes.push(change);
+            }
+        }
+        for Fetched { index, state, .. } in fetched {
+            self.logs[index].may_have_more = self.cursor.numbers[index] < state.feed_end;
+        }
+        let more = self.logs.iter().any(|log| log.may_have_more);
+        Ok(ChangePage { changes, cursor: self.cursor_text()?, more })
+    }
+
+    /// Returns when there may be more to read. It is safe to cancel.
+    pub async fn changed(&mut self) -> Result<()> {
+        if !self.logs.iter().any(|log| log.may_have_more) {
+            select_all(self.logs.iter_mut().map(|log| Box::pin(log.changed()))).await.0?;
+        }
+        self.logs.iter_mut().filter_map(|log| log.changed().now_or_never()).collect()
+    }
+
+    fn selects(&self, name: &str, range: &Range) -> bool {
+        name.starts_with(&self.prefix)
+            && range.contains(Position::new(self.stripes, self.bucket.id, name).as_bytes())
+    }
+
+    fn cursor_text(&self) -> Result<String> {
+        let too_long = || Error::Invalid("the catalog has too many ranges for a cursor".into());
+        let text = self.cursor.to_text(self.scope);
+        Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES).ok_or_else(too_long)
+    }
+
+    /// Gives the cursor a number for each range of the latest map.
+    async fn follow_map(&mut self, retry: &mut Retry) -> Result<()> {
+        let maps = &self.catalog.router.maps;
+        for is_fresh in [false, true] {
+            if is_fresh {
+                maps.load(retry).await?;
+            }
+            let ranges = maps.routes(retry).await?.ranges.clone();
+            if let Some(cursor) = self.cursor.among(ranges.iter().map(|it| range_id(it)).collect())
+            {
+                let log = |range| Log { range, may_have_more: true, waiter: Waiter::default() };
+                (self.cursor, self.logs) = (cursor, ranges.into_iter().map(log).collect());
+                return Ok(());
+            }
+        }
+        // Only a restore from a backup takes a range's start away.
+        Err(Error::CursorExpired)
+    }
+
+    /// Reads about `entries` in all, from the logs that may have more.
+    async fn fetch(&mut self, entries: usize, retry: &mut Retry) -> Result<Vec<Fetched>> {
+        let fetched = loop {
+            let due =
+                Vec::from_iter((0..self.logs.len()).filter(|&it| self.logs[it].may_have_more));
+            let limit = entries.div_ceil(due.len().max(1)) as u32;
+            let reads =
+                due.into_iter().map(|it| self.fetch_log(it, limit, Retry::new(retry.terms())));
+            match try_join_all(reads).await?.into_iter().collect::<Option<Vec<_>>>() {
+                Some(fetched) => break fetched,
+                None => self.follow_map(retry).await?,
+            }
+        };
+        for Fetched { index, .. } in &fetched {
+            let Log { range, waiter, .. } = &mut self.logs[*index];
+            waiter.follow(range, keys::closure(&range.start, self.bucket.id));
+        }
+
+        let mut has_feed = fetched.iter().all(|it| it.state.has_feed || it.state.is_closed());
+        // The deletes that emptied a bucket are delivered before the news that it is gone.
+        if fetched.iter().any(|it| it.state.is_closed())
+            && fetched.iter().all(|it| it.entries.is_empty())
+        {
+            has_feed &= self.catalog.buckets().current_record(&self.bucket, retry).await?.has_feed;
+        }
+        if has_feed { Ok(fetched) } else { Err(Error::NoFeed) }
+    }
+
+    /// `None` if the log's range has been moved or split.
+    async fn fetch_log(
+        &self,
+        index: usize,
+        limit: u32,
+        mut retry: Retry,
+    ) -> Result<Option<Fetched>> {
+        let (known, id) = (&self.logs[index].range, self.bucket.id);
+        let query = |Range { start, .. }: &Range| Query {
+            keys: vec![keys::closure(start, id)],
+            span: (limit > 0).then(|| Span {
+                start: keys::feed_entry(start, id, self.cursor.numbers[index]),
+                end: keys::feed_entry(start, id, u64::MAX),
+                limit: Some(limit),
+            }),
+        };
+        let (range, guard, answer) =
+            self.catalog.router.read(Destination::At(&known.start), &mut retry, query).await?;
+        if range.epoch != known.epoch {
+            return Ok(None);
+        }
+        let state = BucketState::decode_or_new(&answer.values[0], &guard, self.bucket.has_feed)?;
+        let entries = answer.rows.iter().map(|(_, value)| format::decode(value));
+        Ok(Some(Fetched { index, state, entries: entries.collect::<Result<_>>()? }))
+    }
+}
+
+impl Log {
+    async fn changed(&mut self) -> Result<()> {
+        if !self.may_have_more {
+            self.waiter.changed().await?;
+            self.may_have_more = true;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,326 @@
+//! Feeds of changes, and waiting for a name, through moves, failovers, trims and restores.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use keelhaul_catalog::{Error, Step, Waiter};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::object::condition::Test;
+use keelhaul_model::object::watch::From;
+use keelhaul_model::object::{Change, ChangeKind, ChangePage};
+use tokio::time::timeout;
+
+use crate::harness::{BUCKET, Gateway, Shards, TIMEOUT, World, key, new_key};
+use crate::moves::{advance_to, begin, edit_map, finish, names};
+
+/// Each name's changes, in order.
+type Changes = BTreeMap<String, Vec<(ChangeKind, u64)>>;
+
+const START: From = From::Start(true);
+
+/// A world whose bucket has had a feed from the first.
+async fn with_feed(shards: Shards) -> World {
+    let world = World { shards };
+    let keeper = world.gateway();
+    keeper.create_map(world.map()).await.unwrap();
+    keeper.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();
+    world
+}
+
+async fn page(gateway: &Gateway, prefix: &str, from: Option<&From>) -> Result<ChangePage, Error> {
+    gateway.feeds().open(BUCKET, prefix.to_owned(), from).await?.read().await
+}
+
+async fn now(gateway: &Gateway) -> From {
+    From::Cursor(page(gateway, "", None).await.unwrap().cursor)
+}
+
+/// Reads to the end of the feed, and moves `from` there.
+async fn drain(gateway: &Gateway, from: &mut From) -> Result<Vec<Change>, Error> {
+    let mut changes = Vec::new();
+    loop {
+        let page = page(gateway, "", Some(from)).await?;
+        changes.extend(page.changes);
+        *from = From::Cursor(page.cursor);
+        if !page.more {
+            return Ok(changes);
+        }
+    }
+}
+
+fn by_name(changes: &[Change]) -> Changes {
+    let mut all = Changes::new();
+    for change in changes {
+        all.entry(change.name.clone()).or_default().push((change.kind(), change.version));
+    }
+    all
+}
+
+/// Puts every name, deletes every third, and notes what was done.
+async fn change_all(gateway: &Gateway, names: &[String], done: &mut Changes) {
+    let change = async |(index, name): (usize, &String)| {
+        let version = gateway.put(name, new_key(), "bytes").await.unwrap().version;
+        let deleted = if index % 3 == 0 { gateway.remove(name, new_key()).await } else { Ok(None) };
+        let deleted = deleted.unwrap().map(|version| (ChangeKind::Delete, version));
+        (name.clone(), [(ChangeKind::Put, version)].into_iter().chain(deleted))
+    };
+    for (name, changes) in join_all(names.iter().enumerate().map(change)).await {
+        done.entry(name).or_default().extend(changes);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_102_a_feed_has_one_entry_for_each_write_that_changed_something() {
+    let world = with_feed(World::empty().shards).await;
+    let gateway = world.gateway();
+    let mut place = now(&gateway).await;
+    gateway.tap.lose_next_answer();
+    let first = gateway.put("in/a", key("first"), "bytes").await.unwrap();
+    assert_eq!(gateway.put("in/a", key("first"), "bytes").await, Ok(first));
+    gateway.put_if("in/a", new_key(), Test::Absent(true)).await.unwrap_err();
+    gateway.remove("in/none", new_key()).await.unwrap();
+    gateway.remove("in/a", new_key()).await.unwrap();
+    gateway.put("out/b", new_key(), "bytes").await.unwrap();
+
+    let inside = page(&gateway, "in/", Some(&place)).await.unwrap().changes;
+    let seen = Vec::from_iter(inside.iter().map(|it| (&*it.name, it.kind(), it.version, it.size)));
+    assert_eq!(seen, [("in/a", ChangeKind::Put, 1, 5), ("in/a", ChangeKind::Delete, 1, 0)]);
+    assert_eq!(drain(&gateway, &mut place).await.unwrap().len(), 3);
+    assert_eq!(drain(&gateway, &mut place).await.unwrap(), []);
+    assert_eq!(page(&gateway, "", None).await.unwrap().changes, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_with_no_feed_stores_nothing_for_one() {
+    let world = World::start().await;
+    let gateway = world.gateway();
+    change_all(&gateway, &names("name"), &mut Changes::new()).await;
+    assert_eq!(page(&gateway, "", None).await, Err(Error::NoFeed));
+    assert_eq!(
+        gateway.buckets().create_with_feed(BUCKET, key("first")).await,
+        Err(Error::KeyReused)
+    );
+    for shard in 0..2 {
+        assert_eq!(world.rows(shard, b'x'..b'y').await.len(), 0);
+    }
+}
+
+/// Every name changes after each step of two splits and a move. One reader keeps up, through
+/// gateways with old and new maps. Others go on afterwards from cursors that it was given on the way.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_103_every_cursor_gives_each_names_changes_once_and_in_order_through_moves() {
+    let world = with_feed(World::empty().shards).await;
+    let (keeper, readers) = (world.gateway(), [(); 3].map(|()| world.gateway()));
+    let (names, mut done) = (names("name"), Changes::new());
+    let (mut place, mut seen, mut turn) = (now(&keeper).await, Vec::new(), 0);
+    for stripe in [2, 5, 2] {
+        begin(&keeper, stripe).await;
+        while let Some(step) = keeper.moves().advance().await.unwrap() {
+            // A write now would lift the freeze, or finish the move.
+            if !matches!(step, Step::Frozen | Step::Released | Step::Activated) {
+                change_all(&keeper, &names, &mut done).await;
+                turn += 1;
+                seen.extend(drain(&readers[turn % 3], &mut place).await.unwrap());
+            }
+        }
+    }
+    assert_eq!(keeper.map().await.ranges.len(), 4);
+    assert_eq!(by_name(&seen), done);
+    assert_eq!(by_name(&drain(&keeper, &mut START.clone()).await.unwrap()), done);
+    for (index, change) in seen.iter().enumerate().step_by(37) {
+        let rest = drain(&keeper, &mut From::Cursor(change.cursor.clone())).await.unwrap();
+        assert_eq!(by_name(&rest), by_name(&seen[index + 1..]), "after change {index}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_103_a_feed_outlives_a_split_among_the_names_of_one_stripe() {
+    let world = World::empty();
+    let (keeper, names, mut done) = (world.gateway(), names("name"), Changes::new());
+    let mut map = ClusterMap { stripes: 1, ..world.map() };
+    let second = map.shards.pop().unwrap();
+    keeper.create_map(map).await.unwrap();
+    keeper.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();
+    let mut place = now(&keeper).await;
+    change_all(&keeper, &names, &mut done).await;
+    edit_map(&keeper, |map| map.shards.push(second)).await;
+    assert_eq!(keeper.moves().plan().await, Ok(true));
+    finish(&keeper).await;
+    change_all(&keeper, &names, &mut done).await;
+    assert_eq!(by_name(&drain(&keeper, &mut place).await.unwrap()), done);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_105_a_cursor_that_needs_a_trimmed_change_is_refused_and_one_at_the_end_is_not() {
+    let world = with_feed(World::empty().shards).await;
+    let (keeper, names) = (world.gateway(), names("name"));
+    let mut behind = now(&keeper).await;
+    // More than a page of the trim in each range.
+    for _ in 0..45 {
+        change_all(&keeper, &names, &mut Changes::new()).await;
+    }
+    let mut at_end = behind.clone();
+    let count = drain(&keeper, &mut at_end).await.unwrap().len() as u64;
+    assert_eq!(keeper.feeds().trim(TIMEOUT).await, Ok(0));
+    assert_eq!(keeper.feeds().trim(Duration::ZERO).await, Ok(count));
+    assert_eq!(world.rows(0, b'x'..b'y').await.len(), 1);
+
+    let mut done = Changes::new();
+    change_all(&keeper, &names, &mut done).await;
+    assert_eq!(drain(&keeper, &mut behind).await, Err(Error::CursorExpired));
+    assert_eq!(by_name(&drain(&keeper, &mut at_end).await.unwrap()), done);
+    assert_eq!(by_name(&drain(&keeper, &mut START.clone()).await.unwrap()), done);
+}
+
+/// The writer and the reader keep what they first learnt of the bucket.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_106_a_feed_goes_on_in_a_new_bucket_of_its_name_unless_one_between_had_none() {
+    let world = World::start().await;
+    let (admin, writer, reader) = (world.gateway(), world.gateway(), world.gateway());
+    let put_and_delete = async || {
+        writer.put("a", new_key(), "bytes").await.unwrap();
+        writer.remove("a", new_key()).await.unwrap();
+        admin.buckets().delete(BUCKET, new_key()).await.unwrap();
+    };
+    assert_eq!(page(&reader, "", None).await, Err(Error::NoFeed));
+    put_and_delete().await;
+
+    admin.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();
+    let mut place = now(&reader).await;
+    for _ in 0..2 {
+        put_and_delete().await;
+        assert_eq!(drain(&reader, &mut place).await.unwrap().len(), 2);
+        assert_eq!(drain(&reader, &mut place).await, Err(Error::BucketNotFound));
+        admin.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();
+        assert_eq!(drain(&reader, &mut place).await.unwrap(), []);
+    }
+
+    admin.buckets().delete(BUCKET, new_key()).await.unwrap();
+    admin.buckets().create(BUCKET, new_key()).await.unwrap();
+    assert_eq!(drain(&reader, &mut place).await, Err(Error::NoFeed));
+    put_and_delete().await;
+    admin.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();
+    assert_eq!(drain(&reader, &mut place).await, Err(Error::CursorExpired));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_105_a_restore_voids_every_cursor_and_begins_the_feed_with_each_object() {
+    let world = with_feed(World::empty().shards).await;
+    let (keeper, names) = (world.gateway(), names("name"));
+    let mut cursors = vec![now(&keeper).await];
+    change_all(&keeper, &names, &mut Changes::new()).await;
+    let mut backup = Vec::new();
+    let objects = keeper.back_up(&mut backup).await.unwrap();
+    cursors.push(now(&keeper).await);
+    begin(&keeper, 2).await;
+    finish(&keeper).await;
+    cursors.push(now(&keeper).await);
+
+    (0..2).for_each(|shard| world.shards.wipe(shard));
+    let restorer = world.gateway();
+    let shards = Vec::from_iter(world.map().shards.into_iter().map(|shard| shard.endpoints));
+    restorer.restore(std::io::Cursor::new(backup), "test", &shards).await.unwrap();
+    let mut done = Changes::new();
+    for name in &names {
+        let put = |version| (name.clone(), vec![(ChangeKind::Put, version)]);
+        done.extend(restorer.version(name).await.map(put));
+    }
+    assert_eq!(done.len() as u64, objects);
+    change_all(&restorer, &names, &mut done).await;
+    assert_eq!(by_name(&drain(&restorer, &mut START.clone()).await.unwrap()), done);
+    for mut cursor in cursors {
+        assert_eq!(drain(&restorer, &mut cursor).await, Err(Error::CursorExpired));
+    }
+}
+
+/// A waiter for each name, which has been told to read again for the last time until a change.
+async fn park(gateway: &Gateway, names: &[String]) -> Vec<Waiter> {
+    let park = async |name: &String| {
+        let mut waiter = Waiter::default();
+        assert_eq!(gateway.objects().get_or_follow(BUCKET, name, &mut waiter).await, Ok(None));
+        waiter.changed().await.unwrap();
+        assert_eq!(gateway.objects().get_or_follow(BUCKET, name, &mut waiter).await, Ok(None));
+        waiter
+    };
+    join_all(names.iter().map(park)).await
+}
+
+/// Reads only when a waiter says so, until every name exists.
+async fn find_all(gateway: &Gateway, names: &[String], waiters: Vec<Waiter>) {
+    let find = async |(name, mut waiter): (&String, Waiter)| loop {
+        // After an error, a client sends its request again.
+        let _ = waiter.changed().await;
+        if gateway.objects().get_or_follow(BUCKET, name, &mut waiter).await.unwrap().is_some() {
+            return;
+        }
+    };
+    timeout(TIMEOUT, join_all(names.iter().zip(waiters).map(find)))
+        .await
+        .expect("a waiter slept on");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_100_a_waiter_is_woken_by_its_own_name_and_by_no_other() {
+    let world = World::start().await;
+    let (gateway, writer, wanted) = (world.gateway(), world.gateway(), names("wanted"));
+    let (mut first, mut second) = (park(&gateway, &wanted).await, park(&gateway, &wanted).await);
+    change_all(&writer, &names("other"), &mut Changes::new()).await;
+    writer.purge_all().await;
+    assert!(first.iter_mut().all(|waiter| waiter.changed().now_or_never().is_none()));
+
+    // Two waiters for a name share one subscription, which must outlast either.
+    drop(first);
+    writer.put(&wanted[0], new_key(), "bytes").await.unwrap();
+    find_all(&gateway, &wanted[..1], vec![second.remove(0)]).await;
+    assert!(second.iter_mut().all(|waiter| waiter.changed().now_or_never().is_none()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_100_a_write_between_a_waiters_read_and_its_subscription_is_not_missed() {
+    let world = World::start().await;
+    let (gateway, name, mut waiter) = (world.gateway(), ["a".to_owned()], Waiter::default());
+    assert_eq!(gateway.objects().get_or_follow(BUCKET, "a", &mut waiter).await, Ok(None));
+    world.gateway().put("a", new_key(), "bytes").await.unwrap();
+    find_all(&gateway, &name, vec![waiter]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_100_waiters_follow_their_range_to_another_shard() {
+    let world = with_feed(World::empty().shards).await;
+    let (gateway, keeper, names) = (world.gateway(), world.gateway(), names("name"));
+    let waiters = park(&gateway, &names).await;
+    let mut reader = gateway.feeds().open(BUCKET, String::new(), None).await.unwrap();
+    reader.read().await.unwrap();
+    reader.changed().await.unwrap();
+    // The source keeps its stale copy, and nothing is written to that.
+    begin(&keeper, 2).await;
+    advance_to(&keeper, Step::Published).await;
+    join_all(names.iter().map(|name| keeper.put(name, new_key(), "bytes"))).await;
+
+    find_all(&gateway, &names, waiters).await;
+    let mut seen = 0;
+    while seen < names.len() {
+        timeout(TIMEOUT, reader.changed()).await.unwrap().unwrap();
+        seen += reader.read().await.unwrap().changes.len();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_100_waiters_outlast_a_leader_that_is_paused_or_killed() {
+    let world = World::on(Shards::start(1, 3)).await;
+    let writer = world.gateway();
+    for fault in ["paused", "killed"] {
+        // It makes no other call, by which it might learn of the new leader.
+        let (gateway, names) = (world.gateway_that_never_polls(), names(fault));
+        let waiters = park(&gateway, &names).await;
+        let leader = world.shards.leader_first(0).await[0];
+        let _paused = (fault == "paused").then(|| leader.pause());
+        if fault == "killed" {
+            leader.kill();
+        }
+        join_all(names.iter().map(|name| writer.put(name, new_key(), "bytes"))).await;
+        find_all(&gateway, &names, waiters).await;
+    }
+}

@@ -1,0 +1,94 @@
+//! The requests that wait for a write: a get of a name that does not exist yet, and a watch.
+//!
+//! Both read, and if they find nothing, are parked until the name's shard says that it is worth
+//! reading again. A parked request holds no page and no permit, and nothing runs for it.
+
+use std::time::Duration;
+
+use keelhaul_catalog::{FeedReader, Object, Waiter};
+use keelhaul_model::limits::MAX_NAME_BYTES;
+use keelhaul_model::object::{Get, Watch};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_node::token::Verb;
+use prost::Message;
+use tokio::time::{Instant, sleep_until};
+
+use crate::service::{Answer, Call, gone};
+use crate::{body, get, validate};
+
+/// A get that waits for its name to exist (O-100).
+pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
+    let object = Box::pin(wait_for_object(call, &get)).await?;
+    get::check(get.condition, &object)?;
+    Box::pin(get::send(call, object, get.range)).await
+}
+
+async fn wait_for_object(call: Call<'_>, get: &Get) -> Result<Object, Error> {
+    let bucket = call.session.object(Verb::Read, &get.bucket, &get.name)?;
+    if get.version.is_some() {
+        return Err(validate::invalid("a get cannot wait for a version"));
+    }
+    let until = end_of_wait(call, get.wait_ms)?;
+    let (_charge, mut waiter) = (call.charge(Waiter::BYTES)?, Waiter::default());
+    loop {
+        let (is_last, following) = (Instant::now() >= until, &mut waiter);
+        let find = || async move {
+            call.catalog().objects().get_or_follow(bucket, &get.name, following).await
+        };
+        match call.work(find).await? {
+            Some(object) => return Ok(object),
+            None if is_last => return Err(ErrorKind::NotFound.into()),
+            None => park(call, until, waiter.changed()).await?,
+        }
+    }
+}
+
+/// Sends the next page of a feed, once it has a change or the wait is over (O-104).
+pub(crate) async fn watch(call: Call<'_>, watch: Watch) -> Answer {
+    let Watch { bucket, prefix, from, wait_ms } = watch;
+    validate::at_most("the prefix", prefix.len(), MAX_NAME_BYTES)?;
+    let bucket = call.session.bucket(Verb::List, &bucket, &prefix)?;
+    let until = end_of_wait(call, wait_ms)?;
+    let memory = &call.gateway.list_memory;
+    memory.admit(call)?;
+    let mut reader = {
+        let _working_memory = memory.take(call, FeedReader::READ_BYTES).await?;
+        Box::pin(call.catalog().feeds().open(bucket, prefix, from.as_ref())).await?
+    };
+    let _charge = call.charge(reader.waiting_bytes())?;
+    loop {
+        let working_memory = memory.take(call, FeedReader::READ_BYTES).await?;
+        let page = Box::pin(reader.read()).await?;
+        if !page.changes.is_empty() || Instant::now() >= until {
+            let bytes = page.encode_to_vec();
+            call.hold(bytes.capacity() as u64)?;
+            drop((page, reader, working_memory));
+            return body::send_held(call, &bytes).await;
+        }
+        drop((page, working_memory));
+        park(call, until, reader.changed()).await?;
+    }
+}
+
+fn end_of_wait(call: Call<'_>, wait_ms: u32) -> Result<Instant, Error> {
+    if wait_ms > 0 && call.stream.is_in_reserved_slot() {
+        return Err(validate::invalid("a request that waits may not use a reserved slot"));
+    }
+    Ok(Instant::now() + Duration::from_millis(wait_ms.into()))
+}
+
+/// Returns when it is time to read again.
+async fn park(
+    call: Call<'_>,
+    until: Instant,
+    changed: impl Future<Output = Result<(), keelhaul_catalog::Error>>,
+) -> Result<(), Error> {
+    tokio::select! {
+        biased;
+        error = call.stream.closed() => Err(gone(error)),
+        // It has done nothing yet, so it can as well wait on another gateway.
+        () = call.gateway.shutdown.cancelled() => Err(ErrorKind::Draining.into()),
+        changed = changed => Ok(changed?),
+        () = sleep_until(until) => Ok(()),
+    }
+}
