@@ -21,13 +21,12 @@ use crate::rng::SplitMix;
 use crate::session::Session;
 use crate::store::{Connection, Failure};
 use crate::timeline::Timeline;
+use crate::timers::POLL;
 use crate::workload::{Class, MAX_STREAMS, Op};
 
-/// Slow streams in a closed loop start over this much time.
+/// Slow streams in a closed loop start over this much time. Shorter makes them move in step, as
+/// real ones do not; longer needs a longer warm-up.
 const SPREAD: Duration = Duration::from_secs(5);
-
-/// Keeps a closed loop from spinning when its operations end without reaching the store.
-const IDLE_PAUSE: Duration = Duration::from_millis(10);
 
 /// What the lanes of a class share.
 pub(crate) struct Traffic {
@@ -143,7 +142,9 @@ impl Lane {
                 }
             };
             if !reached_store {
-                tokio::time::sleep(IDLE_PAUSE).await;
+                // Keeps a closed loop from spinning when its operations end without reaching the
+                // store.
+                tokio::time::sleep(POLL / 10).await;
             }
         }
     }

@@ -32,6 +32,7 @@ mod session;
 mod store;
 mod timeline;
 mod witness;
+mod timers;
 mod workload;
 
 pub use error::Error;

@@ -12,13 +12,10 @@ use crate::keys::{Key, Keys, Knowledge};
 use crate::meter::{Meter, Milestone};
 use crate::session::Session;
 use crate::store::{Condition, Connection, Failure, Page, Request};
-use crate::timeline::GRACE;
+use crate::timers::{GRACE, OPERATION_TIMEOUT};
 use crate::workload::Op;
 
 const PAGE_NAMES: u32 = 100;
-
-/// Outside the run proper, an operation gets this long, and a second more for each megabyte.
-const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Everything about an operation is decided before it starts.
 pub(crate) struct Operation<'a> {
@@ -69,7 +66,7 @@ impl<'a> Operation<'a> {
             meter: None,
             id,
             intended: now,
-            end: now + TIMEOUT + Duration::from_micros(key.size),
+            end: now + OPERATION_TIMEOUT + Duration::from_micros(key.size),
             op,
             range: None,
             flow: Flow::free(key.size),

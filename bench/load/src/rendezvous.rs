@@ -21,17 +21,18 @@ use crate::peers::Neighbours;
 use crate::session::Session;
 use crate::store::{Failure, Request};
 use crate::timeline::unix_time;
+use crate::timers::{OPERATION_TIMEOUT, POLL};
 
 /// Where the leader posts its word, which is also the name of the run.
 pub(crate) const CALL: &str = "call";
 
-const POLL: Duration = Duration::from_millis(100);
 
-/// Time for every part to hear of the start, and to set up its streams.
+
+/// Time for every part to hear of the start, and to set up its streams. With less, some would start
+/// late.
 const NOTICE: Duration = Duration::from_secs(3);
 
-/// The other parts may be far behind with their prefill.
-const TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
 
 /// Waits until every part has called this, and says when they all start. `address` is where this
 /// part hears from the others, if it does.
@@ -43,8 +44,9 @@ pub(crate) async fn meet(
     let board = Board { session, word: format!("{:x}", rand::random::<u64>()), address };
     let agree =
         async { if session.part.index == 0 { board.lead().await } else { board.follow().await } };
-    let agreed = tokio::time::timeout(TIMEOUT, agree).await;
-    let agreed = agreed.unwrap_or_else(|_| Err(Failure::error("they did not come in 15 minutes")));
+    // The other parts may be far behind with their prefill.
+    let agreed = tokio::time::timeout(8 * OPERATION_TIMEOUT, agree).await;
+    let agreed = agreed.unwrap_or_else(|_| Err(Failure::error("they did not come in 16 minutes")));
     let (start, neighbours) = agreed.map_err(Error::store("meet the other parts"))?;
     // The machines' clocks decide, unless they are too far apart to be right.
     let now = Instant::now();

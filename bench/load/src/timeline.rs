@@ -4,10 +4,8 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
+use crate::timers::GRACE;
 use crate::workload::{Class, Workload};
-
-/// How long operations may go on after the run's end.
-pub(crate) const GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timeline {

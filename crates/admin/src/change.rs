@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use keelhaul_client::Client;
@@ -10,8 +9,7 @@ use keelhaul_node::{Role, files};
 use serde::Deserialize;
 
 use crate::deploy::{self, Node, Topology};
-
-const POLL: Duration = Duration::from_millis(250);
+use crate::timers::REFRESH;
 
 /// The part of a keeper's report that says whether it is safe to go on.
 #[derive(Default, Deserialize)]
@@ -80,7 +78,7 @@ async fn await_nothing(
             eprintln!("waiting: {}", obstacles.join("; "));
             shown = obstacles;
         }
-        tokio::time::sleep(POLL).await;
+        tokio::time::sleep(REFRESH / 4).await;
     }
 }
 

@@ -4,6 +4,7 @@
 pub mod change;
 pub mod deploy;
 pub mod local;
+mod timers;
 pub mod watch;
 
 use std::borrow::Cow;

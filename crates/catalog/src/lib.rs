@@ -22,6 +22,7 @@ mod format;
 pub mod fuzzing;
 mod rules;
 mod sample;
+mod timers;
 
 pub use client::backup::BackupError;
 pub use client::buckets::{BucketName, Buckets};

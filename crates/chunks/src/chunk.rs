@@ -25,6 +25,7 @@ use crate::coded::Pieces;
 use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
 use crate::quorum::SealRequest;
+use crate::timers::{DEAD_AFTER, POLL, STALL};
 use crate::{Caller, Replicas, Upload};
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
@@ -38,14 +39,6 @@ const WORTH_AN_APPEND: usize = 32;
 
 /// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
-
-/// How often, and for how long, a node that is sealing the chunk already is asked again. That seal
-/// waits for the node's disk, and giving up would only have the client send the chunk again.
-const BUSY_PAUSE: Duration = Duration::from_millis(50);
-const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How long a request that nobody waits for is kept up.
-const BACKGROUND_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Where an upload's chunks go, and what names them.
 pub(crate) struct Destination {
@@ -87,11 +80,7 @@ impl Destination {
                 let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
                 (node.clone(), async move { node.write(&step, append, blocks).await })
             });
-            let terms = SealRequest {
-                group,
-                quorum: topology.quorum(),
-                late_timeout: BACKGROUND_REQUEST_TIMEOUT,
-            };
+            let terms = SealRequest { group, quorum: topology.quorum(), late_timeout: STALL };
             let Err(error) = self.replicas.seal(terms, seals).await else {
                 shared.rewrites.earn();
                 return Ok(chunk);
@@ -312,8 +301,9 @@ impl OpenChunk {
                     replicas.await_map_after(topology.map.epoch).await;
                 }
                 // Repair may be copying this very chunk from a replica that sealed it first.
-                Err(error) if error.kind == ErrorKind::Busy && began.elapsed() < BUSY_TIMEOUT => {
-                    sleep(BUSY_PAUSE).await;
+                // That seal waits for the node's disk. Giving up would have the client send it all again.
+                Err(error) if error.kind == ErrorKind::Busy && began.elapsed() < DEAD_AFTER => {
+                    sleep(POLL).await;
                 }
                 Err(error) => return Err(topology.explain(self.chunk.group, error)),
             }
@@ -365,7 +355,7 @@ impl Drop for OpenChunk {
         let request = Operation::Abandon(Abandon { id: self.chunk.id });
         let caller = self.destination.replicas.caller.clone().with_priority(Priority::Background);
         let nodes = mem::take(&mut self.nodes);
-        self.destination.replicas.run_background_request(BACKGROUND_REQUEST_TIMEOUT, async move {
+        self.destination.replicas.run_background_request(STALL, async move {
             let abandon = |node| Node::call(node, &caller, request.clone(), Vec::new());
             join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
         });

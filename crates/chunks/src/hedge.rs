@@ -6,8 +6,7 @@ use keelhaul_model::RetryBudget;
 use keelhaul_mux::Latency;
 use parking_lot::Mutex;
 
-/// After this long a read is worth hedging, whatever the statistics say.
-const MAX_DELAY: Duration = Duration::from_millis(500);
+use crate::timers::SUSPECT_AFTER;
 
 /// When everything is slow at once, because this process or the whole cluster is overloaded, hedges
 /// add a twentieth.
@@ -38,13 +37,13 @@ impl Hedging {
 
     /// How long a read runs before it is hedged, if the budget [`permits`](Self::permits).
     pub(crate) fn delay(&self) -> Duration {
-        self.latency.lock().hedge_delay().clamp(self.min_delay, MAX_DELAY)
+        self.latency.lock().hedge_delay().clamp(self.min_delay, SUSPECT_AFTER)
     }
 
     /// How much longer it runs if the budget does not. This grows with the load, or an overload
     /// that made every read late would triple itself.
     pub(crate) fn further_delay(&self) -> Duration {
-        (2 * self.latency.lock().hedge_delay()).max(MAX_DELAY)
+        (2 * self.latency.lock().hedge_delay()).max(SUSPECT_AFTER)
     }
 
     /// Whether a read that has passed the delay may be hedged now.

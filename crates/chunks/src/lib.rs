@@ -18,6 +18,7 @@ mod quorum;
 mod read;
 mod reader;
 mod room;
+mod timers;
 mod topology;
 mod waits;
 mod writer;
@@ -53,22 +54,22 @@ use hedge::Hedging;
 use link::Linker;
 use metrics::Metrics;
 use room::Room;
+use timers::REQUEST_TIMEOUT;
 use topology::Topology;
-
-/// How long a storage node that still answers pings may take over one request. It is generous,
-/// because it only applies when no other replica can take that node's place.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The most requests that may outlive their callers. Their streams and blocks stay charged to the
 /// budget meanwhile (P5.f).
 const MAX_BACKGROUND_REQUESTS: usize = 4096;
 
-/// How long to wait for a newer map, when a storage node has said that there is one.
+/// How long to wait for a newer map, when a storage node has said that there is one. It outlasts an
+/// election in the root shard; longer would delay the error when there is no map to be had.
 const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The least time that a replica gets before another is asked too.
-const MIN_SMALL_HEDGE_DELAY: Duration = Duration::from_millis(5);
-const MIN_BULK_HEDGE_DELAY: Duration = Duration::from_millis(30);
+/// The least time that a node gets for a small read before another is asked too. Shorter cuts the
+/// tail of latency, and spends the budget for hedges on noise.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
+/// A bulk read moves more, and is in less of a hurry.
+const BULK_HEDGE_FACTOR: u32 = 6;
 
 /// When every write fails, rewrites add a tenth to the load at most. The burst is enough for the
 /// writes that are in flight to a group when it fails.
@@ -166,8 +167,8 @@ impl Replicas {
             maps,
             topology: RwLock::new(Arc::new(topology)),
             map_doubted: Notify::new(),
-            small_hedging: Hedging::new(MIN_SMALL_HEDGE_DELAY),
-            bulk_hedging: Hedging::new(MIN_BULK_HEDGE_DELAY),
+            small_hedging: Hedging::new(MIN_HEDGE_DELAY),
+            bulk_hedging: Hedging::new(BULK_HEDGE_FACTOR * MIN_HEDGE_DELAY),
             rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
             background_requests: Arc::new(Semaphore::new(MAX_BACKGROUND_REQUESTS)),
             stripes,

@@ -14,20 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::room::Room;
-
-/// A node is avoided once a ping has gone unanswered for this long. The link is closed only much
-/// later, because that fails its requests, and a node that is merely busy would still answer them.
-const SUSPECT_AFTER: Duration = Duration::from_millis(500);
-const DEAD_AFTER: Duration = Duration::from_secs(8);
-
-/// How often an open link is checked, and a lost one is dialled when no request needs it.
-const CHECK_EVERY: Duration = Duration::from_millis(250);
-
-/// How often a link that carries nothing is checked. A gateway may have a thousand of those.
-const DOZE: Duration = Duration::from_secs(5);
-
-/// The least time between two dials, however many requests are waiting.
-const DIAL_SPACING: Duration = Duration::from_millis(20);
+use crate::timers::{DEAD_AFTER, POLL, RECHECK, SUSPECT_AFTER};
 
 pub(crate) fn mux_config() -> keelhaul_mux::Config {
     keelhaul_mux::Config {
@@ -139,13 +126,13 @@ impl Link {
         while !self.is_idle(&mut last_used) {
             let place = self.linker.room.enter().await;
             let connection = self.dial().await;
-            sleep(DIAL_SPACING).await;
+            sleep(POLL).await;
             match connection {
                 Some(connection) if self.watch(&connection, &mut last_used).await => break,
                 Some(_) => {}
                 None => {
                     drop(place);
-                    self.pause(CHECK_EVERY).await;
+                    self.pause(SUSPECT_AFTER / 2).await;
                 }
             }
         }
@@ -178,9 +165,9 @@ impl Link {
         while !makes_room && connection.is_usable() && !self.is_idle(last_used) {
             self.set_down((connection.silence() > SUSPECT_AFTER).then_some("no answer to a ping"));
             let is_quiet = connection.open_streams() == 0 && connection.silence().is_zero();
-            let dozes = is_quiet && last_used.elapsed() >= CHECK_EVERY;
+            let dozes = is_quiet && last_used.elapsed() >= SUSPECT_AFTER / 2;
             self.dozing.store(dozes, Relaxed);
-            let pause = if dozes && !self.used.load(Relaxed) { DOZE } else { CHECK_EVERY };
+            let pause = if dozes && !self.used.load(Relaxed) { RECHECK } else { SUSPECT_AFTER / 2 };
             tokio::select! {
                 _ = connection.closed() => break,
                 () = self.linker.room.wanted(), if is_quiet => makes_room = connection.open_streams() == 0,

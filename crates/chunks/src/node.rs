@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::Caller;
 use crate::link::{Link, Linker};
+use crate::timers::{RECHECK, REQUEST_TIMEOUT, STALL};
 
 /// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes
 /// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
@@ -31,17 +32,8 @@ const BLOCKS_PER_PERMIT: u32 = 8;
 const BULK_READ_PERMITS: u32 = 48;
 const SMALL_READ_PERMITS: u32 = 128;
 
-/// How long a node counts as full after it has refused a write for lack of room.
-const FULL_FOR: Duration = Duration::from_secs(5);
-
 /// Trying a node again costs only a hedged read or a late copy, so its cooldowns are short.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
-
-/// How long a node that has failed a write gets none. Longer leaves more copies for repair to make.
-const UNWRITABLE_FOR: Duration = Duration::from_secs(2);
-
-/// A node that has been asked nothing for this long has no latency to go by.
-const STALE_AFTER: Duration = Duration::from_secs(30);
 
 /// How willing we are to use a storage node. Better is less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,11 +115,11 @@ impl Node {
     }
 
     pub(crate) fn failed_a_write(&self) {
-        self.unwritable.begin(UNWRITABLE_FOR..=UNWRITABLE_FOR, Instant::now());
+        self.unwritable.begin(STALL..=STALL, Instant::now());
     }
 
     pub(crate) fn had_no_room(&self) {
-        self.full.begin(FULL_FOR..=FULL_FOR, Instant::now());
+        self.full.begin(RECHECK..=RECHECK, Instant::now());
         self.failed_a_write();
     }
 
@@ -221,7 +213,8 @@ impl Node {
 
 /// A latency estimate, unless it is stale.
 pub(crate) fn recent_latency(health: &Health) -> Option<Duration> {
-    health.latency(STALE_AFTER, Instant::now())
+    // A node that has answered nothing for this long has no latency to go by.
+    health.latency(REQUEST_TIMEOUT, Instant::now())
 }
 
 /// Records in a node's health how long a request took, whether it ends or is given up.

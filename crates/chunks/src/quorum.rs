@@ -9,11 +9,13 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Few;
 use tokio::time::{Instant, timeout_at};
 
+use crate::Replicas;
 use crate::node::{Node, Timer, recent_latency};
-use crate::{REQUEST_TIMEOUT, Replicas};
+use crate::timers::REQUEST_TIMEOUT;
 
-/// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds
-/// unless the cluster is overloaded.
+/// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds unless
+/// the cluster is overloaded. Wider margins leave less to repair, and let one slow disk delay
+/// writes.
 const MIN_MARGIN: Duration = Duration::from_millis(2);
 const MAX_MARGIN: Duration = Duration::from_millis(100);
 

@@ -16,7 +16,8 @@ use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::node::{Node, Timer};
-use crate::{Caller, REQUEST_TIMEOUT, Replicas, Rows, for_client};
+use crate::timers::REQUEST_TIMEOUT;
+use crate::{Caller, Replicas, Rows, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]

@@ -3,17 +3,14 @@
 //! A link is charged for as long as it is open. With enough storage nodes, links would take the
 //! whole budget, and leave no page to move over any of them.
 
-use std::time::Duration;
-
 use keelhaul_mux::{Budget, CONNECTION_BYTES};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::timers::POLL;
+
 /// Enough for any one request, whatever the budget.
 const LEAST: u64 = 16;
-
-/// How often a link that is waiting for room asks another to close.
-const ASK_EVERY: Duration = Duration::from_millis(10);
 
 pub(crate) struct Room {
     places: Semaphore,
@@ -34,7 +31,7 @@ impl Room {
         let mut place = std::pin::pin!(self.places.acquire());
         loop {
             self.wanted.notify_one();
-            if let Ok(place) = timeout(ASK_EVERY, &mut place).await {
+            if let Ok(place) = timeout(POLL, &mut place).await {
                 return place.ok();
             }
         }

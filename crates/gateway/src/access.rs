@@ -5,7 +5,6 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_mux::{Budget, Code, Probe, Quota};
@@ -14,7 +13,7 @@ use keelhaul_node::{ConfigPath, reload};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
-const PATROL_PERIOD: Duration = Duration::from_secs(1);
+use crate::timers::CHECK_EVERY;
 
 /// A token that was good when it was shown.
 pub(crate) struct VerifiedToken {
@@ -74,7 +73,7 @@ impl Access {
                     self.adopt(&map, budget);
                 }
                 self.patrol();
-                tokio::time::sleep(PATROL_PERIOD).await;
+                tokio::time::sleep(2 * CHECK_EVERY).await;
             }
         };
         tokio::join!(keys, patrol);

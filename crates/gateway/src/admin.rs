@@ -14,9 +14,11 @@ use prost::Message;
 use tokio::time::timeout;
 
 use crate::service::{Answer, Call};
+use crate::timers::PEER_TIMEOUT;
 use crate::{body, observe, policy, validate};
 
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a keeper may take over a report before the next is asked. Shorter would give up on
+/// reports that count the chunks of a damaged cluster.
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORT_BYTES: usize = 2 << 20;
 const VIEW_WORKING_BYTES: u64 = 512 << 10;
@@ -96,7 +98,7 @@ async fn ask_any_keeper(call: Call<'_>, roster: &[u8]) -> Result<Vec<u8>, Error>
 async fn ask(node: &Node, keeper: &Keeper, roster: &[u8]) -> Result<Vec<u8>, Error> {
     let dialer = node.dialer(keelhaul_mux::Config::default());
     let server_name = Role::Keeper.node_dns_name(&keeper.name);
-    let dial = timeout(DIAL_TIMEOUT, dialer.dial(&keeper.address, &server_name, Bytes::new()));
+    let dial = timeout(PEER_TIMEOUT, dialer.dial(&keeper.address, &server_name, Bytes::new()));
     let (connection, _) = dial.await.map_err(|_| ErrorKind::TimedOut)?.map_err(stream_error)?;
     let open = Open { credit: Credit::Window, ..Open::new(Bytes::new()) };
     let stream = connection.open(open).await.map_err(stream_error)?;

@@ -3,8 +3,6 @@
 //! Each is made whole in memory, and then waits for its client to read it. Only the making may use
 //! memory that all tenants share. What waits is charged to the client's tenant, at its real size.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::SMALL_BYTES;
@@ -16,9 +14,7 @@ use tokio::time::sleep;
 
 use crate::memory::WorkingMemory;
 use crate::service::{Answer, Call, gone};
-
-/// How long a client has to read a body before it may be dropped for the sake of its memory.
-const GRACE: Duration = Duration::from_secs(1);
+use crate::timers::SLOW_CLIENT;
 
 /// What a page of a list may hold besides its entries: a cursor, or the upload that it is about.
 const PAGE_OVERHEAD_BYTES: usize = 2 << 10;
@@ -92,7 +88,7 @@ pub(crate) async fn send_report(
     let report = make.await?;
     let sent = document::send(call.stream, &report);
     if call.hold(report.capacity() as u64).is_err() {
-        return until_overdue(sent, sleep(GRACE)).await;
+        return until_overdue(sent, sleep(SLOW_CLIENT)).await;
     }
     drop(working_memory);
     until_overdue(sent, short_of_memory(call)).await
@@ -104,7 +100,7 @@ pub(crate) async fn send_held(call: Call<'_>, body: &[u8]) -> Answer {
 }
 
 async fn short_of_memory(call: Call<'_>) {
-    sleep(GRACE).await;
+    sleep(SLOW_CLIENT).await;
     call.gateway.node.budget().pressure().await;
 }
 

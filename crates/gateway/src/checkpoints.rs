@@ -17,13 +17,12 @@ use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
 use tokio::time::{Instant, sleep_until};
 
 use crate::service::{Call, encode};
+use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
 
-/// The keeper expires a checkpoint that has not been written for some minutes, so a stalled
-/// upload writes its last one again this often.
+/// The keeper expires a checkpoint that has not been written for some minutes, so a stalled upload
+/// writes its last one again this often. Longer saves writes to the catalog, and needs a longer
+/// `abandon_after`.
 const REFRESH_EVERY: Duration = Duration::from_secs(60);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// An upload that ends within this time is spared a reservation, however old its key.
-const QUICK_UPLOAD: Duration = Duration::from_secs(1);
 
 /// An upload's layout is held by its writer, with room to grow, by the chunk that is being sealed,
 /// by the latest checkpoint, and by the one that is being recorded.
@@ -52,7 +51,7 @@ impl<'a> Checkpoints<'a> {
         // A client's body cannot go on after a short block.
         let alignment = BLOCK_SIZE as u64;
         // By the key's age, or attempts that each ended within the time would never reserve it.
-        let wait = REFRESH_EVERY.saturating_sub(write.key_age()).max(QUICK_UPLOAD);
+        let wait = REFRESH_EVERY.saturating_sub(write.key_age()).max(SLOW_CLIENT);
         let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + wait));
         Self {
             call,
@@ -135,7 +134,7 @@ impl<'a> Checkpoints<'a> {
                 }
                 let request = format_args!("{:016x}", self.call.context.id);
                 tracing::debug!(%request, %error, "could not record a checkpoint");
-                *due = Instant::now() + RETRY_AFTER;
+                *due = Instant::now() + CHECK_EVERY;
             }
         }
         Ok(())
@@ -154,7 +153,7 @@ impl<'a> Checkpoints<'a> {
         // If the key has been refused, the commit says so.
         let is_passing = |error| Error::from(error).outcome() != Outcome::Failed;
         let failed = self.call.work(|| self.write.reserve()).await.is_err_and(is_passing);
-        self.reserve_at = failed.then(|| Instant::now() + RETRY_AFTER);
+        self.reserve_at = failed.then(|| Instant::now() + CHECK_EVERY);
         Ok(())
     }
 

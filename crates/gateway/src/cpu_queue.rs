@@ -24,6 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 /// The time between refills. Timers are rounded up to a millisecond, so it comes to about two.
+/// Longer saves wake-ups, and starts work in larger bursts.
 const TICK: Duration = Duration::from_millis(1);
 
 /// While tenants share the gateway, the rate falls if a tick takes longer than this. A lower target
@@ -33,6 +34,8 @@ const SHARED_TARGET: Duration = Duration::from_millis(3);
 /// The same for a tenant that is alone. Longer queues of tasks make larger batches, which cost less,
 /// and they delay nobody else.
 const ALONE_TARGET: Duration = Duration::from_millis(12);
+/// A tenant is alone when no other has been seen for this long. Shorter wins the larger batches
+/// back sooner, and makes an occasional tenant wait behind them.
 const ALONE_AFTER: Duration = Duration::from_secs(1);
 
 /// In permits a millisecond, for each thread. The least is about a quarter of what a core can do, so

@@ -27,6 +27,7 @@ mod reach;
 mod service;
 mod session;
 mod settings;
+mod timers;
 mod validate;
 pub mod view;
 mod wait;

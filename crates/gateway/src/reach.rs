@@ -3,19 +3,13 @@
 //! That is only advice, and every request is served as before. A gateway cannot know whether the
 //! trouble is its own or everyone's. A client can, by asking another gateway.
 
-use std::time::Duration;
-
 use keelhaul_catalog::Catalog;
 use keelhaul_chunks::Replicas;
 use keelhaul_mux::Probe;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-/// Each check costs the root shard one small read.
-const CHECK_EVERY: Duration = Duration::from_millis(400);
-
-/// Longer than an election usually takes, since every client acts on the news.
-const ROOT_TIMEOUT: Duration = Duration::from_millis(1500);
+use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 #[derive(Default)]
 pub(crate) struct Reach(Mutex<State>);
@@ -42,7 +36,7 @@ impl Reach {
     pub(crate) async fn watch(&self, catalog: &Catalog, replicas: &Replicas) {
         let mut reached_storage = true;
         loop {
-            let reaches_root = catalog.reaches_root(ROOT_TIMEOUT).await;
+            let reaches_root = catalog.reaches_root(PEER_TIMEOUT).await;
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = replicas.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;

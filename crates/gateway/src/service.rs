@@ -4,7 +4,6 @@ use std::mem;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
@@ -28,6 +27,7 @@ use crate::metrics::{Kind, Metrics};
 use crate::observe::{Activity, Observer};
 use crate::reach::Reach;
 use crate::session::Session;
+use crate::timers::CHECK_EVERY;
 use crate::{admin, context, copy, get, multipart, names, put, settings, validate, wait};
 
 /// How many other gateways a WELCOME names, and how many bytes of it they may take.
@@ -36,9 +36,6 @@ const MAX_WELCOME_BYTES: usize = 4096;
 
 /// For each connection that asks. With this many, a put that waits for a disk holds up no get.
 const RESERVED_SLOTS: u32 = 4;
-
-/// The least time between two refreshes of the map, however many requests doubt it.
-const MAP_REFRESH_SPACING: Duration = Duration::from_millis(100);
 
 /// The most that a copy holds of its source: its metadata, its layout and one manifest.
 const COPY_SOURCE_BYTES: u64 = 48 << 10;
@@ -202,7 +199,8 @@ impl Gateway {
             if let Err(error) = self.catalog.refresh_map().await {
                 tracing::debug!(%error, "could not refresh the cluster map");
             }
-            tokio::time::sleep(MAP_REFRESH_SPACING).await;
+            // However many requests doubt the map, the root shard is asked no more often than this.
+            tokio::time::sleep(CHECK_EVERY / 4).await;
         }
     }
 

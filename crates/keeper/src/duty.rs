@@ -12,10 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Keeper;
-
-/// The audit is stuck when it is this late. It allows for a storage request that times out, and
-/// for another attempt.
-const STUCK_AFTER: Duration = Duration::from_secs(30);
+use crate::timers::REQUEST_TIMEOUT;
 
 #[derive(Default, Deserialize, Serialize)]
 pub(crate) struct Duty {
@@ -27,7 +24,8 @@ impl Duty {
     pub(crate) fn of(keeper: &Keeper) -> Self {
         let expected = *keeper.audit_progress.0.lock();
         let (roster, map) = (&keeper.config.roster, keeper.map());
-        let problem = if expected.is_some_and(|expected| expected.elapsed() > STUCK_AFTER) {
+        // This allows for a storage request that times out, and for another attempt.
+        let problem = if expected.is_some_and(|expected| expected.elapsed() > 3 * REQUEST_TIMEOUT) {
             Some("its audit is stuck, so a loss would go unnoticed; its log says why".to_owned())
         } else if roster.revision >= map.roster_revision {
             roster.check(&map).err().map(|error| format!("its config has a {error}"))

@@ -22,17 +22,13 @@ use prost::Message;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// A node answers these from memory, so one that takes longer is as good as down.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
+use crate::timers::{REQUEST_TIMEOUT, STATUS_TIMEOUT};
 
-const TIMEOUT: Duration = Duration::from_secs(10);
-/// A fetch queues behind others on a disk that clients are using too.
+/// A fetch queues behind others on a disk that clients are using too. Shorter would repeat fetches
+/// that were about to end; longer lets a hung node hold up a group's repair.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// It also shares the repair rate with other groups' fetches, and may be left a quarter of it.
 const FETCH_SLOWDOWN: f64 = 64.0;
-
-/// Even a quiet link costs something. This keeps those that each pass of the collector uses.
-const LINK_IDLE: Duration = Duration::from_secs(20);
 
 /// Well above a full page of an inventory, with the longest names.
 const MAX_RESULT_BYTES: usize = 16 << 20;
@@ -50,7 +46,9 @@ pub(crate) struct Fleet {
 impl Fleet {
     pub(crate) fn new(node: &Node, maps: watch::Receiver<Arc<ClusterMap>>) -> Self {
         let (tls, budget) = (node.client_tls(), node.budget());
-        let config = keelhaul_chunks::Config { link_idle: LINK_IDLE, ..Default::default() };
+        // Even a quiet link costs something. This keeps those that each pass of the collector uses.
+        let config =
+            keelhaul_chunks::Config { link_idle: 2 * REQUEST_TIMEOUT, ..Default::default() };
         let replicas = Replicas::new(tls, budget.clone(), maps, config);
         Self { replicas, account: budget.account("keeper") }
     }
@@ -64,7 +62,7 @@ impl Fleet {
         node: NodeId,
         page: Inventory,
     ) -> Result<InventoryPage, Error> {
-        self.ask(node, Operation::Inventory(page), TIMEOUT).await
+        self.ask(node, Operation::Inventory(page), REQUEST_TIMEOUT).await
     }
 
     /// Whether the node has, in the column given, an undamaged copy or piece of each of at most [`CHUNKS_PER_FIND`] chunks.
@@ -77,7 +75,7 @@ impl Fleet {
             Chunk { id, size, checksum, ..Chunk::default() }.in_column(column.id())
         };
         let chunks = chunks.map(brief).collect();
-        Ok(self.ask::<Found>(node, Operation::Find(Find { chunks }), TIMEOUT).await?.held)
+        Ok(self.ask::<Found>(node, Operation::Find(Find { chunks }), REQUEST_TIMEOUT).await?.held)
     }
 
     pub(crate) async fn fence(
@@ -87,7 +85,7 @@ impl Fleet {
         epoch: Epoch,
     ) -> Result<(), Error> {
         let groups = vec![GroupEpoch { group, epoch }];
-        self.ask(node, Operation::Fence(Fence { groups }), TIMEOUT).await
+        self.ask(node, Operation::Fence(Fence { groups }), REQUEST_TIMEOUT).await
     }
 
     pub(crate) async fn fetch(&self, node: NodeId, fetch: Fetch) -> Result<Fetched, Error> {
@@ -104,7 +102,7 @@ impl Fleet {
         ids: Vec<ChunkId>,
     ) -> Result<(), Error> {
         let group = column.id();
-        self.ask(node, Operation::Remove(Remove { group, ids }), TIMEOUT).await
+        self.ask(node, Operation::Remove(Remove { group, ids }), REQUEST_TIMEOUT).await
     }
 
     pub(crate) async fn drop_group(&self, holder: Holder, epoch: Epoch) -> Result<(), Error> {

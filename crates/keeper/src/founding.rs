@@ -6,7 +6,7 @@
 //! unavailable and no job runs.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use keelhaul_catalog::Catalog;
 use keelhaul_model::Epoch;
@@ -18,10 +18,8 @@ use tokio::sync::watch;
 use crate::fleet::Fleet;
 use crate::placement::Standing;
 use crate::survey::Survey;
+use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Config, Error, placement};
-
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
 
 /// Why there is no map to work with yet.
 #[derive(Debug, thiserror::Error)]
@@ -57,13 +55,13 @@ pub(crate) async fn establish_map(
                 return Err(error.into());
             }
             // Not at once: nodes start in any order, and another keeper may just have made the map.
-            Err(obstacle) if explained.elapsed() >= EXPLAIN_EVERY => {
+            Err(obstacle) if explained.elapsed() >= RETRY_AFTER => {
                 tracing::warn!("{obstacle}");
                 explained = Instant::now();
             }
             Err(_) => {}
         }
-        tokio::time::sleep(RETRY_AFTER).await;
+        tokio::time::sleep(ROUND / 10).await;
     }
 }
 

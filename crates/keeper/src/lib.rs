@@ -30,6 +30,7 @@ mod report;
 mod roster;
 mod server;
 mod survey;
+mod timers;
 mod walk;
 
 use std::collections::{HashMap, HashSet};
@@ -49,7 +50,8 @@ use tokio::sync::{Mutex, watch};
 use fleet::Fleet;
 use metrics::Metrics;
 
-/// A standby takes over when the leader has shown no life for this long.
+/// A standby takes over when the leader has shown no life for this long. Shorter resumes repairs
+/// sooner, and costs the root shard more renewals.
 const TERM: Duration = Duration::from_secs(3);
 
 /// Why a keeper could not start, or a job could not finish.

@@ -25,20 +25,18 @@ use crate::domains::Domains;
 use crate::duty::Duty;
 use crate::placement::{self, Standing};
 use crate::survey::{GroupSurvey, Survey, agree, ids};
+use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::Copies;
 use crate::{Keeper, roster};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const COUNT_TIMEOUT: Duration = Duration::from_secs(15);
 const PARALLEL_GROUPS: usize = 64;
 
 /// Under load some third copy is always on its way, from a gateway or from repair. A chunk that is
-/// short gets these pauses to become whole, until the report has waited [`LENIENCE`] in all.
+/// short gets these pauses to become whole, until the report has waited half of [`REQUEST_TIMEOUT`] in all.
 const PAUSES: [Duration; 8] = {
     let ms = Duration::from_millis;
     [ms(50), ms(150), ms(300), ms(500), ms(1000), ms(1000), ms(1000), ms(1000)]
 };
-const LENIENCE: Duration = Duration::from_secs(5);
 
 /// When nodes differ by more chunks than this, the difference is a good enough count.
 const MAX_GAP_TO_LIST: u64 = 200;
@@ -129,7 +127,7 @@ struct Disk {
 
 pub(crate) async fn make(keeper: &Keeper) -> Report {
     let mut problems = Vec::new();
-    if !matches!(timeout(PROBE_TIMEOUT, keeper.catalog.refresh_map()).await, Ok(Ok(_))) {
+    if !matches!(timeout(2 * ROUND, keeper.catalog.refresh_map()).await, Ok(Ok(_))) {
         problems.push("the cluster map cannot be read".to_owned());
     }
     let map = keeper.map();
@@ -161,7 +159,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
 
     let sightings = survey.sightings();
     // With a node down the verdict is known, and only the count is wanted.
-    let lenience = if problems.is_empty() { LENIENCE } else { Duration::ZERO };
+    let lenience = if problems.is_empty() { REQUEST_TIMEOUT / 2 } else { Duration::ZERO };
     let (short, unverified) = count_short(keeper, &domains, &sightings, lenience).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies or pieces"));
@@ -266,8 +264,7 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
     let dialer = keeper.node.dialer(Default::default());
     let probe = async |(role, name, address): (Role, &String, &String)| {
         let server_name = role.node_dns_name(name);
-        let dialled =
-            timeout(PROBE_TIMEOUT, dialer.dial(address, &server_name, Bytes::new())).await;
+        let dialled = timeout(2 * ROUND, dialer.dial(address, &server_name, Bytes::new())).await;
         let why_down = match dialled.map(|dialled| dialled.map_err(stream_error)) {
             Ok(Ok((_, welcome))) => {
                 let Duty { leads, problem } = Duty::decode(&welcome);
@@ -342,7 +339,7 @@ async fn count_short(
     let count = async |sighting| {
         let estimate = estimate_short(domains, sighting);
         let listing = list_short(keeper, domains, sighting, estimate, started + lenience);
-        match timeout_at(started + COUNT_TIMEOUT, listing).await {
+        match timeout_at(started + REQUEST_TIMEOUT + REQUEST_TIMEOUT / 2, listing).await {
             Ok(Ok(short)) => (short, 0),
             _ => (estimate, 1),
         }

@@ -13,6 +13,7 @@ mod disk;
 pub mod engine;
 pub mod replica;
 mod server;
+mod timers;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -9,6 +9,8 @@ use crate::Config;
 use crate::service::StorageService;
 use crate::store::{Error, Store};
 
+/// How often an idle node looks for garbage and for open chunks that have expired. Shorter gives
+/// room back sooner, and costs idle CPU.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// Between two samples of parity, each of which dials the other members of a group.

@@ -12,6 +12,7 @@ mod config;
 pub mod disk;
 mod service;
 mod store;
+mod timers;
 
 #[cfg(fuzzing)]
 pub use store::fuzz_disk;

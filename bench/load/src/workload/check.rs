@@ -10,7 +10,7 @@ use super::{Class, KeySet, MAX_STREAMS, Op, Popularity, Sizes, Workload};
 /// Every stream of a run has a 32-bit number, and the upper half is kept for the prefill.
 const MAX_CONNECTIONS: u64 = (1 << 31) / MAX_STREAMS as u64;
 
-/// A report has an entry for each second.
+/// A report has an entry for each second, so a longer run would need more memory.
 const MAX_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// What is wrong with a workload, or with a change to one.

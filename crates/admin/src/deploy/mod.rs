@@ -28,7 +28,8 @@ pub(crate) use bundle::MACHINE;
 pub use bundle::write_bundles;
 pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 
-/// The token in `client.toml` is for whoever holds the folder, and so its signing key as well.
+/// The token in `client.toml` is for whoever holds the folder, and so its signing key as well. A
+/// shorter life would protect nothing.
 const OWNER_TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 86_400);
 
 const ROSTER: &str = "roster.json";

@@ -98,7 +98,7 @@ impl Cluster {
             // If the old member led, they are electing another just now.
             let is_served = || others.clone().filter(|it| it.is_ready()).count() >= majority;
             ensure!(
-                super::wait(super::START_TIMEOUT, is_served),
+                super::wait(2 * crate::timers::ANSWER_TIMEOUT, is_served),
                 "{majority} other members of its shard must serve, to fill the new member"
             );
             stop(&[&old.pid], Signal::TERM)?;

@@ -26,16 +26,7 @@ use process::{PidFile, State};
 pub use unit::{Status, Unit};
 
 use crate::deploy::{self, Setting, Topology};
-
-const POLL: Duration = Duration::from_millis(25);
-/// Hundreds of nodes may be starting on a few cores.
-const UP_TIMEOUT: Duration = Duration::from_secs(180);
-/// How long `start` hopes for a node to serve, before it settles for its being alive.
-const START_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long nodes may drain, before they are killed.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-const KILL_TIMEOUT: Duration = Duration::from_secs(60);
-const RESTART_PAUSE: Duration = Duration::from_millis(500);
+use crate::timers::{ANSWER_TIMEOUT, POLL, PROCESS_TIMEOUT, REFRESH};
 
 const TOPOLOGY: &str = "topology.toml";
 /// Exists from before a cluster's first file until its catalog is formatted. No node starts
@@ -105,7 +96,7 @@ impl Cluster {
     pub fn claim(&self) -> anyhow::Result<PathBuf> {
         let [unit] = &self.units[..] else { bail!("this cluster has several processes") };
         let _lock = lock(&self.dir)?;
-        wait(KILL_TIMEOUT, || unit.pid.state() != State::Dying);
+        wait(PROCESS_TIMEOUT, || unit.pid.state() != State::Dying);
         unit.pid.claim().with_context(|| format!("{} is in use", self.dir.display()))?;
         Ok(unit.data_dir.clone())
     }
@@ -126,7 +117,8 @@ impl Cluster {
     }
 
     fn await_ready(&self, mut waiting: Vec<&Unit>, shutdown: &Shutdown) -> anyhow::Result<()> {
-        let deadline = Instant::now() + UP_TIMEOUT;
+        // Hundreds of nodes may be starting on a few cores.
+        let deadline = Instant::now() + 3 * PROCESS_TIMEOUT;
         let watched = waiting.clone();
         while let Some(last) = waiting.last() {
             if last.is_ready() {
@@ -153,11 +145,11 @@ impl Cluster {
         if !self.spawn(unit)? {
             // It may have been told to stop a moment ago. Then it is draining, or about to.
             sleep(Duration::from_millis(200));
-            wait(KILL_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
+            wait(PROCESS_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
             self.spawn(unit)?;
         }
         unit.await_alive()?;
-        wait(START_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
+        wait(2 * ANSWER_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
         unit.expect_running()
     }
 
@@ -177,7 +169,7 @@ impl Cluster {
         let _lock = lock(&self.dir)?;
         ensure!(!self.dir.join(CREATING).exists(), "the cluster is half made: run `cluster up`");
         // Until its last thread has ended, a killed process keeps its ports and its locks.
-        wait(KILL_TIMEOUT, || unit.pid.state() != State::Dying);
+        wait(PROCESS_TIMEOUT, || unit.pid.state() != State::Dying);
         if unit.pid.state() != State::Gone {
             return Ok(false);
         }
@@ -206,7 +198,7 @@ impl Cluster {
                     Err(error) => eprintln!("cannot restart {}: {error:#}", unit.name),
                 }
             }
-            wait(RESTART_PAUSE, || shutdown.is_cancelled());
+            wait(REFRESH / 2, || shutdown.is_cancelled());
         }
         self.stop_nodes(Signal::TERM)
     }
@@ -237,7 +229,7 @@ impl Cluster {
 /// Returns once the processes are gone, killing those that `signal` does not end.
 fn stop(processes: &[&PidFile], signal: Signal) -> anyhow::Result<()> {
     let all_gone = || processes.iter().all(|process| process.state() == State::Gone);
-    for (signal, timeout) in [(signal, DRAIN_TIMEOUT), (Signal::KILL, KILL_TIMEOUT)] {
+    for (signal, timeout) in [(signal, ANSWER_TIMEOUT), (Signal::KILL, PROCESS_TIMEOUT)] {
         for process in processes {
             process.signal(signal);
             process.signal(Signal::CONT);

@@ -6,7 +6,6 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use keelhaul_model::ShardId;
@@ -14,12 +13,12 @@ use keelhaul_node::Role;
 use serde::Serialize;
 
 use super::process::{PidFile, State};
-use super::{START_TIMEOUT, wait};
+use super::wait;
 use crate::deploy::{self, Node, Topology};
+use crate::timers::{ANSWER_TIMEOUT, REFRESH};
 
 /// In the folder of a node that was added, until it has been formatted. It has never run.
 const UNFORMATTED: &str = "unformatted";
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_TAIL_BYTES: u64 = 2000;
 
 /// One node of a local cluster, whether or not it is running.
@@ -163,7 +162,7 @@ impl Unit {
     /// Waits until a process that was just started has read its config and answers.
     pub(super) fn await_alive(&self) -> anyhow::Result<()> {
         let is_alive = || self.probe("/healthz").unwrap_or(false);
-        wait(START_TIMEOUT, || is_alive() || self.pid.state() == State::Gone);
+        wait(2 * ANSWER_TIMEOUT, || is_alive() || self.pid.state() == State::Gone);
         self.expect_running()
     }
 
@@ -177,8 +176,8 @@ impl Unit {
 
     fn probe(&self, path: &str) -> io::Result<bool> {
         let address = self.metrics.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
-        let mut socket = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
-        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        let mut socket = TcpStream::connect_timeout(&address, REFRESH)?;
+        socket.set_read_timeout(Some(REFRESH))?;
         socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
         let mut start = [0; "HTTP/1.0 200".len()];
         socket.read_exact(&mut start)?;

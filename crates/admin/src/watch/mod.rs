@@ -22,13 +22,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::picture::Picture;
 use self::picture::Report;
+use crate::timers::{ANSWER_TIMEOUT, REFRESH};
 
-/// A keeper's report asks something of every node, so it is fetched less often than the views.
-const REPORT_EVERY: Duration = Duration::from_secs(10);
-const REPORT_LIFETIME: Duration = Duration::from_secs(60);
-const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A gateway that is silent for this long is shown as such, and holds up the others no longer.
-const VIEW_TIMEOUT: Duration = Duration::from_secs(5);
+/// A keeper's report asks something of every node, so it is fetched less often than the views. More
+/// shows a node's failure later.
+const REFRESHES_PER_REPORT: u32 = 10;
+
 const PARALLEL_VIEWS: usize = 64;
 
 /// Keeps the latest word from each gateway, and from the keeper.
@@ -80,13 +79,17 @@ impl Watcher {
     }
 
     async fn refresh_report(&mut self) {
-        if self.report.as_ref().is_some_and(|(_, at)| at.elapsed() >= REPORT_EVERY) {
+        if self
+            .report
+            .as_ref()
+            .is_some_and(|(_, at)| at.elapsed() >= REFRESHES_PER_REPORT * REFRESH)
+        {
             self.await_report(Duration::ZERO).await;
         }
         // The page asks nothing while nobody looks, and must not greet the next with old news.
-        self.report.take_if(|(_, at)| at.elapsed() >= REPORT_LIFETIME);
+        self.report.take_if(|(_, at)| at.elapsed() >= 6 * REFRESHES_PER_REPORT * REFRESH);
         if self.report.is_none() {
-            self.await_report(FIRST_REPORT_TIMEOUT).await;
+            self.await_report(REFRESH / 2).await;
         }
     }
 
@@ -118,7 +121,7 @@ async fn fetch_report(client: &Client) -> anyhow::Result<Report> {
 }
 
 async fn fetch_view(client: &Client, text: &str) -> anyhow::Result<View> {
-    let json = timeout(VIEW_TIMEOUT, client.admin_view(text)).await;
+    let json = timeout(ANSWER_TIMEOUT, client.admin_view(text)).await;
     let json = json.map_err(|_| ErrorKind::TimedOut)??;
     serde_json::from_slice(&json).context("its view is not understood")
 }

@@ -21,13 +21,12 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::Watcher;
+use crate::timers::REFRESH;
 
 const MAX_CONNECTIONS: u32 = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// Enough for a report from a slow keeper. Longer lets idle sockets keep browsers out for longer.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(45);
-
-/// However many browsers there are, the cluster is asked no more often than this.
-const PICTURE_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The page shows names that clients chose. Even if one got through as markup, it could not run.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
@@ -112,7 +111,8 @@ impl Site {
     async fn picture(&self) -> anyhow::Result<Bytes> {
         let mut latest = self.latest.lock().await;
         if let Some((taken, json)) = &latest.picture
-            && taken.elapsed() < PICTURE_LIFETIME
+            // However many browsers there are, the cluster is asked no more often than this.
+            && taken.elapsed() < REFRESH
         {
             return Ok(json.clone());
         }

@@ -6,10 +6,8 @@ use keelhaul_queue::Tenant;
 use tokio::time::{Instant, sleep_until};
 
 use crate::engine::Terms;
+use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
 use crate::{Error, Result};
-
-const FIRST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Retry {
     pub(crate) deadline: Instant,
@@ -25,7 +23,7 @@ impl Retry {
     }
 
     pub(crate) fn new(Terms { tenant, deadline }: Terms) -> Self {
-        Self { deadline, tenant, pause: FIRST_PAUSE, in_doubt: false }
+        Self { deadline, tenant, pause: 2 * ROUND_TRIP, in_doubt: false }
     }
 
     pub(crate) fn terms(&self) -> Terms {
@@ -34,13 +32,13 @@ impl Retry {
 
     /// Whether the call has too little time left to be sure of another attempt.
     pub(crate) fn is_spent(&self) -> bool {
-        Instant::now() + LONGEST_PAUSE >= self.deadline
+        Instant::now() + SUSPECT_AFTER >= self.deadline
     }
 
     /// Pauses before another attempt, or gives up for `reason`.
     pub(crate) async fn pause(&mut self, reason: impl ToString) -> Result<()> {
         let wake = Instant::now() + self.pause.mul_f64(rand::random());
-        self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+        self.pause = (self.pause * 2).min(SUSPECT_AFTER);
         if wake >= self.deadline {
             return Err(self.failure(Error::Unavailable(reason.to_string())));
         }

@@ -24,10 +24,11 @@ use crate::format::records::BucketState;
 use crate::format::replies::Reply;
 use crate::{Error, Result, format};
 
-/// How long a caller waits for a range's mover, before it takes that one for dead. Each further
-/// freeze of one move gets this much more, so that a slow mover gets through in the end.
+/// How long a caller waits for a range's mover, before it takes that one for dead. Shorter stalls
+/// writers less, and interrupts more moves. Each further freeze of one move gets this much more, up
+/// to [`MAX_ALLOWANCES`], so that a slow mover gets through in the end.
 const MOVER_ALLOWANCE: Duration = Duration::from_millis(500);
-const LONGEST_FREEZE: Duration = Duration::from_secs(4);
+const MAX_ALLOWANCES: u32 = 8;
 
 /// Where a read or a command is to go.
 #[derive(Clone, Copy, Debug)]
@@ -254,7 +255,7 @@ impl MoveWait {
     ) -> Result<()> {
         self.freeze.take_if(|(seen, _)| *seen != frozen);
         let (_, since) = self.freeze.get_or_insert_with(|| (frozen.clone(), Instant::now()));
-        if since.elapsed() >= MOVER_ALLOWANCE.saturating_mul(frozen.freezes).min(LONGEST_FREEZE) {
+        if since.elapsed() >= MOVER_ALLOWANCE * frozen.freezes.min(MAX_ALLOWANCES) {
             // A doubt about the thaw is no doubt about the caller's write.
             let own = &mut Retry::new(retry.terms());
             let thaw = range.command(Action::Thaw(frozen));

@@ -19,10 +19,8 @@ use crate::format::commands::{self, Action, Completion, Content, Intent, PartNum
 use crate::format::keys;
 use crate::format::records::{Multipart, Outcome, Progress, Receipt};
 use crate::format::replies::Reply;
+use crate::timers::SUSPECT_AFTER;
 use crate::{Assembly, Catalog, Error, Result, WriteRequest};
-
-/// How often an attempt that was overtaken looks for its successor's result.
-const SUCCESSOR_POLL: Duration = Duration::from_millis(50);
 
 /// While its shard's leader answers, a commit may take this many times as long as another call. By
 /// default that is just over the time for which a client waits.
@@ -239,10 +237,10 @@ impl Write {
                     if successor.replace(size) != Some(size) {
                         router.context.deadline = Some(limit());
                         retry.deadline = router.retry().deadline;
-                    } else if Instant::now() + 4 * SUCCESSOR_POLL >= retry.deadline {
+                    } else if Instant::now() + 2 * SUSPECT_AFTER >= retry.deadline {
                         break Err(Error::Superseded);
                     }
-                    tokio::time::sleep(SUCCESSOR_POLL).await;
+                    tokio::time::sleep(SUSPECT_AFTER / 2).await;
                 }
                 Ok(other) => break Err(other.unexpected()),
                 Err(Error::Unavailable(_) | Error::Unknown(_))

@@ -14,7 +14,6 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::BLOCK_SIZE;
@@ -26,17 +25,13 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::timers::STALL;
+
 /// Stripes may have this fraction of the budget.
 const BUDGET_DIVISOR: u64 = 4;
 
 /// While the pool is stalled, a tenant that is not to blame may have this fraction of it again.
 const OVERDRAFT_DIVISOR: u32 = 4;
-
-/// How long an upload waits for its tenant's other stripes to make room for its own.
-const TENANT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// How long uploads wait for a pool in which no stripe at all is freed.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct StripePool {
     /// In pages, like the permits of `queue`.
@@ -125,7 +120,9 @@ impl StripePool {
                 tenants.get(&tenant)?.freed.clone().notified_owned()
             };
             drop(permit);
-            let deadline = *deadline.get_or_insert_with(|| Instant::now() + TENANT_TIMEOUT);
+            // This is how long an upload waits for its tenant's other stripes to make room for its
+            // own.
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + STALL / 2);
             timeout_at(deadline, freed).await.ok()?;
         }
     }
@@ -133,7 +130,7 @@ impl StripePool {
     async fn stuck(&self) {
         loop {
             let before = self.freed_count.load(Relaxed);
-            sleep(STUCK_AFTER).await;
+            sleep(STALL).await;
             if self.freed_count.load(Relaxed) == before {
                 return;
             }
@@ -205,7 +202,7 @@ mod tests {
         let (taken, reserve) = full_pool().await;
         let disks = async {
             for stripe in taken {
-                sleep(Duration::from_millis(1500)).await;
+                sleep(STALL * 3 / 4).await;
                 drop(stripe);
             }
         };
@@ -219,10 +216,10 @@ mod tests {
         let (mut taken, reserve) = full_pool().await;
         let started = Instant::now();
         assert!(reserve().await.is_none());
-        assert_eq!(started.elapsed(), STUCK_AFTER);
+        assert_eq!(started.elapsed(), STALL);
 
         let clients = async { taken[..5].iter_mut().for_each(|stripe| stripe.set_late(true)) };
         assert!(tokio::join!(reserve(), clients).0.is_none());
-        assert_eq!(started.elapsed(), STUCK_AFTER);
+        assert_eq!(started.elapsed(), STALL);
     }
 }

@@ -14,7 +14,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::Recovery;
 use crate::node::{Node, Standing};
 use crate::read::Wanted;
-use crate::{Caller, REQUEST_TIMEOUT, Replicas};
+use crate::timers::REQUEST_TIMEOUT;
+use crate::{Caller, Replicas};
 
 /// Some blocks of one cell.
 #[derive(Clone, Copy)]

@@ -27,20 +27,21 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::Stripe;
 use crate::Replicas;
+use crate::timers::STALL;
 
-/// A burst is so many blocks within so long.
+/// A burst is so many blocks within so long. A longer time codes slower uploads, whose stripes then
+/// hold memory for longer.
 const BURST_BLOCKS: u32 = CELL_BLOCKS;
 const BURST_TIME: Duration = Duration::from_millis(100);
 
-/// After this long a stripe that is not full counts as late, and others stop waiting for its memory.
+/// After this long a stripe that is not full counts as late, and others stop waiting for its
+/// memory; after [`STALL`] it goes as it is. Shorter lets a slow client delay others less, and
+/// codes less.
 const LATE_AFTER: Duration = Duration::from_millis(250);
-/// After this long it goes as it is.
-const STALLED_AFTER: Duration = Duration::from_secs(2);
 
-/// For how long bursts are ignored after a stripe came to nothing. It doubles each time, or a
-/// client whose bursts are too small would get a chunk for each.
-const FIRST_BACKOFF: Duration = Duration::from_secs(2);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
+/// After a stripe has come to nothing, bursts are ignored for a time that doubles from [`STALL`] up to
+/// so many times that. Otherwise a client whose bursts are too small would get a chunk for each.
+const MAX_BACKOFF_STALLS: u32 = 30;
 
 /// An upload begins to be coded only for more than this. Once it has begun, even its smallest tail
 /// is coded, or that would be lost to failures which the rest survives.
@@ -107,7 +108,7 @@ impl Striper {
             has_coded,
             charge: None,
             ignore_bursts_until: now,
-            backoff: FIRST_BACKOFF,
+            backoff: STALL,
         }
     }
 
@@ -224,7 +225,7 @@ impl Striper {
         if is_stalled && !stripe.reservation.is_late() {
             ready!(timer.poll_unpin(context));
             stripe.reservation.set_late(true);
-            timer.as_mut().reset(Instant::now() + (STALLED_AFTER - LATE_AFTER));
+            timer.as_mut().reset(Instant::now() + (STALL - LATE_AFTER));
         }
         if is_stalled {
             ready!(timer.poll_unpin(context));
@@ -235,7 +236,7 @@ impl Striper {
         stripe.reservation.set_late(false);
         self.is_flushing &= !self.held.is_empty();
         if !is_stalled {
-            self.backoff = FIRST_BACKOFF;
+            self.backoff = STALL;
         } else {
             replicas.shared.metrics.stalled_stripes.inc();
             self.state = State::Copying;
@@ -268,6 +269,6 @@ impl Striper {
     fn back_off(&mut self) {
         self.state = State::Copying;
         self.ignore_bursts_until = Instant::now() + self.backoff;
-        self.backoff = (2 * self.backoff).min(LONGEST_BACKOFF);
+        self.backoff = (2 * self.backoff).min(MAX_BACKOFF_STALLS * STALL);
     }
 }

@@ -18,13 +18,11 @@ use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, IdempotencyKey, List};
 use tokio::time::Instant;
 
-use super::{Job, REST_AFTER_FAILURE, pause_point, rest_after_scan, rest_for};
+use super::{Job, pause_point, rest_after_scan, rest_for};
+use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Error, Keeper};
 
 const PARALLEL_DELETES: usize = 64;
-
-/// How soon a new rule is noticed.
-const POLL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -49,7 +47,7 @@ impl Job for Expiry {
         let map = keeper.map();
         // A restored catalog has old rules too, and they wait for the operator's word.
         if map.restored.is_some() {
-            return Ok(POLL);
+            return Ok(ROUND / 2);
         }
         self.walks.retain(|walk| map.expiry_rules.contains(&walk.rule));
         for rule in map.expiry_rules.iter().filter(|rule| !rule.disabled) {
@@ -62,13 +60,13 @@ impl Job for Expiry {
             if let Err(error) = walk.step(keeper).await {
                 let ExpiryRule { tenant, bucket, .. } = &walk.rule;
                 tracing::warn!(tenant, bucket, %error, "an expiry rule failed");
-                (walk.due, has_failed) = (Instant::now() + REST_AFTER_FAILURE, true);
+                (walk.due, has_failed) = (Instant::now() + RETRY_AFTER, true);
             }
         }
         // Returning the error would make every rule rest.
         keeper.metrics.failures.get_or_create(&[("task", Self::NAME)]).inc_by(has_failed.into());
         let is_busy = self.walks.iter().any(|walk| walk.due <= Instant::now());
-        Ok(if is_busy { Duration::ZERO } else { POLL })
+        Ok(if is_busy { Duration::ZERO } else { ROUND / 2 })
     }
 }
 

@@ -17,9 +17,8 @@ use std::time::{Duration, Instant};
 
 use keelhaul_catalog::{Cursor, Page};
 
+use crate::timers::RETRY_AFTER;
 use crate::{Error, Keeper};
-
-const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
 /// A job may be dropped at any await, and its successor may be in another process.
 trait Job {
@@ -66,7 +65,7 @@ async fn run<J: Job>(keeper: &Arc<Keeper>, mut job: J) {
             Err(error) => {
                 tracing::warn!(job = J::NAME, %error, "a pass failed");
                 failures.inc();
-                REST_AFTER_FAILURE
+                RETRY_AFTER
             }
         };
         tokio::time::sleep(rest).await;

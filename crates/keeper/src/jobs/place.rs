@@ -12,10 +12,8 @@ use tokio::time::Instant;
 use super::Job;
 use super::watch::{Observation, Observations};
 use crate::placement::{self, Standing};
+use crate::timers::ROUND;
 use crate::{Config, Error, Keeper, roster};
-
-/// More than one round can add, so that a single late answer changes nothing.
-const DOWN_AFTER: Duration = Duration::from_millis(2500);
 
 pub(super) struct Placement {
     observations: Observations,
@@ -41,7 +39,8 @@ impl Placement {
         for node in &mut map.storage_nodes {
             // A new leader has heard little silence yet. That is no reason to say a node is up.
             let silence = seen.silences.get(&node.id);
-            node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
+            // A round adds two `ROUND`s of silence at most, so one late answer changes nothing.
+            node.down = silence.is_some_and(|&silence| node.down || silence >= ROUND * 5 / 2);
             standings.insert(node.id, self.standing(node, seen, config));
         }
         let standing = |id| *standings.get(&id).unwrap_or(&Standing::Silent);

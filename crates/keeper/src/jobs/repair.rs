@@ -12,14 +12,12 @@ use super::Job;
 use super::restore::Restore;
 use super::watch::{Observation, Observations};
 use crate::survey::{GroupSurvey, agree};
+use crate::timers::RETRY_AFTER;
 use crate::walk::distinct;
 use crate::{Error, Keeper};
 
 /// Groups restored at once: this many, or one for each storage node if that is more.
 const MIN_PARALLEL: usize = 16;
-
-/// How long a group that could not be made whole gives way to others.
-const SETBACK: Duration = Duration::from_secs(3);
 
 pub(super) struct Repair {
     observations: Observations,
@@ -65,7 +63,7 @@ impl Job for Repair {
             Some(ended) = self.tasks.join_next_with_id() => {
                 let (task, whole) = ended.unwrap_or_else(|panic| (panic.id(), false));
                 if let Some(group) = self.running.remove(&task).filter(|_| !whole) {
-                    self.resting.insert(group, Instant::now() + SETBACK);
+                    self.resting.insert(group, Instant::now() + RETRY_AFTER);
                 }
             }
         }

@@ -6,12 +6,8 @@ use std::time::Duration;
 use keelhaul_catalog::Step;
 
 use super::{Job, crash_point};
+use crate::timers::{ROUND, SETTLE};
 use crate::{Error, Keeper};
-
-const IDLE: Duration = Duration::from_millis(500);
-
-/// Gives the writers that have just lifted a freeze time to commit before the next one.
-const AFTER_SETBACK: Duration = Duration::from_millis(250);
 
 pub(super) struct Reshard;
 
@@ -21,12 +17,12 @@ impl Job for Reshard {
     /// Writers wait from one step to another, so there is no rest between those.
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         if !keeper.catalog.moves().plan().await? {
-            return Ok(IDLE);
+            return Ok(ROUND / 2);
         }
         crash_point("Planned");
         while let Some(step) = keeper.catalog.moves().advance().await? {
             match step {
-                Step::Overtaken => return Ok(AFTER_SETBACK),
+                Step::Overtaken => return Ok(SETTLE),
                 Step::Copied | Step::Swept => tracing::debug!(?step, "a key range is moving"),
                 _ => tracing::info!(?step, "a key range is moving"),
             }

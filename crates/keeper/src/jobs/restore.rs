@@ -9,7 +9,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, Holding};
@@ -19,11 +18,9 @@ use prost::Message;
 use super::crash_point;
 use crate::compare::Comparison;
 use crate::survey::{GroupSurvey, ids};
+use crate::timers::SETTLE;
 use crate::walk::{Copies, Key};
 use crate::{Error, Keeper, millis, now_ms};
-
-/// Time for the seals that are on their way to arrive.
-const SECOND_LOOK: Duration = Duration::from_millis(250);
 
 /// A fetch must fit in a request, and not keep other groups' fetches waiting for long.
 const MAX_FETCH_ENCODED: usize = 7 << 10;
@@ -50,7 +47,7 @@ impl Restore {
         };
         let mut comparison = Comparison::start(fleet, &holders).await?;
         let mut whole = true;
-        while let Some(short) = comparison.next(is_short, [SECOND_LOOK]).await? {
+        while let Some(short) = comparison.next(is_short, [SETTLE]).await? {
             whole &= self.copy(comparison.describe(&short).await?, &members).await?;
         }
 

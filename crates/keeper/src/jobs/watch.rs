@@ -11,12 +11,8 @@ use tokio::time::Instant;
 
 use super::Job;
 use crate::survey::Survey;
+use crate::timers::ROUND;
 use crate::{Error, Keeper, now_ms};
-
-const PERIOD: Duration = Duration::from_secs(1);
-
-/// The most silence that one round can add. If the keeper itself was paused, it was not listening.
-const MAX_STEP: Duration = Duration::from_secs(2);
 
 /// Digests leave out the uploads that started this close to now, whose seals may be on their way.
 /// It is a window and not a cut-off, so that chunks dated by a fast clock are not hidden for long.
@@ -74,7 +70,8 @@ impl Job for Watch {
             ..Status::default()
         };
         let survey = Survey::take(&keeper.fleet, keeper.map(), &settled).await;
-        let step = self.last_round.elapsed().min(MAX_STEP);
+        // If the keeper itself was paused, it was not listening, so a round adds this much at most.
+        let step = self.last_round.elapsed().min(2 * ROUND);
         self.last_round = Instant::now();
 
         let silent = survey.statuses.iter().filter(|(_, status)| status.is_err());
@@ -85,6 +82,6 @@ impl Job for Watch {
         let edition =
             last.map_or(0, |last| last.edition + u64::from(!survey.repeats(&last.survey)));
         self.latest.send_replace(Some(Arc::new(Observation { survey, silences, edition })));
-        Ok(PERIOD.saturating_sub(started.elapsed()))
+        Ok(ROUND.saturating_sub(started.elapsed()))
     }
 }

@@ -21,7 +21,8 @@ use crate::replica::DiskError;
 const PIECE_BYTES: u64 = 1 << 20;
 /// How many files are synced while the next one arrives.
 const PARALLEL_SYNCS: usize = 2;
-/// A source whose disk hangs still answers pings, so a copy is given up after this long with no bytes.
+/// A source whose disk hangs still answers pings, so a copy is given up after this long with no
+/// bytes. Shorter would start a large copy over because of a disk that was only busy.
 const STALLED_AFTER: Duration = Duration::from_secs(30);
 
 /// A folder that is removed unless it is [kept](Self::keep).

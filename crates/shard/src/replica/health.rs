@@ -14,7 +14,8 @@ use super::{MemberId, Ping, Pong, Settings};
 const SLOW_ROUNDS: u32 = 4;
 const TIMES_AS_FAST: u32 = 3;
 const LEAST_SAVING: Duration = Duration::from_millis(10);
-/// When load makes whoever leads look slow, this keeps the lead from going round and round.
+/// When load makes whoever leads look slow, this keeps the lead from going round and round. Each
+/// hand-over delays commits a little; longer leaves a slow leader in place.
 const HAND_OVER_SPACING: Duration = Duration::from_secs(30);
 /// A member that has not answered for so many rounds may be dead.
 const SILENT_ROUNDS: u32 = 4;

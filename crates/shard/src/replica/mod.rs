@@ -197,6 +197,11 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
         &self.store
     }
 
+    /// How long followers wait for a silent leader.
+    pub fn election_timeout(&self) -> Duration {
+        self.settings.election_timeout
+    }
+
     fn tick_period(&self) -> Duration {
         self.settings.election_timeout / ELECTION_TICKS as u32
     }

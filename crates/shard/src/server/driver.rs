@@ -13,8 +13,6 @@ use super::{Event, INBOX_EVENTS, Replica, Run};
 use crate::engine::{Database, Engine, Log};
 use crate::replica::{Action, DiskError, LogWrite, Store};
 
-/// How long a leader that is stopping waits for its successor to take over.
-const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Far more than Raft has in flight, unless the disk has hung through many elections.
 const QUEUED_WRITES: usize = 4096;
 /// An idle driver writes up to this many replies itself. More are worth waking another thread for.
@@ -81,8 +79,9 @@ impl<E: Engine> Driver<E> {
                 () = &mut stopping, if stop_by.is_none() => {}
             }
             if stop_by.is_none() && shutdown.is_cancelled() {
-                let wait =
-                    if self.replica.hand_over() { HAND_OVER_TIMEOUT } else { Duration::ZERO };
+                // After this long the others would have elected a successor anyway.
+                let limit = 2 * self.replica.election_timeout();
+                let wait = if self.replica.hand_over() { limit } else { Duration::ZERO };
                 stop_by = Some(now + wait);
             }
         }

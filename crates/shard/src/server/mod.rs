@@ -34,13 +34,13 @@ use self::subscribers::Subscribers;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
 use crate::replica::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
+use crate::timers::RETRY_AFTER;
 use crate::{Config, Error, Member};
 
 /// How many events may wait for the driver before those who bring more must wait too.
 const INBOX_EVENTS: usize = 1024;
-/// How long a member leaves a disk that has failed before it tries it again.
-const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// How often it looks whether the files of the run that failed have been closed.
+/// How often a member looks whether the files of a run that has ended are closed. It delays a
+/// restart by this much, and looking costs next to nothing.
 pub(crate) const CLOSED_POLL: Duration = Duration::from_millis(10);
 
 type Caller = oneshot::Sender<Result<Vec<Bytes>, CallError>>;
@@ -135,7 +135,7 @@ impl Server {
                     Err(error) => tracing::error!(%error, "cannot set the damaged files aside"),
                 }
             }
-            shutdown.run_until_cancelled(tokio::time::sleep(RETRY_AFTER)).await;
+            shutdown.run_until_cancelled(tokio::time::sleep(2 * RETRY_AFTER)).await;
         }
         Ok(())
     }

@@ -6,7 +6,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol::{self, Operation, Request};
@@ -22,6 +21,7 @@ use super::{Event, Run};
 use crate::Member;
 use crate::engine::Engine;
 use crate::replica::{MemberId, Message, Settings};
+use crate::timers::RETRY_AFTER;
 
 /// Messages for a member beyond this many are dropped, as the network might drop them.
 const OUTBOX_MESSAGES: usize = 256;
@@ -29,8 +29,6 @@ const OUTBOX_MESSAGES: usize = 256;
 const LINK_WINDOW: u32 = 32;
 /// More than the largest entry.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// How often a member that is down is dialled. When it starts it dials us, which ends the wait.
-const REDIAL_AFTER: Duration = Duration::from_millis(250);
 
 /// How a member introduces itself to another. Its name is in its certificate.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -161,7 +159,8 @@ impl<E: Engine> Run<E> {
                 tracing::warn!(member = member.name, error = why, "no link to a member");
                 complaint = why;
             }
-            let _ = tokio::time::timeout(REDIAL_AFTER, peer.has_dialled_us.notified()).await;
+            // A member that starts dials us, which ends the wait.
+            let _ = tokio::time::timeout(RETRY_AFTER, peer.has_dialled_us.notified()).await;
             // Raft sends again whatever still matters.
             while outbox.try_recv().is_ok() {}
         }

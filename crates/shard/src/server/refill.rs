@@ -6,7 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol::{Operation, Request};
@@ -18,11 +18,8 @@ use super::peers::Purpose;
 use super::{Event, Run};
 use crate::engine::{Database, Engine};
 use crate::replica::{MemberId, Store};
+use crate::timers::{REST, RETRY_AFTER};
 
-/// How long to wait after a copy has failed, before another is asked for.
-const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// The same, if it failed for want of room. Each attempt fills the disk, and loads the source's.
-const RETRY_WHEN_FULL_AFTER: Duration = Duration::from_secs(5);
 impl<E: Engine> Run<E> {
     /// Serves a member that has asked for a copy. Dropping `stream` tells it that this has failed.
     pub(super) async fn send_store(&self, at_least: u64, stream: &ServerStream) {
@@ -54,7 +51,7 @@ impl<E: Engine> Run<E> {
                     let folder = self.folder.clone();
                     let _ = spawn_blocking(move || folder.remove_damaged()).await;
                 }
-                tokio::time::sleep(if is_full { RETRY_WHEN_FULL_AFTER } else { RETRY_AFTER }).await;
+                tokio::time::sleep(if is_full { REST } else { RETRY_AFTER }).await;
             }
         }
         self.tell(Event::Copied(copy.ok())).await;

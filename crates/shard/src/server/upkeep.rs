@@ -8,9 +8,10 @@ use tokio::time::sleep;
 use super::{Event, Run, blocking};
 use crate::engine::{Database, Engine, Figures, Log};
 use crate::replica::{DiskError, DiskUsage, Waiting};
+use crate::timers::{REST, RETRY_AFTER};
 
-const MEASURE_EVERY: Duration = Duration::from_millis(500);
 /// Longer than an ordinary start takes, so that no operator is told of the override without need.
+/// Longer still would leave one wondering why the member does not serve.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// The log is kept for a member that is away while it is smaller than the store, since sending it is
@@ -24,8 +25,6 @@ const LEAST_FREE_BYTES: u64 = 256 << 20;
 
 /// The scrub rests so many times as long as it has worked, so it takes 1% of a core.
 const SCRUB_REST: u32 = 99;
-/// A small store is not read over and over.
-const SCRUB_PASS: Duration = Duration::from_secs(5);
 
 impl<E: Engine> Run<E> {
     /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
@@ -43,7 +42,7 @@ impl<E: Engine> Run<E> {
                 }
                 Err(error) => return self.tell(Event::Failed(error)).await,
             }
-            sleep(MEASURE_EVERY).await;
+            sleep(2 * RETRY_AFTER).await;
 
             let is_stuck = began.elapsed() >= COMPLAIN_AFTER && waiting != complained;
             let is_stuck = is_stuck && waiting == self.status.read().waiting;
@@ -85,7 +84,8 @@ impl<E: Engine> Run<E> {
     /// still whole, and not when one of them needs a copy.
     pub(super) async fn scrub(self: Arc<Self>) {
         loop {
-            sleep(SCRUB_PASS).await;
+            // A small store is not read over and over.
+            sleep(REST).await;
             if let Err(error) = self.scrub_once().await {
                 return self.tell(Event::Failed(error)).await;
             }

@@ -4,7 +4,6 @@
 //! keeper names. So repair cannot copy damage, and cannot get past a fence.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -25,6 +24,7 @@ use tokio::time::timeout;
 use super::pace::FetchLimits;
 use super::{StorageService, from_peer};
 use crate::store::{self, Draft, Label, Store, block_count};
+use crate::timers::HUNG_AFTER;
 
 pub(super) const CONTEXT: &RequestContext = &RequestContext::BACKGROUND;
 
@@ -36,9 +36,6 @@ const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
 /// What a step costs a disk however small it is, as far as the rate limit goes.
 pub(super) const STEP_OVERHEAD_BYTES: u64 = 4096;
-
-/// For a source that answers pings while its disk hangs.
-const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node to copy from. It is dialled at most once for a request.
 pub(super) struct Source {
@@ -158,7 +155,7 @@ impl StorageService {
     ) -> Result<Rows, Error> {
         if !source.is_hung.load(Ordering::Relaxed)
             && let Ok(read) =
-                timeout(STEP_TIMEOUT, self.read_from(source, chunk, first_block, lease)).await
+                timeout(HUNG_AFTER, self.read_from(source, chunk, first_block, lease)).await
         {
             return read;
         }

@@ -2,7 +2,6 @@
 //! computing it from other pieces.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use keelhaul_chunks::{Recovery, Rows};
 use keelhaul_coding::{CELL_BLOCKS, CodedChunk};
@@ -16,9 +15,7 @@ use super::StorageService;
 use super::fetch::{CONTEXT, STEP_OVERHEAD_BYTES, Source, Unfinished};
 use super::pace::FetchLimits;
 use crate::store::{Draft, Error as StoreError, Label};
-
-/// How long the sources of some rows may all be silent before one more is asked.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
+use crate::timers::HUNG_AFTER;
 
 /// The piece that is being made, and where others are.
 struct Rebuild<'a> {
@@ -166,7 +163,8 @@ impl<'a> Rebuild<'a> {
     async fn recover(&self, rows: Range<u32>) -> Result<Rows, Error> {
         let read = |index, source, lease| self.read(index, source, rows.start, lease);
         let (coded, index) = (&self.coded, self.index);
-        let recovery = Recovery { coded, index, rows: rows.clone(), hedge_delay: HEDGE_DELAY };
+        // If the sources of some rows are all silent for this long, one more is asked.
+        let recovery = Recovery { coded, index, rows: rows.clone(), hedge_delay: HUNG_AFTER / 10 };
         recovery.run(&self.others, &self.account, read).await
     }
 

@@ -1,13 +1,10 @@
 //! A few threads for work that blocks, and whether they are getting anywhere.
 
-use std::time::Duration;
-
 use keelhaul_queue::{FairQueue, RequestContext};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A blocking pool that is full, and has started nothing for this long, is stuck and not merely busy.
-pub(super) const STUCK_AFTER: Duration = Duration::from_secs(20);
+use crate::timers::HUNG_AFTER;
 
 pub(super) struct BlockingPool {
     threads: FairQueue,
@@ -35,6 +32,7 @@ impl BlockingPool {
 
     pub(super) fn is_stuck(&self) -> bool {
         let is_full = || self.threads.try_acquire(&RequestContext::BACKGROUND, 1).is_none();
-        is_full() && self.last_start.lock().elapsed() >= STUCK_AFTER
+        // A pool that is full, and has started nothing for this long, is stuck and not merely busy.
+        is_full() && self.last_start.lock().elapsed() >= 2 * HUNG_AFTER
     }
 }

@@ -1,12 +1,11 @@
 //! Whether small requests are using the device. If none is, bulk need not leave gaps for them.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
-/// Long enough to bridge the gaps in even a trickle of small requests.
-const MEMORY: Duration = Duration::from_secs(5);
+use crate::timers::RECENT;
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
@@ -19,6 +18,6 @@ impl SmallTraffic {
     }
 
     pub(super) fn is_present(&self) -> bool {
-        self.0.lock().is_some_and(|at| at.elapsed() < MEMORY)
+        self.0.lock().is_some_and(|at| at.elapsed() < RECENT)
     }
 }

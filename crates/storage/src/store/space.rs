@@ -1,19 +1,17 @@
 //! How much of the disk the store has taken, and may take.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
 use super::Error;
+use crate::timers::RECENT;
 
 /// Left free on the filesystem, because compaction must write before it can remove.
 const RESERVE_BYTES: u64 = 64 << 20;
 
 /// With less room than this, a batch of appends would not fit.
 const LEAST_ROOM_BYTES: u64 = 2 << 20;
-
-/// How long the disk counts as full after it has refused a write.
-const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 
 pub(super) struct Space {
     capacity: u64,
@@ -64,7 +62,7 @@ impl Space {
     pub(super) fn is_full(&self) -> bool {
         let state = self.state.lock();
         state.used + LEAST_ROOM_BYTES > state.limit
-            || state.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_MEMORY)
+            || state.refused_at.is_some_and(|at| at.elapsed() < RECENT)
     }
 
     pub(super) fn used(&self) -> u64 {

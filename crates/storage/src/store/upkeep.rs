@@ -23,7 +23,8 @@ use super::{Core, Error, Store, Superblock, segment};
 
 const MAX_DAMAGE_LISTED: usize = 1000;
 
-/// How long a node calls itself failing after a write or a sync has failed.
+/// How long a node calls itself failing after a write or a sync has failed. Longer keeps new groups
+/// off a disk that fails now and then, and the cluster unhealthy after a single failure.
 const FAILURE_MEMORY: Duration = Duration::from_secs(30);
 
 /// How many chunks of a dropped group go in one step.

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -20,9 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::service::Endpoint;
-
-const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
-const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+use crate::timers::{GRACE, POLL};
 
 /// For each socket, each way.
 const BUFFER_BYTES: usize = 256 << 10;
@@ -111,7 +109,7 @@ impl Sockets {
                     sockets.redials.send_modify(|redials| *redials -= 1);
                     return Instant::now();
                 }
-                tokio::time::sleep(REDIAL_PAUSE).await;
+                tokio::time::sleep(POLL).await;
             }
         };
         (0..self.streams).map(|_| Box::pin(redial(self.clone())) as _).collect()
@@ -126,7 +124,7 @@ impl Sockets {
             speak_http(tls.connect(name.clone(), tcp).await?, generation).await
         };
         let task = AbortOnDropHandle::new(self.runtime.spawn(dial));
-        tokio::time::timeout(DIAL_TIMEOUT, task).await??
+        tokio::time::timeout(GRACE, task).await??
     }
 }
 

@@ -7,7 +7,6 @@ pub(crate) mod delta;
 mod edit;
 
 use std::sync::{Arc, Once, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -27,11 +26,11 @@ use super::shard::Shard;
 use crate::engine::{Cluster, MemberStatus, Query, Terms};
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::format::records::Counter;
+use crate::timers::SILENT_AFTER;
 use crate::{Error, Result, format};
 
 /// How many changes are kept. A node that is further behind reads the whole map.
 const DELTAS: u64 = 64;
-const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
@@ -169,16 +168,17 @@ fn delta_key(epoch: Epoch) -> Bytes {
 }
 
 async fn poll(maps: Weak<Maps>) {
-    let mut next_complaint = Instant::now() + COMPLAINT_PERIOD / 10;
+    // Each complaint comes twice as long after the start as the last one did.
+    let (started, mut complain_after) = (Instant::now(), 2 * SILENT_AFTER);
     while let Some(maps) = maps.upgrade() {
         let result = maps.refresh().await;
         let has_map = maps.routes.read().is_some();
         match result {
             Err(error @ Error::Corrupt(_)) => tracing::error!(%error, "cannot use the cluster map"),
             // A node does not even listen until it has a map, so nothing else would say why.
-            Err(error) if !has_map && Instant::now() > next_complaint => {
+            Err(error) if !has_map && started.elapsed() > complain_after => {
                 tracing::warn!(%error, "waiting for the cluster map");
-                next_complaint = Instant::now() + COMPLAINT_PERIOD;
+                complain_after *= 2;
             }
             Err(error) => tracing::debug!(%error, "cannot read the cluster map"),
             Ok(_) => {}

@@ -18,16 +18,10 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::protocol::{Hello, Request, Response, Status, explain};
 use crate::engine::Fault;
+use crate::timers::{POLL, SILENT_AFTER, SUSPECT_AFTER};
 
 /// Every member's certificate has this name, whatever its address.
 const SERVER_NAME: &str = "catalog.keelhaul";
-/// A request that is unanswered for this long causes probes. It is not sent again, which would only
-/// add to the load of a shard that is busy. Shorter finds a new leader sooner, with more probes.
-pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
-/// A member that leaves a probe unanswered for this long is passed over, even if it leads.
-const SILENT_AFTER: Duration = Duration::from_secs(1);
-/// The least time between two probes of one member.
-const PROBE_SPACING: Duration = Duration::from_millis(20);
 /// Trying a slow witness again delays a few reads by a millisecond, and nothing is gained by it.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(60);
 
@@ -111,7 +105,7 @@ impl Members {
                 None if Instant::now() >= give_up => {
                     return Err(self.unavailable("a shard has no leader that answers"));
                 }
-                None => drop(timeout(PROBE_SPACING, routes.changed()).await),
+                None => drop(timeout(POLL, routes.changed()).await),
             }
         }
     }
@@ -141,7 +135,7 @@ impl Members {
             sleep(SUSPECT_AFTER).await;
             loop {
                 self.probe_all();
-                sleep(PROBE_SPACING).await;
+                sleep(POLL).await;
                 // A follower that takes over still waits for the leader to which it passed the work.
                 let has_moved = |now: Route| {
                     now.term > route.term && (now.member != route.member || route.is_relay)
@@ -207,7 +201,7 @@ impl Members {
                 let members = self.clone();
                 tokio::spawn(async move {
                     let _ = members.probe(index).await;
-                    sleep(PROBE_SPACING).await;
+                    sleep(POLL).await;
                     members.all[index].is_probing.store(false, Ordering::Relaxed);
                 });
             }

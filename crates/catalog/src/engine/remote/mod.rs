@@ -9,7 +9,6 @@ mod timings;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
@@ -30,6 +29,7 @@ use self::subscriptions::Subscriptions;
 use self::timings::Timings;
 use super::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Role, Terms, Work};
 use crate::evaluate::Clock;
+use crate::timers::{POLL, SILENT_AFTER};
 
 /// The root shard's number.
 const ROOT: ShardId = ShardId(0);
@@ -42,10 +42,6 @@ const COMMANDS: Limits = Limits { batches: 4, operations: 128 };
 /// The most that a process's connections to the catalog may hold. It is apart from the budget for
 /// streams, so that streams which have used up theirs can still commit, and so free it.
 const BUDGET_BYTES: u64 = 64 << 20;
-
-/// A member that has not applied the others' entries after this long counts as behind.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-const CATCH_UP_POLL: Duration = Duration::from_millis(50);
 
 /// The shards of one cluster.
 pub struct Remote {
@@ -163,7 +159,7 @@ impl Shard {
             match status.waiting {
                 Some(reason) => return Err(reason),
                 None if status.leader == 0 => return Err("it knows no leader".into()),
-                None if status.applied < applied => sleep(CATCH_UP_POLL).await,
+                None if status.applied < applied => sleep(POLL).await,
                 None => return Ok(if status.leads() { Role::Leader } else { Role::Follower }),
             }
         }
@@ -205,12 +201,13 @@ impl Engine for Shard {
 
     fn members(&self) -> BoxFuture<'_, Vec<MemberStatus>> {
         Box::pin(async move {
-            let (all, deadline) = (0..self.endpoints.len(), Instant::now() + CATCH_UP_TIMEOUT);
+            // A member that has not applied the others' entries by then counts as behind.
+            let (all, deadline) = (0..self.endpoints.len(), Instant::now() + 2 * SILENT_AFTER);
             let first = all.clone().map(|it| timeout_at(deadline, self.members.probe(it)));
             let first = join_all(first).await;
             let latest = first.iter().flatten().flatten().map(|it| it.applied).max().unwrap_or(0);
 
-            let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+            let deadline = Instant::now() + 2 * SILENT_AFTER;
             let states = all.zip(first).map(async |(member, first)| {
                 let state = match first {
                     Ok(Ok(_)) => timeout_at(deadline, self.role(member, latest)).await.ok(),

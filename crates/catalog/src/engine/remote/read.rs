@@ -9,19 +9,16 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use keelhaul_mux::Few;
 use tokio::time::{Instant, timeout};
 
 use super::batcher::Kind;
-use super::members::{Members, Route, SUSPECT_AFTER};
+use super::members::{Members, Route};
 use super::protocol::{Found, Operation, Query, Read, Request, Status};
 use crate::engine::Fault;
-
-/// How long after the leader the usual witnesses may answer, before the others are asked too.
-const ASK_OTHERS_AFTER: Duration = Duration::from_millis(1);
+use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
 
 pub(super) struct Reader {
     pub(super) members: Arc<Members>,
@@ -79,7 +76,8 @@ impl Reader {
             }
         };
 
-        for (more, limit) in [(&[][..], ASK_OTHERS_AFTER), (others, SUSPECT_AFTER)] {
+        // If the usual witnesses are later than the leader by this much, the others are asked too.
+        for (more, limit) in [(&[][..], ROUND_TRIP), (others, SUSPECT_AFTER)] {
             asked.extend(more.iter().map(ask));
             let confirmed = async {
                 while !is_confirmed(&response.status, &heard) {

@@ -23,13 +23,15 @@ use tokio::time::{Instant, sleep};
 
 use self::pass::Pass;
 use super::watch::Observations;
-use super::{Job, REST_AFTER_FAILURE, pause_point};
+use super::{Job, pause_point};
 use crate::survey::Survey;
+use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Error, Keeper};
 
-/// The rest between passes, unless an event cuts it short. While chunks are lost every pass is
-/// urgent, so the rest is also no shorter than the pass, which halves the load on the catalog.
-const REST: Duration = Duration::from_secs(5);
+/// The rest between passes, unless an event cuts it short. Longer finds a loss later. While chunks are
+/// lost every pass is urgent, so the rest is also no shorter than the pass, which halves the load on
+/// the catalog.
+const REST_ROUNDS: u32 = 5;
 
 pub(super) struct Audit {
     observations: Observations,
@@ -67,7 +69,11 @@ impl Job for Audit {
         persist(|| pass.findings.publish(keeper, record)).await;
         persist(|| pass.usage.publish(keeper)).await;
         keeper.metrics.audits.inc();
-        let rest = if pass.findings.chunks() > 0 { started.elapsed().max(REST) } else { REST };
+        let rest = if pass.findings.chunks() > 0 {
+            started.elapsed().max(REST_ROUNDS * ROUND)
+        } else {
+            REST_ROUNDS * ROUND
+        };
         self.rest_until = Instant::now() + rest;
         Ok(Duration::ZERO)
     }
@@ -110,13 +116,13 @@ fn incarnations(map: &ClusterMap, survey: &Survey) -> BTreeMap<u32, u64> {
 /// Tries until it succeeds. A pass is too long to begin again for one failure, and may not skip
 /// anything. If the failure lasts, the health report says that the audit is stuck.
 async fn persist<T, F: Future<Output = Result<T, impl Into<Error>>>>(attempt: impl Fn() -> F) -> T {
-    let mut rest = REST_AFTER_FAILURE / 8;
+    let mut rest = RETRY_AFTER / 8;
     loop {
         match attempt().await.map_err(Into::into) {
             Ok(result) => return result,
             Err(error) => tracing::warn!(%error, "the audit cannot go on yet"),
         }
         sleep(rest).await;
-        rest = (2 * rest).min(REST_AFTER_FAILURE);
+        rest = (2 * rest).min(RETRY_AFTER);
     }
 }

@@ -11,7 +11,7 @@ use keelhaul_model::cluster::Group;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 
 use super::*;
-use crate::store::blocking_pool::STUCK_AFTER;
+use crate::timers::HUNG_AFTER;
 
 #[tokio::test]
 async fn p1_g_sizes_around_every_boundary_survive_a_power_cut() {
@@ -230,10 +230,10 @@ async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
     let asking = async {
         until(|| disk.stalled_syncs() > 0).await;
         let digests = store.digests(BTreeSet::new(), 0..0);
-        let is_answered = tokio::time::timeout(STUCK_AFTER / 2, digests).await.is_ok();
+        let is_answered = tokio::time::timeout(2 * HUNG_AFTER / 2, digests).await.is_ok();
         let at_first = store.status().health();
         tokio::time::pause();
-        tokio::time::advance(STUCK_AFTER).await;
+        tokio::time::advance(2 * HUNG_AFTER).await;
         (is_answered, at_first, store.status().health())
     };
     let seen = tokio::select! {

@@ -1,0 +1,19 @@
+//! How long an operator's commands wait. Other times are multiples of these.
+
+use std::time::Duration;
+
+/// How often a process on this machine is looked at while it starts or stops. Shorter ends the
+/// command sooner, and takes more of the CPU that the process needs.
+pub(crate) const POLL: Duration = Duration::from_millis(25);
+
+/// How stale something that a person is watching may be. Shorter is livelier, and asks more of the
+/// cluster.
+pub(crate) const REFRESH: Duration = Duration::from_secs(1);
+
+/// How long a node that is well may take to answer, or to drain. Shorter lets one slow node hold up
+/// a command for less long, and more often gives up on a busy one.
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a process may take to become ready, or to die, on a loaded machine. Longer only delays
+/// the news that it never will.
+pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
