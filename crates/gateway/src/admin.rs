@@ -13,7 +13,7 @@ use keelhaul_node::{Node, Role};
 use prost::Message;
 use tokio::time::timeout;
 
-use crate::service::{Answer, Call};
+use crate::call::{Answer, Call};
 use crate::timers::PEER_TIMEOUT;
 use crate::{body, observe, policy, validate};
 

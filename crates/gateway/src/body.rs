@@ -12,8 +12,8 @@ use keelhaul_node::document;
 use prost::Message;
 use tokio::time::sleep;
 
+use crate::call::{Answer, Call, gone};
 use crate::memory::WorkingMemory;
-use crate::service::{Answer, Call, gone};
 use crate::timers::SLOW_CLIENT;
 
 /// What a page of a list may hold besides its entries: a cursor, or the upload that it is about.
@@ -84,7 +84,7 @@ pub(crate) async fn send_report(
     make: impl Future<Output = Result<Vec<u8>, Error>>,
 ) -> Answer {
     call.stream.room(0).await.map_err(gone)?;
-    let working_memory = memory.take(call, working_bytes).await?;
+    let working_memory = call.take(memory, working_bytes).await?;
     let report = make.await?;
     let sent = document::send(call.stream, &report);
     if call.hold(report.capacity() as u64).is_err() {

@@ -16,7 +16,7 @@ use keelhaul_model::object::Progress;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
 use tokio::time::{Instant, sleep_until};
 
-use crate::service::{Call, encode};
+use crate::call::{Call, encode};
 use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
 
 /// The keeper expires a checkpoint that has not been written for some minutes, so a stalled upload

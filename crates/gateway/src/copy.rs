@@ -13,9 +13,9 @@ use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_queue::RequestContext;
 
+use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
 use crate::put::new_upload_id;
-use crate::service::{Answer, Call, encode, gone};
 use crate::validate;
 
 pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {

@@ -15,8 +15,8 @@ use keelhaul_node::token::Verb;
 use keelhaul_queue::RequestContext;
 use prost::Message;
 
+use crate::call::{Answer, Call, encode, gone};
 use crate::cpu_queue::Step;
-use crate::service::{Answer, Call, encode, gone};
 
 /// While one read is in flight, another is worth its request only for this many blocks, or for all
 /// that it could have: a small range may lie across two cells.

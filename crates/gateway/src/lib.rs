@@ -10,8 +10,10 @@
 mod access;
 mod admin;
 mod body;
+mod call;
 mod checkpoints;
 mod config;
+mod connections;
 mod context;
 mod copy;
 mod cpu_queue;
@@ -27,6 +29,7 @@ mod reach;
 mod service;
 mod session;
 mod settings;
+mod state;
 mod timers;
 mod validate;
 pub mod view;
@@ -44,12 +47,13 @@ use tokio::task::JoinSet;
 pub use config::Config;
 
 use access::Access;
+use connections::Observer;
 use cpu_queue::CpuQueue;
 use memory::WorkingMemory;
 use metrics::Metrics;
-use observe::{Gauges, Observer};
+use observe::Gauges;
 use reach::Reach;
-use service::Gateway;
+use state::Gateway;
 
 /// Why a gateway could not start.
 #[derive(Debug, thiserror::Error)]
@@ -130,7 +134,7 @@ pub async fn run(
     };
     tokio::select! {
         _ = server.serve(listener, gateway.clone(), stop) => {}
-        () = gateway.metrics.history.keep(&gateway.metrics) => {}
+        () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.reach.watch(&gateway.catalog, &gateway.replicas) => {}
         () = gateway.refresh_map_when_doubted() => {}

@@ -12,14 +12,12 @@
 
 use std::collections::HashMap;
 
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::Error;
 use keelhaul_mux::Charge;
-use keelhaul_queue::{FairQueue, Permit, overloaded};
+use keelhaul_queue::{FairQueue, Permit, RequestContext, overloaded};
 use parking_lot::Mutex;
 
-use crate::service::{Call, gone};
-
-/// How much [`Call::hold`] takes a slot to have paid for: a request of 192 bytes. The tests in
+/// How much a slot is taken to have paid for: a request of 192 bytes. The tests in
 /// `neighbours/parked.rs` measure such a stream against its slot's charge.
 const INCLUDED_BYTES: u64 = 192 * REQUEST_EXPANSION;
 
@@ -35,35 +33,21 @@ pub(crate) const REQUEST_EXPANSION: u64 = 8;
 #[derive(Default)]
 pub(crate) struct Footprint(Mutex<(u64, Vec<Charge>)>);
 
-impl Call<'_> {
-    /// Charges for `bytes` more until the request ends, as far as its slot does not cover them.
-    pub(crate) fn hold(self, bytes: u64) -> Result<(), Error> {
-        let (held, charges) = &mut *self.footprint.0.lock();
+impl Footprint {
+    /// Adds `bytes`, and gets a `charge` for as many of them as the slot does not cover.
+    pub(crate) fn grow(
+        &self,
+        bytes: u64,
+        charge: impl FnOnce(u64) -> Result<Charge, Error>,
+    ) -> Result<(), Error> {
+        let (held, charges) = &mut *self.0.lock();
         let uncovered = (*held + bytes).saturating_sub(INCLUDED_BYTES.max(*held));
         if uncovered > 0 {
             charges.reserve_exact(1);
-            charges.push(self.charge(uncovered)?);
+            charges.push(charge(uncovered)?);
         }
         *held += bytes;
         Ok(())
-    }
-
-    /// Runs a step that waits only for other nodes, in memory that is charged for as long as it takes.
-    pub(crate) async fn work<F: Future>(self, step: impl FnOnce() -> F) -> F::Output {
-        const { assert!(size_of::<F>() as u64 <= WORK_BYTES / 2) };
-        let _charge = self.charge_work().await;
-        Box::pin(step()).await
-    }
-
-    /// Waits for the memory for one such step. Never wait for this while holding it.
-    pub(crate) fn charge_work(self) -> impl Future<Output = Charge> + Unpin + use<> {
-        self.stream.charge_work(WORK_BYTES)
-    }
-
-    /// Charges for `bytes` until the result is dropped.
-    pub(crate) fn charge(self, bytes: u64) -> Result<Charge, Error> {
-        let refusal = || Error::new(ErrorKind::Busy, "there is no memory for this request");
-        self.stream.try_charge(bytes).ok_or_else(refusal)
     }
 }
 
@@ -83,44 +67,39 @@ impl WorkingMemory {
         Self { queue: FairQueue::new([kibibytes(bytes)]), limited: Mutex::default() }
     }
 
-    /// Refuses a new request whose tenant has a standing queue here (O-76).
-    pub(crate) fn admit(&self, call: Call<'_>) -> Result<(), Error> {
-        let own = self.tenants_queue(call);
-        let is_overloaded =
-            own.iter().chain([&self.queue]).any(|it| it.is_overloaded(call.context));
+    /// Fails if a request would meet a standing queue here, or in its tenant's `own`.
+    pub(crate) fn admit(
+        &self,
+        context: &RequestContext,
+        own: Option<FairQueue>,
+    ) -> Result<(), Error> {
+        let is_overloaded = own.iter().chain([&self.queue]).any(|it| it.is_overloaded(context));
         if is_overloaded { Err(overloaded("the memory for lists")) } else { Ok(()) }
     }
 
-    /// Waits for `bytes` of it, which are given back when the result is dropped.
-    pub(crate) async fn take(
+    /// Waits for the right to use `bytes`, first in the tenant's `own` queue if it has one.
+    pub(crate) async fn acquire(
         &self,
-        call: Call<'_>,
+        context: &RequestContext,
+        own: Option<FairQueue>,
         bytes: u64,
-    ) -> Result<(Charge, Vec<Permit>), Error> {
-        let take = async {
-            let mut permits = Vec::new();
-            for queue in self.tenants_queue(call).iter().chain([&self.queue]) {
-                permits.push(queue.acquire(call.context, kibibytes(bytes)).await);
-            }
-            (call.gateway.node.budget().charge(bytes).await, permits)
-        };
-        tokio::select! {
-            biased;
-            error = call.stream.closed() => Err(gone(error)),
-            taken = take => Ok(taken),
+    ) -> Vec<Permit> {
+        let mut permits = Vec::new();
+        for queue in own.iter().chain([&self.queue]) {
+            permits.push(queue.acquire(context, kibibytes(bytes)).await);
         }
+        permits
     }
 
-    /// Keeps a tenant that has a limit to a sixteenth of that.
-    fn tenants_queue(&self, call: Call<'_>) -> Option<FairQueue> {
-        let tenant = &call.session.pass.claims.tenant;
-        let map = call.gateway.maps.borrow().clone();
-        let limit = map.tenant_limits.iter().find(|it| it.tenant == *tenant)?.memory_bytes?;
+    /// The queue that keeps a tenant whose memory has a `limit` to a sixteenth of that.
+    pub(crate) fn queue_of(&self, tenant: &str, limit: u64) -> FairQueue {
         let mut limited = self.limited.lock();
-        if limited.get(tenant).is_none_or(|(_, known)| *known != limit) {
-            limited.insert(tenant.clone(), (FairQueue::new([kibibytes(limit / 16).max(1)]), limit));
+        if let Some((queue, _)) = limited.get(tenant).filter(|(_, known)| *known == limit) {
+            return queue.clone();
         }
-        limited.get(tenant).map(|(queue, _)| queue.clone())
+        let queue = FairQueue::new([kibibytes(limit / 16).max(1)]);
+        limited.insert(tenant.to_owned(), (queue.clone(), limit));
+        queue
     }
 }
 

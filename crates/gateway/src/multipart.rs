@@ -14,8 +14,8 @@ use keelhaul_model::{Error, ErrorKind, Outcome, PartSet};
 use keelhaul_node::token::Verb;
 use prost::Message;
 
+use crate::call::{Answer, Call, encode};
 use crate::put::new_upload_id;
-use crate::service::{Answer, Call, encode};
 use crate::{body, validate};
 
 /// The memory that a part may take while it is read: the longest layout, raw and decoded.

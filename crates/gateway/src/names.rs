@@ -7,7 +7,7 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
 use prost::Message;
 
-use crate::service::{Answer, Call, encode};
+use crate::call::{Answer, Call, encode};
 use crate::{body, get, settings, validate};
 
 /// The memory that an entry may take while its page is made. The catalog returns the whole record,
@@ -38,8 +38,8 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
     }
     call.session.bucket(Verb::List, &list.bucket, &list.prefix)?;
     let tenant = &call.session.pass.claims.tenant;
-    call.gateway.list_memory.admit(call)?;
-    let working_memory = call.gateway.list_memory.take(call, LIST_WORKING_BYTES);
+    call.admit_to(&call.gateway.list_memory)?;
+    let working_memory = call.take(&call.gateway.list_memory, LIST_WORKING_BYTES);
     body::send_list(call, working_memory, list.limit as usize * ENTRY_BYTES, |bytes| async move {
         list.limit = list.limit.min((bytes / ENTRY_BYTES) as u32);
         Ok(call.catalog().objects().list(tenant, &list).await?.encode_to_vec())

@@ -18,9 +18,9 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 use tokio::time::timeout;
 
+use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
 use crate::cpu_queue::Step;
-use crate::service::{Answer, Call, encode, gone};
 use crate::validate;
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.

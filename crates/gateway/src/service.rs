@@ -1,32 +1,26 @@
 //! Admits connections, and hands each request to the code for its operation.
 
 use std::mem;
-use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
-use keelhaul_catalog::Catalog;
-use keelhaul_chunks::Replicas;
-use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, ServerStream, Service};
-use keelhaul_node::{Node, Shutdown};
 use keelhaul_queue::RequestContext;
 use prost::Message;
-use tokio::sync::watch;
 
-use crate::access::Access;
-use crate::cpu_queue::{CpuQueue, Step};
-use crate::memory::{Footprint, REQUEST_EXPANSION, WORK_BYTES, WorkingMemory};
-use crate::metrics::{Kind, Metrics};
-use crate::observe::{Activity, Observer};
-use crate::reach::Reach;
+use crate::call::{Answer, Call, CallParts, encode};
+use crate::cpu_queue::Step;
+use crate::memory::{Footprint, REQUEST_EXPANSION, WORK_BYTES};
+use crate::metrics::{Activity, Kind, Metrics};
+
 use crate::session::Session;
+use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
 use crate::{admin, context, copy, get, multipart, names, put, settings, validate, wait};
 
@@ -42,60 +36,7 @@ const COPY_SOURCE_BYTES: u64 = 48 << 10;
 
 const WARNING_SPACING_MS: u64 = 100;
 
-/// What all of a gateway's streams share.
-pub(crate) struct Gateway {
-    pub(crate) node: Node,
-    pub(crate) access: Access,
-    pub(crate) cpu: Arc<CpuQueue>,
-    pub(crate) reach: Reach,
-    /// For lists of objects, and pages of feeds.
-    pub(crate) list_memory: WorkingMemory,
-    /// For status reports, which may wait long for a keeper.
-    pub(crate) status_memory: WorkingMemory,
-    /// For operators' other requests.
-    pub(crate) admin_memory: WorkingMemory,
-    pub(crate) catalog: Catalog,
-    pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
-    pub(crate) replicas: Replicas,
-    pub(crate) metrics: Metrics,
-    pub(crate) observer: Observer,
-    /// How far round the list of gateways this one has dealt.
-    pub(crate) dealt: AtomicU64,
-    pub(crate) shutdown: Shutdown,
-}
-
-/// One request that is being served. It is a single pointer, since every future keeps two copies.
-#[derive(Clone, Copy)]
-pub(crate) struct Call<'a>(&'a CallParts<'a>);
-
-impl<'a> Deref for Call<'a> {
-    type Target = CallParts<'a>;
-
-    fn deref(&self) -> &CallParts<'a> {
-        self.0
-    }
-}
-
-pub(crate) struct CallParts<'a> {
-    pub(crate) gateway: &'a Arc<Gateway>,
-    pub(crate) session: &'a Session,
-    pub(crate) stream: &'a ServerStream,
-    pub(crate) activity: &'a Activity,
-    pub(crate) footprint: &'a Footprint,
-    pub(crate) context: &'a RequestContext,
-}
-
 impl Call<'_> {
-    /// The catalog, for this request.
-    pub(crate) fn catalog(self) -> Catalog {
-        self.gateway.catalog.for_request(*self.context)
-    }
-
-    /// The storage nodes, for this request, which has `context` from here on.
-    pub(crate) fn replicas(self, context: RequestContext) -> Replicas {
-        self.gateway.replicas.for_request(context, self.activity.waits.clone())
-    }
-
     async fn admit(self) -> Result<(), Error> {
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
@@ -120,9 +61,6 @@ impl Call<'_> {
         self.stream.finish(code, payload);
     }
 }
-
-/// The payload of a successful CLOSE, or why there is none.
-pub(crate) type Answer = Result<Bytes, Error>;
 
 impl Service for Gateway {
     type Session = Session;
@@ -296,13 +234,4 @@ fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: 
     } else {
         tracing::debug!(%request, operation = kind.name(), %error, "a request failed");
     }
-}
-
-pub(crate) fn encode(message: &impl Message) -> Bytes {
-    message.encode_to_vec().into()
-}
-
-/// The error that stands for the client's having cancelled the stream, or gone.
-pub(crate) fn gone(error: keelhaul_mux::Error) -> Error {
-    Error::new(ErrorKind::Cancelled, error.to_string())
 }

@@ -12,7 +12,7 @@ use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
 use prost::Message;
 
-use crate::service::{Answer, Call};
+use crate::call::{Answer, Call};
 use crate::validate::{self, invalid};
 use crate::{body, policy};
 

@@ -13,7 +13,7 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 use tokio::time::{Instant, sleep_until};
 
-use crate::service::{Answer, Call, gone};
+use crate::call::{Answer, Call, gone};
 use crate::{body, get, validate};
 
 /// A get that waits for its name to exist (O-100).

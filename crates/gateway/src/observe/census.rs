@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 use keelhaul_model::{BLOCK_SIZE, NodeId};
 use keelhaul_mux::StreamSnapshot;
 
-use super::Activity;
-use crate::metrics::Kind;
-use crate::service::Gateway;
+use crate::metrics::{Activity, Kind};
+use crate::state::Gateway;
 use crate::view::{Client, Connection, Disk, Memory, Stream, Tally, Tenant, View, Wait};
 
 /// How many tenants, connections or disks are listed for each reason to list one.

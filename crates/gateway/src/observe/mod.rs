@@ -1,55 +1,25 @@
 //! Makes the operator's [`View`](crate::view::View), and the metrics of waiting streams.
 //!
-//! No stream reports what it is waiting for. It leaves a few facts in its [`Activity`], and when
+//! No stream reports what it is waiting for. It leaves a few facts in its [activity](crate::metrics::Activity), and when
 //! somebody looks, a [census] works the rest out from the state of each connection.
 
-mod activity;
 mod census;
-mod history;
-mod hot_names;
-mod usage;
 
 use std::fmt;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Weak;
 
-use keelhaul_mux::Probe;
 use keelhaul_node::metrics::is_plain_label;
-use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 
-pub(crate) use self::activity::Activity;
 use self::census::Census;
-pub(crate) use self::history::History;
-pub(crate) use self::hot_names::HotNames;
-pub(crate) use self::usage::{Meter, Usage};
-use crate::service::Gateway;
-use crate::view::{Client, View, Wait};
+
+use crate::state::Gateway;
+use crate::view::{View, Wait};
 
 /// How many tenants are named in the metrics. The rest share the empty name.
 const NAMED_TENANTS: usize = 8;
-
-/// The gateway's connections, as far as looking at them goes.
-pub(crate) struct Observer {
-    connections: Mutex<Vec<(Arc<Client>, Probe)>>,
-    stall_after: Duration,
-}
-
-impl Observer {
-    pub(crate) fn new(stall_after: Duration) -> Self {
-        Self { connections: Mutex::default(), stall_after }
-    }
-
-    pub(crate) fn add(&self, client: Client, probe: Probe) {
-        let mut connections = self.connections.lock();
-        if connections.len() == connections.capacity() {
-            connections.retain(|(_, probe)| !probe.is_dead());
-        }
-        connections.push((Arc::new(client), probe));
-    }
-}
 
 /// Lists only the connections and streams in which `text` occurs. It passes over every stream, so
 /// it is not for the threads that serve them.

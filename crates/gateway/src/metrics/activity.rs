@@ -9,8 +9,9 @@ use keelhaul_chunks::Waits;
 use keelhaul_model::object::request::Operation;
 use keelhaul_mux::{Account, StreamSnapshot};
 
-use super::Meter;
-use crate::metrics::Kind;
+use super::kind::Kind;
+use super::usage::Meter;
+
 use crate::view::Wait;
 
 /// Names can be long, and this copy is not charged to the budget.
@@ -18,12 +19,12 @@ const MAX_SHOWN_NAME_BYTES: usize = 96;
 
 /// Only the request's own task writes to it.
 pub(crate) struct Activity {
-    pub(super) id: u64,
-    pub(super) kind: Kind,
-    pub(super) object: String,
+    pub(crate) id: u64,
+    pub(crate) kind: Kind,
+    pub(crate) object: String,
     pub(crate) started: Instant,
     pub(crate) waits: Waits,
-    pub(super) meter: Meter,
+    pub(crate) meter: Meter,
     /// A download's, from when the catalog has said where its bytes are.
     account: OnceLock<Account>,
     moved_bytes: AtomicU64,
@@ -94,16 +95,16 @@ impl Activity {
         self.moved_bytes.load(Relaxed)
     }
 
-    pub(super) fn moved_at(&self) -> Instant {
+    pub(crate) fn moved_at(&self) -> Instant {
         self.started + Duration::from_micros(self.last_moved_us.load(Relaxed))
     }
 
-    pub(super) fn sending_pages(&self) -> u32 {
+    pub(crate) fn sending_pages(&self) -> u32 {
         self.account.get().map_or(0, Account::held)
     }
 
     /// What the stream is waiting for, given that it is not a storage node.
-    pub(super) fn wait(&self, stream: &StreamSnapshot, memory_is_short: bool) -> Wait {
+    pub(crate) fn wait(&self, stream: &StreamSnapshot, memory_is_short: bool) -> Wait {
         let is_download = self.account.get().is_some();
         let takes_blocks =
             matches!(self.kind, Kind::Put) && !stream.peer_has_ended && stream.unread == 0;

@@ -18,7 +18,7 @@ use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 
 use super::activity::{Activity, shorten};
-use crate::metrics::Kind;
+use super::kind::Kind;
 
 /// A series that has counted nothing for this long gives up its place.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);

@@ -1,81 +1,29 @@
 //! What the gateway counts. Each series is looked up once, so a request only touches atomics.
 
-use keelhaul_model::object::request::Operation;
+mod activity;
+mod history;
+mod hot_names;
+mod kind;
+mod usage;
+
+use std::time::Duration;
+
 use keelhaul_model::{Outcome, Priority};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
+use tokio::time::{MissedTickBehavior, interval};
 
-use crate::observe::{Activity, History, HotNames, Usage};
+pub(crate) use self::activity::Activity;
+use self::history::History;
+use self::hot_names::HotNames;
+use self::kind::KINDS;
+pub(crate) use self::kind::Kind;
+use self::usage::Usage;
 
-/// The values of the `operation` label.
-#[derive(Clone, Copy)]
-pub(crate) enum Kind {
-    Put,
-    Get,
-    Copy,
-    Head,
-    Delete,
-    List,
-    Multipart,
-    Bucket,
-    /// Apart from other gets, whose times it would hide.
-    WaitingGet,
-    Watch,
-    Admin,
-    /// Turned away before its operation was known.
-    Rejected,
-}
-
-const KINDS: [&str; 12] = [
-    "put",
-    "get",
-    "copy",
-    "head",
-    "delete",
-    "list",
-    "multipart",
-    "bucket",
-    "waiting_get",
-    "watch",
-    "admin",
-    "rejected",
-];
 const OUTCOMES: [&str; 4] = ["done", "refused", "failed", "unknown"];
-
-impl Kind {
-    pub(crate) fn of(operation: &Operation) -> Self {
-        match operation {
-            Operation::Put(_) => Self::Put,
-            Operation::Get(get) if get.wait_ms > 0 => Self::WaitingGet,
-            Operation::Watch(_) => Self::Watch,
-            Operation::Get(_) => Self::Get,
-            Operation::Copy(_) => Self::Copy,
-            Operation::Head(_) => Self::Head,
-            Operation::Delete(_) => Self::Delete,
-            Operation::List(_) => Self::List,
-            Operation::CreateBucket(_)
-            | Operation::DeleteBucket(_)
-            | Operation::ConfigureBucket(_)
-            | Operation::ListBuckets(_) => Self::Bucket,
-            Operation::CreateMultipart(_)
-            | Operation::CompleteMultipart(_)
-            | Operation::AbortMultipart(_)
-            | Operation::ListParts(_)
-            | Operation::ListMultiparts(_) => Self::Multipart,
-            Operation::AdminStatus(_)
-            | Operation::AdminApply(_)
-            | Operation::AdminView(_)
-            | Operation::AdminPolicy(_) => Self::Admin,
-        }
-    }
-
-    pub(crate) fn name(self) -> &'static str {
-        KINDS[self as usize]
-    }
-}
 
 type Labels<const N: usize> = [(&'static str, &'static str); N];
 
@@ -187,8 +135,23 @@ impl Metrics {
         InFlight(series, &self.history)
     }
 
+    /// Closes a second of the history every second. Never returns.
+    pub(crate) async fn keep_history(&self) {
+        let mut ticks = interval(Duration::from_secs(1));
+        // After a pause, the missed seconds are empty ones, and later ones keep their places.
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
+        let mut before = self.totals();
+        loop {
+            ticks.tick().await;
+            let now = self.totals();
+            self.history.close_second(std::array::from_fn(|index| now[index] - before[index]));
+            self.hot_names.close_second();
+            before = now;
+        }
+    }
+
     /// Bytes up, bytes down, clients' requests that have ended, and those failed and refused.
-    pub(crate) fn totals(&self) -> [u64; 5] {
+    fn totals(&self) -> [u64; 5] {
         let clients = &self.by_kind[..Kind::Admin as usize];
         let requests = clients.iter().flat_map(|series| &series.requests).map(Counter::get).sum();
         [

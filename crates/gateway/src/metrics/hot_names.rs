@@ -52,7 +52,7 @@ impl HotNames {
         }
     }
 
-    pub(super) fn close_second(&self) {
+    pub(crate) fn close_second(&self) {
         let closed = std::mem::take(&mut *self.this_second.lock());
         let mut earlier = self.earlier.lock();
         earlier.push_front(closed);
@@ -60,7 +60,7 @@ impl HotNames {
     }
 
     /// The busiest first. Only what is certainly a name's own counts towards its rate.
-    pub(super) fn busiest(&self) -> Vec<HotName> {
+    pub(crate) fn busiest(&self) -> Vec<HotName> {
         let (earlier, mut samples) = (self.earlier.lock(), BTreeMap::<_, u32>::new());
         for Counter { tenant, object, count, inherited } in earlier.iter().flatten() {
             *samples.entry((tenant, object)).or_default() += count - inherited;

@@ -1,0 +1,114 @@
+//! One request that is being served: all that the code for an operation has to work with.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_catalog::Catalog;
+use keelhaul_chunks::Replicas;
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Charge, ServerStream};
+use keelhaul_queue::{FairQueue, Permit, RequestContext};
+use prost::Message;
+
+use crate::memory::{Footprint, WORK_BYTES, WorkingMemory};
+use crate::metrics::Activity;
+use crate::session::Session;
+use crate::state::Gateway;
+
+/// The payload of a successful CLOSE, or why there is none.
+pub(crate) type Answer = Result<Bytes, Error>;
+
+/// One request that is being served. It is a single pointer, since every future keeps two copies.
+#[derive(Clone, Copy)]
+pub(crate) struct Call<'a>(pub(crate) &'a CallParts<'a>);
+
+impl<'a> Deref for Call<'a> {
+    type Target = CallParts<'a>;
+
+    fn deref(&self) -> &CallParts<'a> {
+        self.0
+    }
+}
+
+pub(crate) struct CallParts<'a> {
+    pub(crate) gateway: &'a Arc<Gateway>,
+    pub(crate) session: &'a Session,
+    pub(crate) stream: &'a ServerStream,
+    pub(crate) activity: &'a Activity,
+    pub(crate) footprint: &'a Footprint,
+    pub(crate) context: &'a RequestContext,
+}
+
+impl Call<'_> {
+    /// The catalog, for this request.
+    pub(crate) fn catalog(self) -> Catalog {
+        self.gateway.catalog.for_request(*self.context)
+    }
+
+    /// The storage nodes, for this request, which has `context` from here on.
+    pub(crate) fn replicas(self, context: RequestContext) -> Replicas {
+        self.gateway.replicas.for_request(context, self.activity.waits.clone())
+    }
+
+    /// Charges for `bytes` more until the request ends, as far as its slot does not cover them.
+    pub(crate) fn hold(self, bytes: u64) -> Result<(), Error> {
+        self.footprint.grow(bytes, |uncovered| self.charge(uncovered))
+    }
+
+    /// Runs a step that waits only for other nodes, in memory that is charged for as long as it takes.
+    pub(crate) async fn work<F: Future>(self, step: impl FnOnce() -> F) -> F::Output {
+        const { assert!(size_of::<F>() as u64 <= WORK_BYTES / 2) };
+        let _charge = self.charge_work().await;
+        Box::pin(step()).await
+    }
+
+    /// Waits for the memory for one such step. Never wait for this while holding it.
+    pub(crate) fn charge_work(self) -> impl Future<Output = Charge> + Unpin + use<> {
+        self.stream.charge_work(WORK_BYTES)
+    }
+
+    /// Charges for `bytes` until the result is dropped.
+    pub(crate) fn charge(self, bytes: u64) -> Result<Charge, Error> {
+        let refusal = || Error::new(ErrorKind::Busy, "there is no memory for this request");
+        self.stream.try_charge(bytes).ok_or_else(refusal)
+    }
+
+    /// Refuses a new request whose tenant has a standing queue for `memory` (O-76).
+    pub(crate) fn admit_to(self, memory: &WorkingMemory) -> Result<(), Error> {
+        memory.admit(self.context, self.tenants_queue(memory))
+    }
+
+    /// Waits for `bytes` of `memory`, which are given back when the result is dropped.
+    pub(crate) async fn take(
+        self,
+        memory: &WorkingMemory,
+        bytes: u64,
+    ) -> Result<(Charge, Vec<Permit>), Error> {
+        let take = async {
+            let permits = memory.acquire(self.context, self.tenants_queue(memory), bytes).await;
+            (self.gateway.node.budget().charge(bytes).await, permits)
+        };
+        tokio::select! {
+            biased;
+            error = self.stream.closed() => Err(gone(error)),
+            taken = take => Ok(taken),
+        }
+    }
+
+    fn tenants_queue(self, memory: &WorkingMemory) -> Option<FairQueue> {
+        let tenant = &self.session.pass.claims.tenant;
+        let map = self.gateway.maps.borrow().clone();
+        let limit = map.tenant_limits.iter().find(|it| it.tenant == *tenant)?.memory_bytes?;
+        Some(memory.queue_of(tenant, limit))
+    }
+}
+
+pub(crate) fn encode(message: &impl Message) -> Bytes {
+    message.encode_to_vec().into()
+}
+
+/// The error that stands for the client's having cancelled the stream, or gone.
+pub(crate) fn gone(error: keelhaul_mux::Error) -> Error {
+    Error::new(ErrorKind::Cancelled, error.to_string())
+}

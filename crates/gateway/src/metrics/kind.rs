@@ -1,0 +1,70 @@
+//! The kinds of operation that are counted apart.
+
+use keelhaul_model::object::request::Operation;
+
+/// The values of the `operation` label.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Put,
+    Get,
+    Copy,
+    Head,
+    Delete,
+    List,
+    Multipart,
+    Bucket,
+    /// Apart from other gets, whose times it would hide.
+    WaitingGet,
+    Watch,
+    Admin,
+    /// Turned away before its operation was known.
+    Rejected,
+}
+
+pub(super) const KINDS: [&str; 12] = [
+    "put",
+    "get",
+    "copy",
+    "head",
+    "delete",
+    "list",
+    "multipart",
+    "bucket",
+    "waiting_get",
+    "watch",
+    "admin",
+    "rejected",
+];
+
+impl Kind {
+    pub(crate) fn of(operation: &Operation) -> Self {
+        match operation {
+            Operation::Put(_) => Self::Put,
+            Operation::Get(get) if get.wait_ms > 0 => Self::WaitingGet,
+            Operation::Watch(_) => Self::Watch,
+            Operation::Get(_) => Self::Get,
+            Operation::Copy(_) => Self::Copy,
+            Operation::Head(_) => Self::Head,
+            Operation::Delete(_) => Self::Delete,
+            Operation::List(_) => Self::List,
+            Operation::CreateBucket(_)
+            | Operation::DeleteBucket(_)
+            | Operation::ConfigureBucket(_)
+            | Operation::ListBuckets(_) => Self::Bucket,
+            Operation::CreateMultipart(_)
+            | Operation::CompleteMultipart(_)
+            | Operation::AbortMultipart(_)
+            | Operation::ListParts(_)
+            | Operation::ListMultiparts(_) => Self::Multipart,
+            Operation::AdminStatus(_)
+            | Operation::AdminApply(_)
+            | Operation::AdminView(_)
+            | Operation::AdminPolicy(_) => Self::Admin,
+        }
+    }
+
+    pub(crate) fn name(self) -> &'static str {
+        KINDS[self as usize]
+    }
+}
+
