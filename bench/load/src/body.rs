@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::time::Instant;
 
 use crate::content::Content;
+use crate::failure::Failure;
 use crate::flow::Flow;
 use crate::keys::Key;
 use crate::meter::Meter;
-use crate::store::{Failure, Object};
+use crate::object::Object;
 
 /// The body of a put.
 pub(crate) struct Producer<'a> {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::store::Failure;
+use crate::failure::Failure;
 use crate::workload::WorkloadError;
 
 /// Why there is no report.

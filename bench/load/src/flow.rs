@@ -6,8 +6,8 @@ use keelhaul_model::BLOCK_SIZE;
 use rand::Rng;
 use tokio::time::{Instant, sleep_until};
 
+use crate::failure::Failure;
 use crate::rng::SplitMix;
-use crate::store::Failure;
 use crate::workload::{Class, StallTime};
 
 /// The most that is handed over at once, so that no stream keeps a thread for long.

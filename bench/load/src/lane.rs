@@ -13,13 +13,14 @@ use tokio::time::sleep_until;
 use tokio_util::task::TaskTracker;
 
 use crate::content::OpId;
+use crate::failure::Failure;
 use crate::flow::Flow;
 use crate::meter::{Meter, Offer};
 use crate::operation::Operation;
 use crate::report::ClassReport;
 use crate::rng::SplitMix;
 use crate::session::Session;
-use crate::store::{Connection, Failure};
+use crate::store::Connection;
 use crate::timeline::Timeline;
 use crate::timers::POLL;
 use crate::workload::{Class, MAX_STREAMS, Op};

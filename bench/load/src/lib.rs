@@ -13,6 +13,7 @@
 mod body;
 mod content;
 mod error;
+mod failure;
 mod flow;
 mod gather;
 mod history;
@@ -20,6 +21,7 @@ mod keys;
 mod lane;
 mod meter;
 mod metronome;
+mod object;
 mod operation;
 mod peers;
 mod prefill;

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::failure::Failure;
 use crate::report::{ClassCounts, ClassReport, Recorder, SecondReport};
-use crate::store::Failure;
 use crate::timeline::Timeline;
 
 /// How many different failures a class quotes.

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 
 use crate::body::{Consumer, Producer};
 use crate::content::{Content, OpId};
+use crate::failure::Failure;
 use crate::flow::Flow;
 use crate::history::{Answer, Attempt, Line, Subject, Verdict};
 use crate::keys::{Key, Keys, Knowledge};
 use crate::meter::{Meter, Milestone};
+use crate::object::{Condition, Page};
 use crate::session::Session;
-use crate::store::{Condition, Connection, Failure, Page, Request};
+use crate::store::{Connection, Request};
 use crate::timers::{GRACE, OPERATION_TIMEOUT};
 use crate::workload::Op;
 
@@ -309,7 +311,7 @@ fn check_page(page: &Page, set: &Keys, start: &Key<'_>) -> Result<(), Failure> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::{Entry, Object};
+    use crate::object::{Entry, Object};
     use crate::workload::tests::EXAMPLE;
     use crate::workload::{Part, Workload};
 

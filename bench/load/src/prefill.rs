@@ -9,10 +9,11 @@ use tokio::task::JoinSet;
 
 use crate::Error;
 use crate::content::OpId;
+use crate::failure::Failure;
 use crate::keys::Keys;
 use crate::operation::Operation;
 use crate::session::Session;
-use crate::store::{Failure, Request};
+use crate::store::Request;
 use crate::workload::Op;
 
 /// As many writers as keep about this much in flight, within [`WRITERS`].

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 
 use crate::content::OpId;
+use crate::failure::Failure;
 use crate::operation::Operation;
 use crate::session::{Bucket, Session};
-use crate::store::{Failure, Target};
+use crate::store::Target;
 use crate::workload::{Adjustments, Op, Part, Workload};
 use crate::{Error, history, run};
 

@@ -16,10 +16,11 @@ use futures::future::try_join_all;
 use crate::Error;
 use crate::body::Producer;
 use crate::content::{Content, OpId};
+use crate::failure::Failure;
 use crate::flow::Flow;
 use crate::peers::Neighbours;
 use crate::session::Session;
-use crate::store::{Failure, Request};
+use crate::store::Request;
 use crate::timeline::unix_time;
 use crate::timers::{OPERATION_TIMEOUT, POLL};
 

@@ -6,7 +6,8 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::content::OpId;
-use crate::store::{Condition, Failure, Object, Page};
+use crate::failure::Failure;
+use crate::object::{Condition, Object, Page};
 use crate::timeline::unix_time;
 use crate::workload::{Op, Part};
 

@@ -201,8 +201,8 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
+    use crate::failure::Failure;
     use crate::meter::{Meter, Milestone, Offer};
-    use crate::store::Failure;
     use crate::timeline::Timeline;
 
     /// A part of a 60 s run, after its trip through JSON.

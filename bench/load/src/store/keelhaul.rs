@@ -11,12 +11,14 @@ use keelhaul_client as client;
 use keelhaul_client::{AttemptOutcome, Client, ErrorKind, ObjectInfo, Observer, Pages, Source};
 use tokio::sync::watch;
 
-use super::{Condition, Entry, Failure, Object, Page, Request, Shape};
+use super::{Request, Shape};
 use crate::Error;
 use crate::body::{Consumer, Producer};
 use crate::content::WRITE_ATTRIBUTE;
+use crate::failure::Failure;
 use crate::history::{Attempt, Outcome, Trace};
 use crate::meter::StreamGauge;
+use crate::object::{Condition, Entry, Object, Page};
 
 /// What a pipe needs to be sent a stripe at a time.
 const MEMORY_FOR_A_PIPE: u64 = 1 << 20;

@@ -8,15 +8,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::BoxFuture;
-use serde::Serialize;
 
 pub use self::s3::S3Config;
 use crate::Error;
 use crate::body::{Consumer, Producer};
-use crate::content::OpId;
+use crate::failure::Failure;
 use crate::history::Trace;
-use crate::keys::Key;
 use crate::meter::StreamGauge;
+use crate::object::{Condition, Object, Page};
 
 /// What to run against.
 #[derive(Clone)]
@@ -26,91 +25,6 @@ pub enum Target {
     Keelhaul(keelhaul_client::Config),
     /// S3 endpoints.
     S3(S3Config),
-}
-
-/// Why an operation did not do all that its kind can do.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Failure {
-    #[error("not found")]
-    NotFound,
-    #[error("condition failed")]
-    ConditionFailed,
-    /// The workload gave up in mid-body.
-    #[error("aborted")]
-    Aborted,
-    /// It was paced or stalled when its time was up.
-    #[error("cancelled")]
-    Cancelled,
-    #[error("unfinished 10 s after the end of the run")]
-    Unfinished,
-    #[error("{reason}")]
-    Error { reason: String, outcome_unknown: bool },
-    /// The store gave an answer that cannot be right.
-    #[error("WRONG: {0}")]
-    Wrong(String),
-}
-
-impl Failure {
-    pub(crate) fn error(reason: impl ToString) -> Self {
-        Self::Error { reason: reason.to_string(), outcome_unknown: false }
-    }
-
-    /// Whether the store is to blame.
-    pub(crate) fn is_fault(&self) -> bool {
-        matches!(self, Self::Unfinished | Self::Error { .. } | Self::Wrong(_))
-    }
-}
-
-/// An object, as the store describes it. S3 tells less than Keelhaul.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub(crate) struct Object {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub version: Option<u64>,
-    pub size: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub checksum: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub modified_ms: Option<u64>,
-    /// The attribute that names the write. Puts and lists do not return it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub write: Option<String>,
-}
-
-impl Object {
-    /// Checks that this can be the object at `key`, and says which write made it.
-    pub(crate) fn check(&self, key: &Key<'_>) -> Result<OpId, Failure> {
-        self.check_size(key)?;
-        let write = self.write.as_ref().and_then(|write| write.parse().ok());
-        write.ok_or_else(|| Failure::Wrong("the object does not name a write".to_owned()))
-    }
-
-    pub(crate) fn check_size(&self, key: &Key<'_>) -> Result<(), Failure> {
-        if self.size == key.size {
-            return Ok(());
-        }
-        Err(Failure::Wrong(format!("the size is {}, and should be {}", self.size, key.size)))
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub(crate) struct Page {
-    pub entries: Vec<Entry>,
-    /// There may be names after the last.
-    pub more: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub(crate) struct Entry {
-    pub name: String,
-    #[serde(flatten)]
-    pub object: Object,
-}
-
-#[derive(Clone, Copy, Debug, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub(crate) enum Condition {
-    Absent,
-    Version(u64),
 }
 
 /// What every operation tells the store. S3 has no use for `key` and `condition`.

@@ -16,6 +16,17 @@ const MAX_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// What is wrong with a workload, or with a change to one.
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
+    /// The trouble is with the workload in a file.
+    #[error("{}", path.display())]
+    InFile {
+        /// The file.
+        path: std::path::PathBuf,
+        /// What is wrong with it.
+        source: Box<Self>,
+    },
+    /// Its file cannot be read.
+    #[error(transparent)]
+    Unreadable(#[from] std::io::Error),
     /// Bad TOML, an unknown or missing field, or a value of the wrong type.
     #[error(transparent)]
     Syntax(#[from] Box<toml::de::Error>),

@@ -13,7 +13,6 @@ use serde::Deserialize;
 pub use self::check::WorkloadError;
 pub use self::fields::Part;
 pub(crate) use self::fields::{Chance, Op, Popularity, Resend, Sizes, Stall, StallTime};
-use crate::Error;
 
 /// The most streams that a connection's classes may have between them.
 pub(crate) const MAX_STREAMS: u32 = 128;
@@ -121,9 +120,12 @@ pub struct Adjustments {
 
 impl Workload {
     /// Reads a workload file.
-    pub fn load(path: &Path) -> Result<Self, Error> {
-        let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
-        Self::parse(&text).map_err(|source| Error::Workload { path: path.to_owned(), source })
+    pub fn load(path: &Path) -> Result<Self, WorkloadError> {
+        let read = || Self::parse(&std::fs::read_to_string(path)?);
+        read().map_err(|source| WorkloadError::InFile {
+            path: path.to_owned(),
+            source: source.into(),
+        })
     }
 
     /// Reads the text of a workload file.

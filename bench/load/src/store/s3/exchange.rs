@@ -13,8 +13,8 @@ use super::sign::Call;
 use super::sockets::Socket;
 use super::{Connection, child_text};
 use crate::body::Producer;
+use crate::failure::Failure;
 use crate::history::{Attempt, Outcome, Trace};
-use crate::store::Failure;
 
 /// The longest answer that is not an object.
 const MAX_ANSWER_BYTES: usize = 4 << 20;

@@ -20,9 +20,11 @@ pub use self::service::S3Config;
 pub(super) use self::service::Service;
 use self::sign::Call;
 use self::sockets::Sockets;
-use super::{Entry, Failure, Object, Page, Request};
+use super::Request;
 use crate::body::{Consumer, Producer};
+use crate::failure::Failure;
 use crate::meter::StreamGauge;
+use crate::object::{Entry, Object, Page};
 
 const WRITE_HEADER: &str = "x-amz-meta-bench-write";
 
