@@ -5,27 +5,11 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use keelhaul_client::Client;
+use keelhaul_keeper::status::Report;
 use keelhaul_node::{Role, files};
-use serde::Deserialize;
 
 use crate::deploy::{self, Node, Topology};
 use crate::timers::REFRESH;
-
-/// The part of a keeper's report that says whether it is safe to go on.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Report {
-    problems: Vec<String>,
-    roster_revision: u64,
-    changes: Vec<String>,
-    nodes: Vec<NodeReport>,
-}
-
-#[derive(Deserialize)]
-struct NodeReport {
-    name: String,
-    domain: Option<String>,
-}
 
 /// Gives the cluster the roster that was generated into `dir`. Returns its revision.
 pub async fn apply(client: &Client, dir: &Path) -> anyhow::Result<u64> {

@@ -29,6 +29,7 @@ mod reclaim;
 mod report;
 mod roster;
 mod server;
+pub mod status;
 mod survey;
 mod timers;
 mod walk;

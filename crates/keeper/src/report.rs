@@ -17,13 +17,14 @@ use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{Epoch, ErrorKind, ShardId};
 use keelhaul_node::Role;
 use keelhaul_node::document::stream_error;
-use serde::Serialize;
+
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::compare::Comparison;
 use crate::domains::Domains;
 use crate::duty::Duty;
 use crate::placement::{self, Standing};
+use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
 use crate::survey::{GroupSurvey, Survey, agree, ids};
 use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::Copies;
@@ -40,90 +41,6 @@ const PAUSES: [Duration; 8] = {
 
 /// When nodes differ by more chunks than this, the difference is a good enough count.
 const MAX_GAP_TO_LIST: u64 = 200;
-
-#[derive(Default, Serialize)]
-pub(crate) struct Report {
-    /// Every node is up and caught up, and every chunk has all its copies or pieces, each in
-    /// its own failure domain. A keeper leads, and has audited the storage nodes that run now.
-    healthy: bool,
-    /// Copies on nodes that are down do not count, and those in one failure domain count as one.
-    /// When it is large, it is an estimate.
-    under_replicated_chunks: u64,
-    /// Those of them that have no undamaged copy at all, or too few pieces to be read.
-    lost_chunks: u64,
-    /// The objects that those belong to, or the first of them if there are many.
-    lost_objects: Vec<LostObject>,
-    /// The catalog was restored, and what its backup did not know of is still on the disks.
-    collection_held: bool,
-    /// Why it is not healthy, for people.
-    problems: Vec<String>,
-    /// What needs an operator, although it is no reason not to stop the next node.
-    warnings: Vec<String>,
-    /// Each counted once, with those that await collection.
-    chunks: u64,
-    bytes: u64,
-    copies: usize,
-    /// How large uploads are kept: `copies`, `4+2` or `6+3`.
-    scheme: String,
-    /// Those of `bytes` that are erasure-coded.
-    coded_bytes: u64,
-    groups: usize,
-    moving_groups: usize,
-    map_epoch: Epoch,
-    roster_revision: u64,
-    /// What remains to be done before the cluster is as that roster says, and evenly loaded.
-    changes: Vec<String>,
-    reported_by: String,
-    shards: Vec<ShardReport>,
-    nodes: Vec<NodeReport>,
-}
-
-#[derive(Default, Serialize)]
-struct ShardReport {
-    shard: ShardId,
-    /// The address of its leader, if one answers.
-    leader: Option<String>,
-    members: usize,
-    /// Those that answer, and have caught up.
-    members_up: usize,
-}
-
-#[derive(Serialize)]
-struct LostObject {
-    tenant: String,
-    bucket: String,
-    name: String,
-}
-
-#[derive(Serialize)]
-struct NodeReport {
-    name: String,
-    role: Role,
-    address: String,
-    up: bool,
-    /// Of a storage node.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    domain: Option<String>,
-    /// Of a catalog member that is up: `leader` or `follower`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    state: Option<&'static str>,
-    /// This is the keeper that runs the jobs.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    leads: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    problem: Option<String>,
-    #[serde(flatten)]
-    disk: Option<Disk>,
-}
-
-#[derive(Serialize)]
-struct Disk {
-    capacity_bytes: u64,
-    used_bytes: u64,
-    live_bytes: u64,
-    chunks: u64,
-    damaged_chunks: u64,
-}
 
 pub(crate) async fn make(keeper: &Keeper) -> Report {
     let mut problems = Vec::new();
@@ -302,7 +219,10 @@ fn member_report((shard, MemberStatus { address, state }): (ShardId, MemberStatu
         engine::Role::Follower => "follower",
     });
     let name = format!("shard {shard} at {address}");
-    NodeReport { state: role, ..NodeReport::new(&name, Role::Catalog, &address, state.err()) }
+    NodeReport {
+        state: role.map(str::to_owned),
+        ..NodeReport::new(&name, Role::Catalog, &address, state.err())
+    }
 }
 
 fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {

@@ -46,7 +46,7 @@ fn finding(kind: &'static str, culprit: Option<&str>, text: String) -> Finding {
 }
 
 fn unhealthy(picture: &Picture) -> Vec<Finding> {
-    let problems = picture.cluster.problems.iter();
+    let problems = picture.cluster.report.problems.iter();
     problems.map(|problem| finding("unhealthy", None, problem.clone())).collect()
 }
 
@@ -140,7 +140,7 @@ fn stalled_clients(picture: &Picture) -> Vec<Finding> {
 mod tests {
     use keelhaul_gateway::view::{Disk, View};
 
-    use super::super::picture::Report;
+    use super::super::picture::LatestReport;
     use super::*;
 
     /// The culprits when three gateways find that one disk takes so long, and the rest `typical`.
@@ -149,7 +149,7 @@ mod tests {
             let disks = vec![Disk { name: "one".into(), write_ms: Some(ms), ..Disk::default() }];
             (String::new(), Ok(View { disks, typical_disk_ms, ..View::default() }))
         };
-        let picture = Picture::new(Report::default(), latencies.map(view).into());
+        let picture = Picture::new(LatestReport::default(), latencies.map(view).into());
         picture.findings.into_iter().map(|finding| finding.culprit).collect()
     }
 

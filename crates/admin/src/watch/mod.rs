@@ -17,11 +17,13 @@ use anyhow::Context;
 use futures::StreamExt;
 use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_gateway::view::View;
+use keelhaul_keeper::status::Report;
+use keelhaul_node::Role;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::picture::LatestReport;
 pub use self::picture::Picture;
-use self::picture::Report;
 use crate::timers::{ANSWER_TIMEOUT, REFRESH};
 
 /// A keeper's report asks something of every node, so it is fetched less often than the views. More
@@ -37,8 +39,8 @@ pub struct Watcher {
     /// By address.
     gateways: BTreeMap<String, Client>,
     /// With the time at which it came.
-    report: Option<(Report, Instant)>,
-    next_report: Option<AbortOnDropHandle<(Report, Instant)>>,
+    report: Option<(LatestReport, Instant)>,
+    next_report: Option<AbortOnDropHandle<(LatestReport, Instant)>>,
 }
 
 impl Watcher {
@@ -54,9 +56,7 @@ impl Watcher {
     /// trouble, which is just when the gateways' views are wanted.
     pub async fn await_report(&mut self, limit: Duration) {
         let client = self.any_gateway.clone();
-        let fetch = async move {
-            (fetch_report(&client).await.unwrap_or_else(Report::missing), Instant::now())
-        };
+        let fetch = async move { (LatestReport::of(fetch_report(&client).await), Instant::now()) };
         let next =
             self.next_report.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(fetch)));
         if let Ok(fetched) = timeout(limit, next).await {
@@ -74,7 +74,7 @@ impl Watcher {
         };
         let views = futures::stream::iter(self.gateways.clone()).map(ask);
         let views = views.buffer_unordered(PARALLEL_VIEWS).collect().await;
-        let report = self.report.clone().map_or_else(Report::awaited, |(report, _)| report);
+        let report = self.report.clone().map_or_else(LatestReport::awaited, |(report, _)| report);
         Ok(Picture::new(report, views))
     }
 
@@ -96,8 +96,8 @@ impl Watcher {
     /// The keeper says which gateways there are. Without one, they are those known before, or
     /// else those of the config.
     fn follow_gateways(&mut self) -> anyhow::Result<()> {
-        let nodes = self.report.iter().flat_map(|(report, _)| &report.nodes);
-        let listed = nodes.filter(|node| node.role == "gateway");
+        let nodes = self.report.iter().flat_map(|(latest, _)| &latest.report.nodes);
+        let listed = nodes.filter(|node| node.role == Role::Gateway);
         let mut addresses: Vec<_> = listed.map(|node| node.address.clone()).collect();
         if addresses.is_empty() && self.gateways.is_empty() {
             addresses.clone_from(&self.config.gateways);

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use keelhaul_gateway::view::{
     Connection, Disk, HotName, Memory, Second, Stream, Tally, Tenant, View, Wait,
 };
-use keelhaul_model::ShardId;
-use serde::{Deserialize, Serialize};
+use keelhaul_keeper::status::Report;
+use serde::Serialize;
 
 use super::findings::{self, Finding};
 
@@ -27,7 +27,7 @@ const LISTED_NAMES: usize = 3;
 #[derive(Default, Serialize)]
 pub struct Picture {
     pub(super) findings: Vec<Finding>,
-    pub(super) cluster: Report,
+    pub(super) cluster: LatestReport,
     pub(super) now: Rates,
     /// One for each second, oldest first.
     pub(super) history: Vec<Rates>,
@@ -41,43 +41,13 @@ pub struct Picture {
     pub(super) typical_disk_ms: f64,
 }
 
-/// The part of `keelhaul admin status` that is shown.
-#[derive(Clone, Default, Deserialize, Serialize)]
-#[serde(default)]
-pub(super) struct Report {
-    /// No keeper has answered yet, so the rest says nothing.
+/// The latest answer to `keelhaul admin status`.
+#[derive(Clone, Default, Serialize)]
+pub(super) struct LatestReport {
+    /// No keeper has answered yet, so the report says nothing.
     pub(super) awaited: bool,
-    pub(super) healthy: bool,
-    pub(super) problems: Vec<String>,
-    pub(super) under_replicated_chunks: u64,
-    pub(super) moving_groups: u64,
-    pub(super) scheme: String,
-    pub(super) bytes: u64,
-    pub(super) coded_bytes: u64,
-    pub(super) shards: Vec<Shard>,
-    pub(super) nodes: Vec<Node>,
-}
-
-#[derive(Clone, Default, Deserialize, Serialize)]
-#[serde(default)]
-pub(super) struct Shard {
-    pub(super) shard: ShardId,
-    pub(super) leader: Option<String>,
-    pub(super) members: u64,
-    pub(super) members_up: u64,
-}
-
-#[derive(Clone, Default, Deserialize, Serialize)]
-#[serde(default)]
-pub(super) struct Node {
-    pub(super) name: String,
-    pub(super) role: String,
-    pub(super) address: String,
-    pub(super) up: bool,
-    pub(super) state: Option<String>,
-    pub(super) problem: Option<String>,
-    pub(super) capacity_bytes: u64,
-    pub(super) used_bytes: u64,
+    #[serde(flatten)]
+    pub(super) report: Report,
 }
 
 #[derive(Default, Serialize)]
@@ -115,13 +85,17 @@ pub(super) struct Rates {
     pub(super) put_p99_ms: Option<f64>,
 }
 
-impl Report {
+impl LatestReport {
     pub(super) fn awaited() -> Self {
         Self { awaited: true, ..Self::default() }
     }
 
-    pub(super) fn missing(error: anyhow::Error) -> Self {
-        Self { problems: vec![format!("there is no report: {error:#}")], ..Self::default() }
+    pub(super) fn of(answer: anyhow::Result<Report>) -> Self {
+        let missing = |error| Report {
+            problems: vec![format!("there is no report: {error:#}")],
+            ..Report::default()
+        };
+        Self { awaited: false, report: answer.unwrap_or_else(missing) }
     }
 }
 
@@ -155,13 +129,14 @@ impl Rates {
 
 impl Picture {
     /// From the answers of the gateways at these addresses.
-    pub(super) fn new(cluster: Report, answers: Vec<(String, anyhow::Result<View>)>) -> Self {
+    pub(super) fn new(cluster: LatestReport, answers: Vec<(String, anyhow::Result<View>)>) -> Self {
         let (mut picture, mut views) = (Self { cluster, ..Self::default() }, Vec::new());
         for (address, answer) in answers {
             match answer {
                 Ok(view) => views.push(view),
                 Err(error) => {
-                    let node = picture.cluster.nodes.iter().find(|node| node.address == address);
+                    let node =
+                        picture.cluster.report.nodes.iter().find(|node| node.address == address);
                     let name = node.map_or(address, |node| node.name.clone());
                     let problem = Some(format!("{error:#}"));
                     picture.gateways.push(Gateway { name, problem, ..Gateway::default() });
@@ -244,8 +219,8 @@ impl Picture {
 
     fn sort(&mut self) {
         let by_name = |name: &String| (name.len(), name.clone());
-        self.cluster.nodes.sort_by_cached_key(|node| {
-            (node.problem.is_none(), node.role.clone(), by_name(&node.name))
+        self.cluster.report.nodes.sort_by_cached_key(|node| {
+            (node.problem.is_none(), node.role.to_string(), by_name(&node.name))
         });
         self.gateways.sort_by_cached_key(|it| (it.problem.is_none(), by_name(&it.name)));
         self.tenants.sort_by_key(|tenant| Reverse(tenant.tally.memory_bytes));

@@ -70,21 +70,22 @@ pub fn draw(picture: &Picture, sections: &[Section], height: usize) -> Vec<Line>
 
 fn summary(picture: &Picture) -> Vec<Line> {
     let Picture { cluster, total, now, .. } = picture;
-    let up = cluster.nodes.iter().filter(|node| node.up).count();
-    let used: u64 = cluster.nodes.iter().map(|node| node.used_bytes).sum();
-    let capacity: u64 = cluster.nodes.iter().map(|node| node.capacity_bytes).sum();
-    let (tone, verdict) = match (cluster.healthy, now.serves_all()) {
+    let up = cluster.report.nodes.iter().filter(|node| node.up).count();
+    let disks = || cluster.report.nodes.iter().filter_map(|node| node.disk.as_ref());
+    let used: u64 = disks().map(|disk| disk.used_bytes).sum();
+    let capacity: u64 = disks().map(|disk| disk.capacity_bytes).sum();
+    let (tone, verdict) = match (cluster.report.healthy, now.serves_all()) {
         (true, true) => (Tone::Good, "healthy"),
         (true, false) => (Tone::Bad, "NOT SERVING ALL REQUESTS"),
         (false, _) => (Tone::Bad, "NOT HEALTHY"),
     };
     let state = format!(
         "{verdict}   {up} of {} nodes up   {} of {} used   {} chunks to repair   {} groups moving",
-        cluster.nodes.len(),
+        cluster.report.nodes.len(),
         bytes(used as f64),
         bytes(capacity as f64),
-        cluster.under_replicated_chunks,
-        cluster.moving_groups,
+        cluster.report.under_replicated_chunks,
+        cluster.report.moving_groups,
     );
     let trend = |name: &str, figure: String, value: fn(&Rates) -> f64| {
         (Tone::Plain, format!("{name:<14}{figure:>10}  {}", spark(&picture.history, value)))
@@ -204,7 +205,7 @@ fn streams(picture: &Picture) -> Table {
 }
 
 fn shards(picture: &Picture) -> Table {
-    let rows = picture.cluster.shards.iter().map(|shard| {
+    let rows = picture.cluster.report.shards.iter().map(|shard| {
         let up = format!("{} of {}", shard.members_up, shard.members);
         let leader = shard.leader.as_deref().unwrap_or("none");
         row(shard.members_up < shard.members, &[&shard.shard, &up, &leader])
@@ -213,9 +214,12 @@ fn shards(picture: &Picture) -> Table {
 }
 
 fn nodes(picture: &Picture) -> Table {
-    let rows = picture.cluster.nodes.iter().map(|node| {
-        let [used, capacity] = [node.used_bytes, node.capacity_bytes]
-            .map(|amount| if node.capacity_bytes > 0 { size(amount) } else { String::new() });
+    let rows = picture.cluster.report.nodes.iter().map(|node| {
+        let [used, capacity] = node
+            .disk
+            .as_ref()
+            .map(|disk| [disk.used_bytes, disk.capacity_bytes].map(size))
+            .unwrap_or_default();
         let state = node.problem.as_deref().or(node.state.as_deref()).unwrap_or("up");
         row(
             node.problem.is_some(),
@@ -276,12 +280,13 @@ fn latency(milliseconds: Option<f64>) -> String {
 mod tests {
     use keelhaul_gateway::view::{Second, View};
 
-    use super::super::picture::Report;
+    use super::super::picture::LatestReport;
     use super::*;
 
     /// The summary, when the keeper finds nothing wrong and two gateways each show `view`.
     fn screen(view: &View) -> Vec<Line> {
-        let report = Report { healthy: true, ..Report::default() };
+        let mut report = LatestReport::default();
+        report.report.healthy = true;
         summary(&Picture::new(report, [(); 2].map(|()| (String::new(), Ok(view.clone()))).into()))
     }
 

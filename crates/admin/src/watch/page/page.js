@@ -103,7 +103,7 @@ function drawSummary({ cluster, total, now, hot_names, findings }) {
   else setVerdict(healthy ? "good" : "bad", healthy ? "All nodes and copies in place" : "Not healthy");
   const reported = {
     "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
-    "Capacity used": `${bytes(sum(nodes, (node) => node.used_bytes))} of ${bytes(sum(nodes, (node) => node.capacity_bytes))}`,
+    "Capacity used": `${bytes(sum(nodes, (node) => node.used_bytes ?? 0))} of ${bytes(sum(nodes, (node) => node.capacity_bytes ?? 0))}`,
     "Large uploads kept as": cluster.scheme,
     "Erasure-coded": `${bytes(cluster.coded_bytes)} of ${bytes(cluster.bytes)}`,
     "Chunks to repair": whole(cluster.under_replicated_chunks),

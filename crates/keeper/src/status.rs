@@ -1,0 +1,98 @@
+//! What a keeper shows an operator: the JSON that answers `AdminStatus`.
+
+#![allow(missing_docs, reason = "fields whose names say it all have no comment")]
+
+use keelhaul_model::{Epoch, ShardId};
+use keelhaul_node::Role;
+use serde::{Deserialize, Serialize};
+
+/// A keeper's verdict on the cluster, and what that rests on.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct Report {
+    /// Every node is up and caught up, and every chunk has all its copies or pieces, each in
+    /// its own failure domain. A keeper leads, and has audited the storage nodes that run now.
+    pub healthy: bool,
+    /// Copies on nodes that are down do not count, and those in one failure domain count as one.
+    /// When it is large, it is an estimate.
+    pub under_replicated_chunks: u64,
+    /// Those of them that have no undamaged copy at all, or too few pieces to be read.
+    pub lost_chunks: u64,
+    /// The objects that those belong to, or the first of them if there are many.
+    pub lost_objects: Vec<LostObject>,
+    /// The catalog was restored, and what its backup did not know of is still on the disks.
+    pub collection_held: bool,
+    /// Why it is not healthy, for people.
+    pub problems: Vec<String>,
+    /// What needs an operator, although it is no reason not to stop the next node.
+    pub warnings: Vec<String>,
+    /// Each counted once, with those that await collection.
+    pub chunks: u64,
+    pub bytes: u64,
+    pub copies: usize,
+    /// How large uploads are kept: `copies`, `4+2` or `6+3`.
+    pub scheme: String,
+    /// Those of `bytes` that are erasure-coded.
+    pub coded_bytes: u64,
+    pub groups: usize,
+    pub moving_groups: usize,
+    pub map_epoch: Epoch,
+    pub roster_revision: u64,
+    /// What remains to be done before the cluster is as that roster says, and evenly loaded.
+    pub changes: Vec<String>,
+    pub reported_by: String,
+    pub shards: Vec<ShardReport>,
+    pub nodes: Vec<NodeReport>,
+}
+
+/// One shard of the catalog.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    /// The address of its leader, if one answers.
+    pub leader: Option<String>,
+    pub members: usize,
+    /// Those that answer, and have caught up.
+    pub members_up: usize,
+}
+
+/// An object that has lost some of its bytes.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct LostObject {
+    pub tenant: String,
+    pub bucket: String,
+    pub name: String,
+}
+
+/// One process of the cluster.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub role: Role,
+    pub address: String,
+    pub up: bool,
+    /// Of a storage node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub domain: Option<String>,
+    /// Of a catalog member that is up: `leader` or `follower`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state: Option<String>,
+    /// This is the keeper that runs the jobs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub leads: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub problem: Option<String>,
+    #[serde(flatten)]
+    pub disk: Option<Disk>,
+}
+
+/// What a storage node that is up holds.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Disk {
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    pub live_bytes: u64,
+    pub chunks: u64,
+    pub damaged_chunks: u64,
+}
