@@ -5,6 +5,7 @@ pub mod document;
 mod endpoint;
 mod error;
 pub mod files;
+pub mod http;
 pub mod machine;
 pub mod metrics;
 mod node;

@@ -1,30 +1,21 @@
 //! The status page's web server. It can only show: the admin token never leaves this process.
 
-use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt};
-use http_body_util::Full;
+
+use hyper::StatusCode;
 use hyper::header::{self, HeaderValue};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper::{Request, Response, StatusCode};
-use hyper_util::rt::TokioIo;
 use keelhaul_env::net::TcpListener;
-use keelhaul_mux::{Incoming, Permit, accept};
+use keelhaul_mux::Permit;
+use keelhaul_node::http::{self, Request, Response};
 use tokio::sync::Mutex;
-use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use super::Watcher;
 use crate::timers::REFRESH;
 
-const MAX_CONNECTIONS: u32 = 64;
-const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// Enough for a report from a slow keeper. Longer lets idle sockets keep browsers out for longer.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(45);
 
@@ -46,35 +37,12 @@ struct Latest {
 pub async fn serve(listener: TcpListener, watcher: Watcher, key: &str) {
     let latest = Mutex::new(Latest { watcher, picture: None });
     let site = Arc::new(Site { authorization: format!("Bearer {key}"), latest });
-    let mut incoming = pin!(accept(listener, MAX_CONNECTIONS, CONNECTION_LIFETIME));
-    let mut connections = JoinSet::new();
-    loop {
-        tokio::select! {
-            Some(_) = connections.join_next() => {}
-            Some(incoming) = incoming.next() => drop(connections.spawn(site.clone().converse(incoming))),
-        }
-    }
+    let answer = move |request, permit| site.clone().answer(request, permit);
+    http::serve(listener, CONNECTION_LIFETIME, answer).await;
 }
 
 impl Site {
-    async fn converse(self: Arc<Self>, Incoming { socket, permit, .. }: Incoming) {
-        let service = service_fn(|request| self.answer(request, &permit).map(Ok::<_, Infallible>));
-        let connection = http1::Builder::new()
-            .keep_alive(false)
-            .max_buf_size(MAX_REQUEST_BYTES)
-            .serve_connection(TokioIo::new(socket), service);
-        tokio::select! {
-            biased;
-            _ = timeout(CONNECTION_LIFETIME, connection) => {}
-            () = permit.evicted() => {}
-        }
-    }
-
-    async fn answer(
-        &self,
-        request: Request<hyper::body::Incoming>,
-        permit: &Permit,
-    ) -> Response<Full<Bytes>> {
+    async fn answer(self: Arc<Self>, request: Request, permit: Arc<Permit>) -> Response {
         let shown = request.headers().get(header::AUTHORIZATION).map_or(&[][..], |it| it.as_ref());
         let has_key = verify_slices_are_equal(shown, self.authorization.as_bytes()).is_ok();
         if has_key {
@@ -96,13 +64,9 @@ impl Site {
             }
             _ => refusal(StatusCode::NOT_FOUND, "there is no such page".into()),
         };
-        let mut response = Response::new(Full::new(body));
-        *response.status_mut() = status;
-        let headers = [
-            (header::CONTENT_TYPE, kind),
-            (header::CONTENT_SECURITY_POLICY, POLICY),
-            (header::CACHE_CONTROL, "no-store"),
-        ];
+        let mut response = http::response(status, kind, body);
+        let headers =
+            [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, "no-store")];
         let headers = headers.map(|(name, value)| (name, HeaderValue::from_static(value)));
         response.headers_mut().extend(headers);
         response

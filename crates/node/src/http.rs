@@ -1,0 +1,82 @@
+//! A plain HTTP server for monitoring. Anyone may connect, so connections are few, small and short.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt};
+use http_body_util::Full;
+use hyper::StatusCode;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use keelhaul_env::net::TcpListener;
+use keelhaul_mux::{Incoming, Permit, accept};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+const MAX_CONNECTIONS: u32 = 64;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+
+/// A request, whose body is never read.
+pub type Request = hyper::Request<hyper::body::Incoming>;
+/// A response that is made whole in memory.
+pub type Response = hyper::Response<Full<Bytes>>;
+
+/// Answers one request on each connection, within `lifetime`, until it is dropped.
+///
+/// When there are too many connections, the oldest makes room, unless `answer` has used its
+/// [`Permit`] to say that it deserves to stay.
+pub async fn serve<F: Future<Output = Response> + Send + 'static>(
+    listener: TcpListener,
+    lifetime: Duration,
+    answer: impl Fn(Request, Arc<Permit>) -> F + Clone + Send + 'static,
+) {
+    let mut incoming = pin!(accept(listener, MAX_CONNECTIONS, lifetime));
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(_) = connections.join_next() => {}
+            Some(incoming) = incoming.next() => {
+                connections.spawn(converse(incoming, lifetime, answer.clone()));
+            }
+        }
+    }
+}
+
+async fn converse<F: Future<Output = Response>>(
+    Incoming { socket, permit, .. }: Incoming,
+    lifetime: Duration,
+    answer: impl Fn(Request, Arc<Permit>) -> F,
+) {
+    let permit = Arc::new(permit);
+    let shared = permit.clone();
+    let service =
+        service_fn(move |request| answer(request, shared.clone()).map(Ok::<_, Infallible>));
+    let connection = http1::Builder::new()
+        .keep_alive(false)
+        .max_buf_size(MAX_REQUEST_BYTES)
+        .serve_connection(TokioIo::new(socket), service);
+    tokio::select! {
+        biased;
+        served = timeout(lifetime, connection) => if let Ok(Err(error)) = served {
+            tracing::debug!(%error, "a monitoring request failed");
+        },
+        () = permit.evicted() => {}
+    }
+}
+
+/// A response with no header but its content type.
+pub fn response(
+    status: StatusCode,
+    content_type: &'static str,
+    body: impl Into<Bytes>,
+) -> Response {
+    let mut response = Response::new(Full::new(body.into()));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
