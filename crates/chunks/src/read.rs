@@ -122,8 +122,7 @@ impl Replicas {
                     return Err(Error::new(ErrorKind::TimedOut, "waiting for a replica"));
                 }
                 Ok(Some((_, _, Err(error)))) => {
-                    let request = format_args!("{:016x}", context.id);
-                    tracing::debug!(%request, %error, "a replica failed a read");
+                    tracing::debug!( %error, "a replica failed a read");
                     self.shared.metrics.failed_reads.inc();
                     if failure.as_ref().is_none_or(|worst| worst.kind != ErrorKind::ChunkDamaged) {
                         failure = Some(Box::new(error));

@@ -132,8 +132,8 @@ impl<'a> Checkpoints<'a> {
                 if error.outcome() == Outcome::Failed || error.kind == ErrorKind::Superseded {
                     return Err(error);
                 }
-                let request = format_args!("{:016x}", self.call.context.id);
-                tracing::debug!(%request, %error, "could not record a checkpoint");
+
+                tracing::debug!( %error, "could not record a checkpoint");
                 *due = Instant::now() + CHECK_EVERY;
             }
         }

@@ -13,6 +13,7 @@ use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Code, Hello, Probe, ServerStream, Service};
 use keelhaul_queue::RequestContext;
 use prost::Message;
+use tracing::Instrument;
 
 use crate::call::{Answer, Call, CallParts, encode};
 use crate::cpu_queue::Step;
@@ -50,7 +51,7 @@ impl Call<'_> {
     fn finish(self, answer: Answer) {
         let (code, payload) = match answer {
             Ok(payload) => {
-                log_success(self.context.id, self.activity);
+                log_success(self.context, self.activity);
                 (Code::OK, payload)
             }
             Err(error) => {
@@ -115,7 +116,10 @@ impl Service for Gateway {
                 let call = Call(&parts);
                 let work = operation
                     .and_then(|it| call.hold(request_bytes).and_then(|()| dispatch(call, it)));
-                work.unwrap_or_else(|error| ready(Err(error)).boxed())
+                let work = work.unwrap_or_else(|error| ready(Err(error)).boxed());
+                // Even a disabled span would make every parked stream larger.
+                let span = context.debug_span();
+                if span.is_disabled() { work } else { work.instrument(span).boxed() }
             };
             stream.set_label(activity.clone());
             let in_flight = self.metrics.begin(activity.kind());
@@ -207,9 +211,10 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
     })
 }
 
-fn log_success(id: u64, activity: &Activity) {
+fn log_success(context: &RequestContext, activity: &Activity) {
+    let _span = context.debug_span().entered();
     tracing::debug!(
-        request = format_args!("{id:016x}"),
+
         operation = activity.kind().name(),
         bytes = activity.moved_bytes(),
         took = ?activity.started.elapsed(),
@@ -223,15 +228,17 @@ fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: 
     use ErrorKind::{Busy, Cancelled, Internal, OutcomeUnknown, StorageFull, Unavailable};
     static WARNED_IN: AtomicU64 = AtomicU64::new(0);
     let period = now_ms() / WARNING_SPACING_MS;
-    let request = format_args!("{:016x}", context.id);
+
     let has_timed_out = error.kind == Cancelled && context.is_expired();
     let is_ours = has_timed_out
         || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
     metrics.refusals.inc_by((error.kind == Busy).into());
     metrics.failures.inc_by(is_ours.into());
     if is_ours && WARNED_IN.swap(period, Ordering::Relaxed) != period {
-        tracing::warn!(%request, operation = kind.name(), %error, "a request failed");
+        let _span = context.span().entered();
+        tracing::warn!( operation = kind.name(), %error, "a request failed");
     } else {
-        tracing::debug!(%request, operation = kind.name(), %error, "a request failed");
+        let _span = context.debug_span().entered();
+        tracing::debug!( operation = kind.name(), %error, "a request failed");
     }
 }

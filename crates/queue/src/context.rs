@@ -5,6 +5,8 @@ use std::time::Duration;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::{Priority, time_left};
 use tokio::time::Instant;
+use tracing::level_filters::LevelFilter;
+use tracing::{Level, Span};
 
 /// Whom some work is for. The default is the process itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -44,6 +46,17 @@ impl RequestContext {
     pub fn step_deadline(&self, longest: Duration) -> Instant {
         let limit = Instant::now() + longest;
         self.deadline.map_or(limit, |deadline| deadline.min(limit))
+    }
+
+    /// A span that puts the request's id on every line that is logged within it.
+    pub fn span(&self) -> Span {
+        tracing::error_span!("serve", request = format_args!("{:016x}", self.id))
+    }
+
+    /// Like [`span`](Self::span), but it is disabled, and costs nothing, unless some module logs its
+    /// debug lines.
+    pub fn debug_span(&self) -> Span {
+        if LevelFilter::current() >= Level::DEBUG { self.span() } else { Span::none() }
     }
 
     /// Whether the deadline has passed.

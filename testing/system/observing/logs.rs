@@ -111,5 +111,8 @@ fn a_node_that_cannot_reach_the_catalog_says_so() {
 
 fn ids(log: &str) -> BTreeSet<String> {
     let events = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-    events.filter_map(|event| Some(event["request"].as_str()?.to_owned())).collect()
+    // A server's lines have the id in their span, and a client's among their own fields.
+    let id =
+        |event: Value| Some(event.get("span").unwrap_or(&event)["request"].as_str()?.to_owned());
+    events.filter_map(id).collect()
 }

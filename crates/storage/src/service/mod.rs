@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
+use tracing::{Instrument, Span};
 
 use self::metrics::Metrics;
 use self::pace::RateLimiter;
@@ -162,24 +163,29 @@ impl Service for StorageService {
     }
 
     async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: ServerStream) {
-        let (id, outcome) = match Request::decode(request) {
+        let (span, outcome) = match Request::decode(request) {
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
                 let (tenant, priority) = (Tenant(tenant), caller.priority());
                 let context = &RequestContext { id, tenant, priority, deadline };
                 let _counted = self.metrics.begin(&operation);
-                (id, self.perform(&caller, operation, context, &stream).await)
+                let span = context.debug_span();
+                let performing = self.perform(&caller, operation, context, &stream);
+                let outcome = performing.instrument(span.clone()).await;
+                (span, outcome)
             }
-            Ok(Request { id, operation: None, .. }) => (id, Err(ErrorKind::Unsupported.into())),
-            Err(error) => (0, Err(Error::new(ErrorKind::Invalid, error.to_string()))),
+            Ok(Request { operation: None, .. }) => {
+                (Span::none(), Err(ErrorKind::Unsupported.into()))
+            }
+            Err(error) => (Span::none(), Err(Error::new(ErrorKind::Invalid, error.to_string()))),
         };
         match outcome {
             Ok(()) => {
-                tracing::debug!(request = format_args!("{id:016x}"), "served a request");
+                tracing::debug!(parent: &span, "served a request");
                 stream.finish(Code::OK, Bytes::new());
             }
             Err(error) => {
-                tracing::debug!(request = format_args!("{id:016x}"), %error, "request failed");
+                tracing::debug!(parent: &span, %error, "request failed");
                 self.metrics.count_failure(error.kind);
                 let (code, payload) = error.encode();
                 stream.finish(code, payload);
