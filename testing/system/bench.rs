@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -191,4 +192,31 @@ fn parts_start_together_and_add_up_to_the_whole() {
         assert_eq!(merged["classes"]["get"][field], whole["classes"]["get"][field], "{field}");
     }
     assert!(count(&whole["classes"]["get"]["offered_bytes"]) > 0);
+}
+
+/// The front checks signatures with another library than the one that makes them.
+#[test]
+fn requests_to_s3_are_signed_with_the_keys_of_the_environment() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let mut front = cluster.command();
+    front.args(["s3", "--listen=127.0.0.1:0", "--json"]).stdout(Stdio::piped());
+    let (mut front, mut line) = (front.spawn().unwrap(), String::new());
+    BufReader::new(front.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    let keys: Value = serde_json::from_str(&line).unwrap();
+    let text = |field: &str| keys[field].as_str().unwrap();
+    // A list has a query, which is signed too.
+    let workload =
+        format!("{READS}\n{}", READS[READS.find("[[class]]").unwrap()..].replace("get", "list"));
+    let [right, wrong] = [text("secret_key"), "wrong"].map(|secret| {
+        let arguments = format!("w.toml --json r.json --s3 {}", text("endpoint"));
+        let mut command = bench(&cluster, &workload, &arguments);
+        command.env("AWS_ACCESS_KEY_ID", text("access_key")).env("AWS_SECRET_ACCESS_KEY", secret);
+        command.output().unwrap()
+    });
+    front.kill().and_then(|()| front.wait()).unwrap();
+    succeeded(right);
+    assert!(!wrong.status.success());
+    for class in report(&cluster, "r.json")["classes"].as_object().unwrap().values() {
+        assert!(count(&class["ops"]) > 0 && count(&class["errors"]) == 0, "{}", class["reasons"]);
+    }
 }

@@ -33,8 +33,8 @@ mod run;
 mod session;
 mod store;
 mod timeline;
-mod witness;
 mod timers;
+mod witness;
 mod workload;
 
 pub use error::Error;

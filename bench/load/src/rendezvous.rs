@@ -27,13 +27,9 @@ use crate::timers::{OPERATION_TIMEOUT, POLL};
 /// Where the leader posts its word, which is also the name of the run.
 pub(crate) const CALL: &str = "call";
 
-
-
 /// Time for every part to hear of the start, and to set up its streams. With less, some would start
 /// late.
 const NOTICE: Duration = Duration::from_secs(3);
-
-
 
 /// Waits until every part has called this, and says when they all start. `address` is where this
 /// part hears from the others, if it does.

@@ -1,92 +1,74 @@
-//! Distributions of waits, which many threads add to without a lock and many reports add up.
+//! Distributions of waits, which many threads add to and many reports add up.
 
-use std::collections::BTreeMap;
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// Each doubling is cut into 2^7 buckets, so a wait is rounded up by under 0.8%.
-const PRECISION_BITS: u32 = 7;
+/// With two digits, a wait is rounded up by under 0.8%. A third would take eight times the memory.
+const SIGNIFICANT_DIGITS: u8 = 2;
 
-/// In microseconds: 25 days.
-const MAX_BITS: u32 = 41;
+/// 25 days. Longer waits count as this.
+const MAX_MICROS: u64 = (1 << 41) - 1;
 
-const PAGE: usize = 1 << PRECISION_BITS;
-
-/// A histogram that is being filled. A run has one for each class and second, so the buckets of
-/// a doubling are made only when a wait falls into it.
-pub(crate) struct Recorder {
-    pages: [OnceLock<Box<[AtomicU32; PAGE]>>; (MAX_BITS - PRECISION_BITS + 1) as usize],
-}
-
-impl Default for Recorder {
-    fn default() -> Self {
-        Self { pages: std::array::from_fn(|_| OnceLock::new()) }
-    }
-}
+/// A histogram that is being filled. A run has one for each class and second, so it takes memory
+/// only once it has a wait.
+#[derive(Default)]
+pub(crate) struct Recorder(Mutex<Option<Box<Histogram>>>);
 
 impl Recorder {
     pub(crate) fn record(&self, wait: Duration) {
-        let micros = wait.as_nanos().div_ceil(1_000).min((1 << MAX_BITS) - 1) as u64;
-        let page = (u64::BITS - micros.leading_zeros()).saturating_sub(PRECISION_BITS);
-        let bucket = (micros >> page.saturating_sub(1)) as usize % PAGE;
-        let new_page = || Box::new(std::array::from_fn(|_| AtomicU32::new(0)));
-        self.pages[page as usize].get_or_init(new_page)[bucket].fetch_add(1, Relaxed);
+        let micros = wait.as_nanos().div_ceil(1_000).try_into().unwrap_or(u64::MAX);
+        self.0.lock().get_or_insert_default().record(micros, 1);
     }
 
     pub(crate) fn snapshot(&self) -> Histogram {
-        let mut counts = BTreeMap::new();
-        for (page, buckets) in self.pages.iter().enumerate() {
-            for (bucket, count) in buckets.get().into_iter().flat_map(|b| b.iter()).enumerate() {
-                let micros = match page {
-                    0 => bucket as u64,
-                    _ => (((PAGE + bucket + 1) as u64) << (page - 1)) - 1,
-                };
-                if let count @ 1.. = count.load(Relaxed) {
-                    counts.insert(micros, count.into());
-                }
-            }
-        }
-        Histogram(counts)
+        self.0.lock().as_deref().cloned().unwrap_or_default()
     }
 }
 
-/// How many waits fell into each bucket, by the bucket's upper end in microseconds.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// In a report it is a list of the buckets that have any waits: each one's upper end in
+/// microseconds, and its count.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(into = "Vec<(u64, u64)>", from = "Vec<(u64, u64)>")]
-pub(crate) struct Histogram(BTreeMap<u64, u64>);
+pub(crate) struct Histogram(hdrhistogram::Histogram<u64>);
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(
+            hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS)
+                .expect("up to five digits are allowed"),
+        )
+    }
+}
 
 impl Histogram {
     pub(crate) fn add(&mut self, other: &Self) {
-        for (micros, count) in &other.0 {
-            *self.0.entry(*micros).or_default() += count;
-        }
+        self.0.add(&other.0).expect("it grows to hold any wait");
     }
 
     /// The least wait, in milliseconds, that `quantile` of all waits do not exceed.
     pub(crate) fn ms(&self, quantile: f64) -> Option<f64> {
-        let rank = (quantile * self.0.values().sum::<u64>() as f64).ceil() as u64;
-        let mut seen = 0;
-        let (micros, _) = self.0.iter().find(|(_, count)| {
-            seen += **count;
-            seen >= rank
-        })?;
-        Some(*micros as f64 / 1e3)
+        (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1e3)
+    }
+
+    fn record(&mut self, micros: u64, count: u64) {
+        self.0.record_n(micros.min(MAX_MICROS), count).expect("it grows to hold any wait");
     }
 }
 
 impl From<Histogram> for Vec<(u64, u64)> {
     fn from(histogram: Histogram) -> Self {
-        histogram.0.into_iter().collect()
+        let buckets = histogram.0.iter_recorded();
+        buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
     }
 }
 
 impl From<Vec<(u64, u64)>> for Histogram {
     fn from(buckets: Vec<(u64, u64)>) -> Self {
-        Self(buckets.into_iter().collect())
+        let mut histogram = Self::default();
+        buckets.into_iter().for_each(|(micros, count)| histogram.record(micros, count));
+        histogram
     }
 }
 
@@ -99,7 +81,8 @@ mod tests {
     fn histogram(micros: &[u64]) -> Histogram {
         let recorder = Recorder::default();
         micros.iter().for_each(|&wait| recorder.record(Duration::from_micros(wait)));
-        recorder.snapshot()
+        // As a report would hold it.
+        Vec::from(recorder.snapshot()).into()
     }
 
     proptest! {

@@ -73,7 +73,7 @@ impl<'a> Exchange<'a> {
     ) -> Result<Response<Incoming>, Fault> {
         let Connection { service, sockets, .. } = self.connection;
         let mut socket = sockets.take().await?;
-        let request = call.signed(&sockets.endpoint.host, &service.signer, SystemTime::now());
+        let request = call.signed(&sockets.endpoint.host, &service.signer, SystemTime::now())?;
         let response = if let Some(body) = body {
             let (sender, channel) = Channel::new(1);
             let request = request.header("content-length", body.length());

@@ -7,7 +7,9 @@ use hyper::Uri;
 use rustls::pki_types::ServerName;
 use tokio_rustls::TlsConnector;
 
-use super::sign::{Credentials, Signer};
+use aws_credential_types::Credentials;
+
+use super::sign::Signer;
 use super::sockets::Sockets;
 use super::{Connection, tls};
 use crate::Error;
@@ -29,10 +31,8 @@ impl S3Config {
     pub fn from_env(endpoints: Vec<String>) -> Self {
         let var = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let keys = var("AWS_ACCESS_KEY_ID").zip(var("AWS_SECRET_ACCESS_KEY"));
-        let credentials = keys.map(|(access_key, secret_key)| Credentials {
-            access_key,
-            secret_key,
-            session_token: var("AWS_SESSION_TOKEN"),
+        let credentials = keys.map(|(access_key, secret_key)| {
+            Credentials::new(access_key, secret_key, var("AWS_SESSION_TOKEN"), None, "environment")
         });
         let region = var("AWS_REGION").or_else(|| var("AWS_DEFAULT_REGION"));
         let signer = Signer { credentials, region: region.unwrap_or("us-east-1".to_owned()) };
