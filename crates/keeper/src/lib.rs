@@ -170,6 +170,10 @@ impl Keeper {
         let _ = self.maps.clone().wait_for(|map| may_lead(map) == wanted).await;
     }
 
+    fn reclaimer(&self) -> reclaim::Reclaimer<'_> {
+        reclaim::Reclaimer(self)
+    }
+
     /// The latest map that this process has seen.
     fn map(&self) -> Arc<ClusterMap> {
         self.maps.borrow().clone()

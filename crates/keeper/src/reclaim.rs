@@ -67,50 +67,49 @@ impl Drop for Listed<'_> {
     }
 }
 
-impl Keeper {
+/// Proves that chunks are garbage, and deletes them. Get it from [`Keeper::reclaimer`].
+#[derive(Clone, Copy)]
+pub(crate) struct Reclaimer<'a>(pub(crate) &'a Keeper);
+
+impl Reclaimer<'_> {
     /// Removes the garbage notes of some attempts at one name, and gives those of their chunks
     /// that can go.
-    pub(crate) async fn condemn_notes(&self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
+    pub(crate) async fn condemn_notes(self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
         // A manifest that cannot be read must not keep its note for ever. The sweep finds the rest.
-        let reads = futures::stream::iter(notes).map(|note| self.fleet.known_chunks(&note.layout));
+        let reads =
+            futures::stream::iter(notes).map(|note| self.0.fleet.known_chunks(&note.layout));
         let chunks = reads.buffer_unordered(PARALLEL_MANIFESTS).concat().await;
         let uploads = uploads_of(chunks.iter().map(Key::of));
         Ok(unnamed(
             &chunks,
-            &self.named_by(&self.catalog.collector().collect(notes, &uploads).await?).await?,
+            &self.named_by(&self.0.catalog.collector().collect(notes, &uploads).await?).await?,
         ))
     }
 
     /// The same for the notes of replaced and deleted versions, all of whose chunks can go.
-    pub(crate) async fn condemn_versions(
-        &self,
-        notes: &[Garbage],
-    ) -> Result<Vec<Condemned>, Error> {
-        self.catalog.collector().remove_notes(notes).await?;
+    pub(crate) async fn condemn_versions(self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
+        self.0.catalog.collector().remove_notes(notes).await?;
         let mut condemned = Vec::with_capacity(notes.len());
         for note in notes {
             condemned
-                .extend(self.fleet.known_chunks(&note.layout).await.iter().map(Condemned::from));
+                .extend(self.0.fleet.known_chunks(&note.layout).await.iter().map(Condemned::from));
         }
         Ok(condemned)
     }
 
     /// Notes that these chunks seem to be orphans.
-    pub(crate) async fn note_suspects(&self, chunks: &[Copies]) -> Result<(), Error> {
+    pub(crate) async fn note_suspects(self, chunks: &[Copies]) -> Result<(), Error> {
         if self.spares_orphans() {
             return Ok(());
         }
         let known = chunks.iter().filter_map(|it| Some((it.owner()?, it.model()?.chunk?)));
         let notes = futures::stream::iter(known)
-            .map(|(at, chunk)| self.catalog.collector().suspect(at, chunk));
+            .map(|(at, chunk)| self.0.catalog.collector().suspect(at, chunk));
         Ok(notes.buffer_unordered(PARALLEL_PROOFS).try_collect().await?)
     }
 
     /// Removes the notes of suspects that have had their time, and gives the orphans among them.
-    pub(crate) async fn condemn_suspects(
-        &self,
-        notes: &[Garbage],
-    ) -> Result<Vec<Condemned>, Error> {
+    pub(crate) async fn condemn_suspects(self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
         let suspects: Vec<_> = (notes.iter())
             .filter_map(|note| Some((&note.owner, note.layout.extents.first()?.chunk?)))
             .collect();
@@ -118,7 +117,7 @@ impl Keeper {
         let proven = self.prove_orphans(keys, |_| true).await;
         // Whatever could not be proved, the sweep finds again.
         for batch in notes.chunks(NOTES_PER_COMMAND) {
-            self.catalog.collector().remove_notes(batch).await?;
+            self.0.catalog.collector().remove_notes(batch).await?;
         }
         let chunks = suspects.iter().map(|(_, chunk)| chunk);
         Ok(chunks.filter(|chunk| proven.contains(&Key::of(chunk))).map(Condemned::from).collect())
@@ -126,7 +125,7 @@ impl Keeper {
 
     /// Deletes the [orphans](Self::prove_orphans) among `candidates`, and gives back the others.
     pub(crate) async fn delete_orphans(
-        &self,
+        self,
         group: GroupId,
         candidates: Vec<Copies>,
         abandoned: impl Fn(Key) -> bool,
@@ -135,7 +134,7 @@ impl Keeper {
         let proven = self.prove_orphans(keys, abandoned).await;
         let (orphans, others): (Vec<_>, _) =
             candidates.into_iter().partition(|copies| proven.contains(&copies.key));
-        self.metrics.orphan_chunks.inc_by(orphans.len() as u64);
+        self.0.metrics.orphan_chunks.inc_by(orphans.len() as u64);
         let condemn = |Copies { key, held }| Condemned {
             group,
             key,
@@ -146,8 +145,8 @@ impl Keeper {
     }
 
     /// After a restore, they are all that is left of whatever was saved since the backup.
-    fn spares_orphans(&self) -> bool {
-        self.map().restored.is_some()
+    fn spares_orphans(self) -> bool {
+        self.0.map().restored.is_some()
     }
 
     /// Those of `candidates` that nothing names, or ever will.
@@ -155,7 +154,7 @@ impl Keeper {
     /// Fencing ends an upload. So a chunk is looked into only if its upload is fenced already, or
     /// is said to be `abandoned` and has no checkpoint to say otherwise.
     async fn prove_orphans(
-        &self,
+        self,
         candidates: Vec<(&Owner, Key)>,
         abandoned: impl Fn(Key) -> bool,
     ) -> HashSet<Key> {
@@ -181,54 +180,54 @@ impl Keeper {
 
     /// Those of `keys` whose uploads are fenced, or are `abandoned` and hold no checkpoint.
     async fn over(
-        &self,
+        self,
         owner: &Owner,
         keys: Vec<Key>,
         abandoned: impl Fn(Key) -> bool,
     ) -> Result<Vec<Key>, Error> {
         let holders = match keys.iter().any(|key| abandoned(*key)) {
-            true => self.catalog.collector().checkpoint_holders(owner).await?,
+            true => self.0.catalog.collector().checkpoint_holders(owner).await?,
             false => Vec::new(),
         };
         let holders: HashSet<_> = holders.iter().map(|it| (it.started_ms, it.random)).collect();
         let examine = async |key: Key| {
             let is_over = abandoned(key) && !holders.contains(&(key.started_ms, key.random))
-                || self.catalog.collector().is_fenced(owner, &key.upload()).await?;
+                || self.0.catalog.collector().is_fenced(owner, &key.upload()).await?;
             Ok(Vec::from_iter(is_over.then_some(key)))
         };
         futures::stream::iter(keys).map(examine).buffered(PARALLEL_FENCE_READS).try_concat().await
     }
 
-    async fn orphans_among(&self, owner: &Owner, mut keys: Vec<Key>) -> Result<Vec<Key>, Error> {
+    async fn orphans_among(self, owner: &Owner, mut keys: Vec<Key>) -> Result<Vec<Key>, Error> {
         if keys.is_empty() {
             return Ok(keys);
         }
         // This proves nothing, but saves making a fence for each live object that repair asks about.
         let uploads = uploads_of(keys.iter().copied());
         let named =
-            self.named_by(&self.catalog.collector().references(owner, &uploads).await?).await?;
+            self.named_by(&self.0.catalog.collector().references(owner, &uploads).await?).await?;
         keys.retain(|key| !named.contains(key));
         if !keys.is_empty() {
             let uploads = uploads_of(keys.iter().copied());
             let named =
-                self.named_by(&self.catalog.collector().fence(owner, &uploads).await?).await?;
+                self.named_by(&self.0.catalog.collector().fence(owner, &uploads).await?).await?;
             keys.retain(|key| !named.contains(key));
         }
         Ok(keys)
     }
 
-    async fn named_by(&self, layouts: &[Layout]) -> Result<HashSet<Key>, Error> {
+    async fn named_by(self, layouts: &[Layout]) -> Result<HashSet<Key>, Error> {
         let mut named = HashSet::new();
         for layout in layouts {
-            named.extend(self.fleet.chunks(layout).await?.iter().map(Key::of));
+            named.extend(self.0.fleet.chunks(layout).await?.iter().map(Key::of));
         }
         Ok(named)
     }
 
     /// Deletes chunks from the nodes that are up. What a node misses is an orphan when it returns.
-    pub(crate) async fn delete(&self, chunks: Vec<Condemned>) {
-        let _listed = self.deleting.add(chunks.iter().map(|chunk| chunk.key).collect());
-        let map = self.map();
+    pub(crate) async fn delete(self, chunks: Vec<Condemned>) {
+        let _listed = self.0.deleting.add(chunks.iter().map(|chunk| chunk.key).collect());
+        let map = self.0.map();
         let down: Vec<_> = map.storage_nodes.iter().filter(|n| n.down).map(|n| n.id).collect();
         let mut orders = BTreeMap::<_, Vec<_>>::new();
         for Condemned { group, key, seen_on: mut holders } in chunks {
@@ -246,7 +245,7 @@ impl Keeper {
             requests.extend(ids.chunks(IDS_PER_REMOVE).map(|ids| (holder, ids.to_vec())));
         }
         let remove = async |(holder, ids): (Holder, Vec<ChunkId>)| {
-            if let Err(error) = self.fleet.remove(holder, ids).await {
+            if let Err(error) = self.0.fleet.remove(holder, ids).await {
                 tracing::debug!(?holder, %error, "chunks are left for later");
             }
         };

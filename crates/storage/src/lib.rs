@@ -140,7 +140,7 @@ impl Storage {
             loop {
                 service.learn(Arc::clone(&maps.borrow_and_update()));
                 // A disk that cannot take the mark may still be read.
-                if let Err(error) = store.mark_served().await {
+                if let Err(error) = store.upkeep().mark_served().await {
                     tracing::warn!(%error, "cannot record that this disk has served");
                 }
                 node.set_ready(!shutdown.is_cancelled());
@@ -211,7 +211,7 @@ fn open_store(config: &Config, disk: Arc<dyn Disk>, tuning: Tuning) -> Result<St
         tuning,
     };
     let store = Store::open(disk, &options)?;
-    let status = store.status();
+    let status = store.upkeep().status();
     let (chunks, used_bytes, took) = (status.chunks, status.used_bytes, started.elapsed());
     tracing::info!(chunks, used_bytes, ?took, "opened the data folder");
     Ok(store)

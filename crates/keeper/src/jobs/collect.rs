@@ -40,7 +40,7 @@ impl Job for Collect {
         let proofs = proofs.buffer_unordered(PARALLEL_RANGES).collect::<Vec<_>>();
         let deletions = to_delete.chunks(round).for_each(async |chunks| {
             let count = chunks.len() as u64;
-            keeper.delete(chunks).await;
+            keeper.reclaimer().delete(chunks).await;
             keeper.metrics.collected_chunks.inc_by(count);
         });
         let (results, ()) = tokio::join!(proofs, deletions);
@@ -167,11 +167,11 @@ async fn find_due(
 /// The chunks that can go, from each of the proofs that a batch needs.
 async fn prove(keeper: &Keeper, batch: Batch) -> Vec<Result<Vec<Condemned>, Error>> {
     match batch {
-        Batch::Versions(notes) => vec![keeper.condemn_versions(&notes).await],
-        Batch::Suspects(notes) => vec![keeper.condemn_suspects(&notes).await],
+        Batch::Versions(notes) => vec![keeper.reclaimer().condemn_versions(&notes).await],
+        Batch::Suspects(notes) => vec![keeper.reclaimer().condemn_suspects(&notes).await],
         Batch::Attempts(names) => {
             let names = futures::stream::iter(names);
-            let proofs = names.map(async |notes| keeper.condemn_notes(&notes).await);
+            let proofs = names.map(async |notes| keeper.reclaimer().condemn_notes(&notes).await);
             proofs.buffer_unordered(PARALLEL_PROOFS).collect().await
         }
     }

@@ -91,7 +91,8 @@ impl Restore {
         // A collected version leaves no fence, but its upload is older than the grace time.
         let old_ms = now_ms().saturating_sub(millis(self.keeper.config.grace.0));
         let is_old = |key: Key| key.started_ms <= old_ms;
-        let mut short = self.keeper.delete_orphans(self.sighting.number, lone, is_old).await;
+        let mut short =
+            self.keeper.reclaimer().delete_orphans(self.sighting.number, lone, is_old).await;
         short.extend::<Vec<_>>(rest);
 
         // One member's trouble must not cut short another's copying.

@@ -76,10 +76,11 @@ async fn sweep_group(
     while let Some(mut chunks) = walk.next().await? {
         chunks.retain(&is_suspect);
         let chunks = walk.revisit(&chunks, Detail::Full).await?;
-        let mut unproven = keeper.delete_orphans(sighting.number, chunks, |_| false).await;
+        let mut unproven =
+            keeper.reclaimer().delete_orphans(sighting.number, chunks, |_| false).await;
         unproven.truncate(*room);
         *room -= unproven.len();
-        keeper.note_suspects(&unproven).await?;
+        keeper.reclaimer().note_suspects(&unproven).await?;
     }
     Ok(())
 }

@@ -28,24 +28,24 @@ impl StorageService {
                 let limit =
                     if limit == 0 { MAX_PAGE_HOLDINGS } else { limit.min(MAX_PAGE_HOLDINGS) };
                 let page = match brief {
-                    true => self.store.brief_inventory(group, after, limit as usize),
-                    false => self.store.inventory(group, after, limit as usize).await?,
+                    true => self.store.upkeep().brief_inventory(group, after, limit as usize),
+                    false => self.store.upkeep().inventory(group, after, limit as usize).await?,
                 };
                 send_result(stream, page).await
             }
             Operation::Find(Find { chunks }) => {
-                send_result(stream, Found { held: self.store.find(&chunks) }).await
+                send_result(stream, Found { held: self.store.upkeep().find(&chunks) }).await
             }
             Operation::Fence(Fence { groups }) => {
                 let fences = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
-                Ok(self.store.fence(fences).await?)
+                Ok(self.store.upkeep().fence(fences).await?)
             }
             Operation::Remove(Remove { group, ids }) => {
                 let keys = ids.into_iter().map(|id| Key::try_from(Some(id)));
-                Ok(self.store.remove(group, keys.collect::<Result<_, _>>()?).await?)
+                Ok(self.store.upkeep().remove(group, keys.collect::<Result<_, _>>()?).await?)
             }
             Operation::DropGroup(order) => {
-                Ok(self.store.drop_group(order.group, order.epoch).await?)
+                Ok(self.store.upkeep().drop_group(order.group, order.epoch).await?)
             }
             Operation::Fetch(fetch) => {
                 let fetched = tokio::select! {
@@ -64,10 +64,14 @@ impl StorageService {
         let mut digests = Vec::new();
         if request.digests {
             let skipped_ms = request.skip_from_ms..request.skip_to_ms;
-            digests = self.store.digests(request.groups.into_iter().collect(), skipped_ms).await?;
+            digests = self
+                .store
+                .upkeep()
+                .digests(request.groups.into_iter().collect(), skipped_ms)
+                .await?;
         }
         let (incarnation, load) = (self.incarnation, self.metrics.load());
-        Ok(NodeStatus { incarnation, load, digests, ..self.store.status() })
+        Ok(NodeStatus { incarnation, load, digests, ..self.store.upkeep().status() })
     }
 }
 

@@ -114,7 +114,9 @@ struct Holdings(Weak<Store>);
 
 impl Collector for Holdings {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Some(status) = self.0.upgrade().map(|store| store.status()) else { return Ok(()) };
+        let Some(status) = self.0.upgrade().map(|store| store.upkeep().status()) else {
+            return Ok(());
+        };
         for (name, help, value) in [
             ("capacity_bytes", "The most disk that the node may use.", status.capacity_bytes),
             ("used_bytes", "Disk in use, with overheads and garbage.", status.used_bytes),

@@ -147,7 +147,7 @@ impl<'a> Rebuild<'a> {
     /// For the planted defect: rows of another piece that this node has, as if they were this one's.
     async fn old_rows(&self, rows: Range<u32>) -> Option<Rows> {
         let whole_in = |index| Chunk { size: self.coded.chunk().size, ..self.coded.piece(index) };
-        let is_here = |index| self.service.store.find(&[whole_in(index)]) == [true];
+        let is_here = |index| self.service.store.upkeep().find(&[whole_in(index)]) == [true];
         let &(old, source) = self.others.iter().find(|(index, _)| is_here(*index))?;
         let lease = self.account.lease(rows.len() as u32).await;
         let blocks = self.read(old, source, rows.start, lease).await.ok()?.blocks.into_iter();

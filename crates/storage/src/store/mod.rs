@@ -79,6 +79,7 @@ use self::small_traffic::SmallTraffic;
 use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
+use self::upkeep::Upkeep;
 use crate::disk::Disk;
 
 const STAGING_BYTES: u32 = 32 << 20;
@@ -202,6 +203,10 @@ impl Store {
     /// Takes the groups' epochs from a map. No seal is accepted before the first.
     pub(crate) fn learn(&self, map: &ClusterMap) {
         self.core.epochs.learn(map);
+    }
+
+    pub(crate) fn upkeep(&self) -> Upkeep<'_> {
+        Upkeep(self)
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -41,8 +41,8 @@ impl Store {
             let _alone = core.alone()?;
             core.space.observe(core.files.disk.free_bytes()?);
             core.remove_empty_segments()?;
-            let heap = core.reclaim_heap();
-            let segments = core.compact();
+            let heap = Reclaimer(core).reclaim_heap();
+            let segments = Reclaimer(core).compact();
             Ok(heap? | segments?)
         })
         .await
@@ -74,28 +74,34 @@ impl Core {
         let closed = index.segments.iter().filter(|(_, usage)| usage.closed && wanted(usage));
         closed.map(|(&id, &usage)| (id, usage)).collect()
     }
+}
 
+/// One step of reclaiming. Whoever makes it must be [alone](Core::alone).
+struct Reclaimer<'a>(&'a Arc<Core>);
+
+impl Reclaimer<'_> {
     fn tolerates(&self, garbage: u64, live: u64, percent: u64) -> bool {
-        let slack = self.tuning.garbage_slack_bytes.min(self.space.limit() / 32);
-        !self.space.is_full() && garbage <= slack + live / 100 * percent
+        let slack = self.0.tuning.garbage_slack_bytes.min(self.0.space.limit() / 32);
+        !self.0.space.is_full() && garbage <= slack + live / 100 * percent
     }
 
     fn reclaim_heap(&self) -> Result<bool, Error> {
-        let (live, garbage) = self.heap.usage();
+        let (live, garbage) = self.0.heap.usage();
         let due = || !self.tolerates(garbage, live, HEAP_GARBAGE_PERCENT);
-        let found = self.heap.dead_file().or_else(|| due().then(|| self.heap.dirtiest_file())?);
+        let found =
+            self.0.heap.dead_file().or_else(|| due().then(|| self.0.heap.dirtiest_file())?);
         let Some(garbage) = found else { return Ok(false) };
-        self.noting_failure(self.give_back(&garbage))?;
-        self.heap.reclaimed(&garbage);
-        self.space.release(u64::from(garbage.slots) * SLOT_BYTES);
+        self.0.noting_failure(self.give_back(&garbage))?;
+        self.0.heap.reclaimed(&garbage);
+        self.0.space.release(u64::from(garbage.slots) * SLOT_BYTES);
         Ok(true)
     }
 
     /// Nothing is synced: if a crash undoes this, recovery finds the same garbage again.
     fn give_back(&self, garbage: &Garbage) -> std::io::Result<()> {
         let id = heap::file_id(garbage.file);
-        let Some(holes) = &garbage.holes else { return self.files.remove(id) };
-        match self.files.writer(id) {
+        let Some(holes) = &garbage.holes else { return self.0.files.remove(id) };
+        match self.0.files.writer(id) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
             opened => opened.and_then(|file| holes.iter().try_for_each(|h| file.punch(h.clone()))),
         }
@@ -103,15 +109,15 @@ impl Core {
 
     /// Copies what is live in the emptiest segments into a new one, and removes them. After a crash
     /// in between, recovery finds two records of a chunk, and kills one.
-    fn compact(self: &Arc<Self>) -> Result<bool, Error> {
+    fn compact(&self) -> Result<bool, Error> {
         let victims = self.choose_victims();
         let Some(&FileId { kind, .. }) = victims.first() else { return Ok(false) };
         let mut chunks = self.chunks_in(&victims);
         chunks.sort_unstable_by_key(|(_, sealed)| (sealed.segment, sealed.offset));
         match self.copy(kind, &chunks) {
-            Ok(()) => self.remove_empty_segments().map(|()| true),
+            Ok(()) => self.0.remove_empty_segments().map(|()| true),
             Err(error) => {
-                self.note_failure(&error);
+                self.0.note_failure(&error);
                 if matches!(error, Error::Full) {
                     // Somebody else has used up the reserve. This makes room for the next attempt.
                     victims.iter().try_for_each(|&id| self.punch_around(id, &chunks))?;
@@ -122,7 +128,7 @@ impl Core {
     }
 
     fn choose_victims(&self) -> BTreeSet<FileId> {
-        let mut segments = self.closed_segments(|usage| usage.live > 0 && !usage.pinned);
+        let mut segments = self.0.closed_segments(|usage| usage.live > 0 && !usage.pinned);
         let garbage =
             |usage: &SegmentUse| usage.size.saturating_sub(SegmentWriter::size_for(usage.live));
         let total_garbage = segments.iter().map(|(_, usage)| garbage(usage)).sum();
@@ -137,7 +143,7 @@ impl Core {
         let of_one_kind = segments.iter().filter(|(id, _)| id.kind == segments[0].0.kind);
         for (id, usage) in of_one_kind.take(MAX_VICTIMS) {
             copied += usage.live;
-            if copied > self.max_segment_bytes() && !victims.is_empty() {
+            if copied > self.0.max_segment_bytes() && !victims.is_empty() {
                 break;
             }
             victims.insert(*id);
@@ -148,11 +154,11 @@ impl Core {
     /// Asks the index rather than the segments' tables, which may have been damaged since the start.
     fn chunks_in(&self, segments: &BTreeSet<FileId>) -> Vec<(ColumnId, Sealed)> {
         let mut found = Vec::new();
-        let groups = self.index.read().groups();
+        let groups = self.0.index.read().groups();
         for group in groups {
             let mut after = None;
             loop {
-                let page = self.index.read().page(group, after, INDEX_BATCH);
+                let page = self.0.index.read().page(group, after, INDEX_BATCH);
                 let Some(last) = page.last() else { break };
                 after = Some(last.key);
                 let inside = page.into_iter().filter(|sealed| segments.contains(&sealed.file()));
@@ -163,15 +169,15 @@ impl Core {
     }
 
     /// Moves all of the chunks to a new segment, or none.
-    fn copy(self: &Arc<Self>, kind: Kind, chunks: &[(ColumnId, Sealed)]) -> Result<(), Error> {
+    fn copy(&self, kind: Kind, chunks: &[(ColumnId, Sealed)]) -> Result<(), Error> {
         let size = SegmentWriter::size_for(chunks.iter().map(|(_, s)| s.footprint()).sum());
-        self.space.overdraw(size);
-        let mut segment = SegmentWriter::create(self, self.files.next_id(kind), size)?;
+        self.0.space.overdraw(size);
+        let mut segment = SegmentWriter::create(self.0, self.0.files.next_id(kind), size)?;
         let mut moved = Vec::with_capacity(chunks.len());
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for (&(group, sealed), count) in chunks.iter().zip(1..) {
-            let bytes = self.read_record(&sealed, record::length(&sealed)).inspect_err(|_| {
-                self.index.write().segments.entry(sealed.file()).or_default().pinned = true;
+            let bytes = self.0.read_record(&sealed, record::length(&sealed)).inspect_err(|_| {
+                self.0.index.write().segments.entry(sealed.file()).or_default().pinned = true;
             })?;
             batch.push(Record { group, sealed, parts: [bytes, Vec::new()] });
             batch_bytes += sealed.footprint();
@@ -183,16 +189,16 @@ impl Core {
             }
         }
         for batch in moved.chunks(INDEX_BATCH) {
-            let mut index = self.index.write();
+            let mut index = self.0.index.write();
             batch.iter().for_each(|&(group, sealed)| index.relocate(group, sealed));
         }
-        self.metrics.compacted_bytes.inc_by(size);
+        self.0.metrics.compacted_bytes.inc_by(size);
         Ok(())
     }
 
     /// Punches out the gaps between a segment's live records, which are in order of offset.
     fn punch_around(&self, id: FileId, chunks: &[(ColumnId, Sealed)]) -> Result<(), Error> {
-        let file = self.files.writer(id)?;
+        let file = self.0.files.writer(id)?;
         let live = || chunks.iter().map(|(_, sealed)| sealed).filter(|sealed| sealed.file() == id);
         // Entries past the last live one are of no more use either.
         let entries = live().map(|sealed| u64::from(sealed.entry) + 1).max().unwrap_or(0);

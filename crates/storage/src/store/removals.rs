@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::chunk::Key;
-use super::{Core, Error, Store};
+use super::upkeep::Upkeep;
+use super::{Core, Error};
 
 /// A deletion takes no further request once it has so many chunks. Fences and compaction wait for it.
 const BATCH_CHUNKS: usize = 8192;
@@ -25,12 +26,12 @@ pub(super) struct Removal {
     done: oneshot::Sender<Result<(), Error>>,
 }
 
-impl Store {
+impl Upkeep<'_> {
     /// Durably deletes those of the chunks that are here.
-    pub(crate) async fn remove(&self, group: ColumnId, keys: Vec<Key>) -> Result<(), Error> {
+    pub(crate) async fn remove(self, group: ColumnId, keys: Vec<Key>) -> Result<(), Error> {
         let (done, mut result) = oneshot::channel();
         {
-            let mut waiting = self.core.removals.lock();
+            let mut waiting = self.0.core.removals.lock();
             waiting.retain(|removal| !removal.done.is_closed());
             waiting.push_back(Removal { group, keys, done });
         }
@@ -39,7 +40,7 @@ impl Store {
             tokio::select! {
                 biased;
                 result = &mut result => return result.unwrap_or(Err(Error::Closed)),
-                worked = self.blocking(|core| core.remove_waiting()) => worked?,
+                worked = self.0.blocking(|core| core.remove_waiting()) => worked?,
             }
         }
     }

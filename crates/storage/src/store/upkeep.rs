@@ -33,10 +33,14 @@ const DROP_BATCH: usize = 4096;
 /// How many chunks are taken out of the index before reads get a turn at its lock.
 const INDEX_BATCH: usize = 64;
 
-impl Store {
+/// The keeper's requests to one store. Get it from [`Store::upkeep`].
+#[derive(Clone, Copy)]
+pub(crate) struct Upkeep<'a>(pub(super) &'a Store);
+
+impl Upkeep<'_> {
     /// The store's part of a node's status, but for the digests.
-    pub(crate) fn status(&self) -> NodeStatus {
-        let core = &self.core;
+    pub(crate) fn status(self) -> NodeStatus {
+        let core = &self.0.core;
         let (digests, damage, live_bytes): (Vec<_>, _, _) = {
             let index = core.index.read();
             let digests = index.groups().into_iter().map(|group| index.digest(group, 0..0));
@@ -45,7 +49,7 @@ impl Store {
             (digests.collect(), damage.collect(), index.live_bytes())
         };
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
-        let health = if has_failed || self.upkeep_blocking_pool.is_stuck() {
+        let health = if has_failed || self.0.upkeep_blocking_pool.is_stuck() {
             Health::Failing
         } else if core.space.is_full() {
             Health::Full
@@ -73,12 +77,12 @@ impl Store {
     /// The digests of `groups`, or of all if it is empty, less the chunks whose uploads began
     /// within `skipped_ms`.
     pub(crate) async fn digests(
-        &self,
+        self,
         groups: BTreeSet<ColumnId>,
         skipped_ms: Range<u64>,
     ) -> Result<Vec<GroupDigest>, Error> {
-        let core = Arc::clone(&self.core);
-        let digests = self.status_blocking_pool.run(move || {
+        let core = Arc::clone(&self.0.core);
+        let digests = self.0.status_blocking_pool.run(move || {
             let fences = core.superblock.lock().fences();
             let mut numbers = BTreeSet::from_iter(core.index.read().groups());
             numbers.extend(fences.keys().map(|&group| Column { group, position: None }.id()));
@@ -93,22 +97,22 @@ impl Store {
     }
 
     pub(crate) async fn inventory(
-        &self,
+        self,
         group: ColumnId,
         after: Option<Key>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
-        self.blocking(move |core| core.inventory(group, after, limit)).await
+        self.0.blocking(move |core| core.inventory(group, after, limit)).await
     }
 
     /// An inventory of what the index alone knows.
     pub(crate) fn brief_inventory(
-        &self,
+        self,
         group: ColumnId,
         after: Option<Key>,
         limit: usize,
     ) -> InventoryPage {
-        let index = self.core.index.read();
+        let index = self.0.core.index.read();
         let page = index.page(group, after, limit + 1);
         let holding = |sealed: &Sealed| Holding {
             chunk: Some(sealed.chunk(group)),
@@ -122,8 +126,8 @@ impl Store {
     }
 
     /// Whether each of `chunks` is here, with that size and checksum, and not known to be damaged.
-    pub(crate) fn find(&self, chunks: &[Chunk]) -> Vec<bool> {
-        let index = self.core.index.read();
+    pub(crate) fn find(self, chunks: &[Chunk]) -> Vec<bool> {
+        let index = self.0.core.index.read();
         let holds = |chunk: &Chunk| {
             let sealed =
                 Key::try_from(chunk.id).ok().and_then(|key| index.get(chunk.column_id(), key));
@@ -137,7 +141,7 @@ impl Store {
 
     /// Durably refuses seals from before each group's epoch, and waits for those under way.
     pub(crate) async fn fence(
-        &self,
+        self,
         fences: impl IntoIterator<Item = (GroupId, Epoch)>,
     ) -> Result<(), Error> {
         let mut by_group = BTreeMap::new();
@@ -145,22 +149,22 @@ impl Store {
             let fence = by_group.entry(group).or_default();
             *fence = epoch.max(*fence);
         }
-        self.blocking(move |core| core.fence(&by_group)).await
+        self.0.blocking(move |core| core.fence(&by_group)).await
     }
 
     /// Durably records that this disk has served under a cluster map.
-    pub(crate) async fn mark_served(&self) -> Result<(), Error> {
-        if self.core.superblock.lock().has_served {
+    pub(crate) async fn mark_served(self) -> Result<(), Error> {
+        if self.0.core.superblock.lock().has_served {
             return Ok(());
         }
-        self.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
+        self.0.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
     }
 
     /// Fences a group and deletes its chunks, for as long as `epoch` is its latest.
-    pub(crate) async fn drop_group(&self, group: ColumnId, epoch: Epoch) -> Result<(), Error> {
-        self.core.epochs.check(group.column().group, epoch)?;
+    pub(crate) async fn drop_group(self, group: ColumnId, epoch: Epoch) -> Result<(), Error> {
+        self.0.core.epochs.check(group.column().group, epoch)?;
         self.fence([(group.column().group, epoch)]).await?;
-        while self.blocking(move |core| core.drop_some(group, epoch)).await? {}
+        while self.0.blocking(move |core| core.drop_some(group, epoch)).await? {}
         Ok(())
     }
 }

@@ -21,7 +21,7 @@ async fn p1_e_a_failed_write_or_sync_is_no_success_and_the_store_carries_on() {
                 assert!(step >= 3, "two writes and a sync must each be able to fail it");
                 break;
             }
-            assert_eq!(store.status().health(), Health::Failing);
+            assert_eq!(store.upkeep().status().health(), Health::Failing);
             assert!(matches!(struck.read_all(&store).await, Err(Error::Missing)));
             after.put(&store, Epoch(1)).await.unwrap();
             struck.put(&store, Epoch(1)).await.unwrap();
@@ -129,7 +129,7 @@ async fn a_compaction_cut_short_at_any_step_loses_nothing_and_revives_nothing() 
             }
             let every_third = |first| samples.iter().skip(first).step_by(3);
             let keys = |first| every_third(first).map(|sample| sample.label.key).collect();
-            store.remove(ColumnId(0), keys(0)).await.unwrap();
+            store.upkeep().remove(ColumnId(0), keys(0)).await.unwrap();
             store = cut_power(&disk, store);
             // A spare may or may not have been begun, and removing it would shift the steps.
             store.core.remove_empty_segments().unwrap();
@@ -141,7 +141,7 @@ async fn a_compaction_cut_short_at_any_step_loses_nothing_and_revives_nothing() 
                 kill(&disk, store);
                 store = open(&disk);
             }
-            store.remove(ColumnId(0), keys(1)).await.unwrap();
+            store.upkeep().remove(ColumnId(0), keys(1)).await.unwrap();
             let store = cut_power(&disk, store);
             assert!(list(&store, ColumnId(0)).await.iter().map(key_of).eq::<Vec<_>>(keys(2)));
             for sample in every_third(2) {
@@ -225,7 +225,7 @@ impl Model {
         let chosen = self.chunks.iter_mut().enumerate().filter(|(n, _)| mask >> (n % 64) & 1 == 1);
         let chosen: Vec<_> = chosen.map(|(_, chunk)| chunk).collect();
         let keys = chosen.iter().map(|chunk| chunk.sample.label.key).collect();
-        let (outcome, _) = tokio::join!(store.remove(ColumnId(0), keys), store.reclaim());
+        let (outcome, _) = tokio::join!(store.upkeep().remove(ColumnId(0), keys), store.reclaim());
         for chunk in chosen.into_iter().filter(|chunk| chunk.promise != Some(false)) {
             chunk.promise = (outcome.is_ok() && !chunk.may_return).then_some(false);
         }
@@ -244,7 +244,7 @@ impl Model {
         let present = self.chunks.iter().filter(|chunk| chunk.promise == Some(true));
         let listed = list(store, ColumnId(0)).await;
         assert!(listed.iter().map(key_of).eq(present.map(|chunk| chunk.sample.label.key)));
-        assert_eq!(store.status().damaged_chunks, 0);
+        assert_eq!(store.upkeep().status().damaged_chunks, 0);
         assert!(
             self.fence == 0 || store.core.epochs.check(GroupId(0), Epoch(self.fence - 1)).is_err()
         );
@@ -289,7 +289,7 @@ async fn play(seed: u64, steps: Vec<Step>) {
             Step::Reclaim => while matches!(store.reclaim().await, Ok(true)) {},
             Step::Fence => {
                 model.epoch = model.epoch.next();
-                if store.fence(BTreeMap::from([(GroupId(0), model.epoch)])).await.is_ok() {
+                if store.upkeep().fence(BTreeMap::from([(GroupId(0), model.epoch)])).await.is_ok() {
                     model.fence = model.epoch.0;
                 }
             }
@@ -300,9 +300,9 @@ async fn play(seed: u64, steps: Vec<Step>) {
             }
         }
     }
-    store.drop_group(ColumnId(0), model.epoch).await.unwrap();
+    store.upkeep().drop_group(ColumnId(0), model.epoch).await.unwrap();
     reclaim_all(&store).await;
-    assert_eq!(store.status().used_bytes, 0);
+    assert_eq!(store.upkeep().status().used_bytes, 0);
     assert!(disk.names().unwrap().iter().all(|name| name.starts_with(superblock::NAME)));
 }
 

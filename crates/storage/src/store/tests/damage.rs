@@ -24,7 +24,7 @@ async fn scrub(store: &Store) {
 }
 
 fn counts(store: &Store) -> (u64, u64) {
-    (store.status().chunks, store.status().damaged_chunks)
+    (store.upkeep().status().chunks, store.upkeep().status().damaged_chunks)
 }
 
 #[tokio::test]
@@ -36,7 +36,7 @@ async fn p4_f_a_flipped_bit_is_never_served_and_a_good_copy_replaces_it() {
         assert!(matches!(victim.read_all(&store).await, Err(Error::Damaged)));
         victim.read(&store, 2..3).await.unwrap();
         assert_eq!(counts(&store), (2, 1));
-        assert_eq!(store.status().damage[0].id, Some(victim.label.key.into()));
+        assert_eq!(store.upkeep().status().damage[0].id, Some(victim.label.key.into()));
         assert!(list(&store, ColumnId(0)).await[1].damaged);
         assert!(matches!(victim.seal(&store, Epoch(1)).await, Err(Error::Incomplete)));
 
@@ -135,7 +135,7 @@ async fn an_unreadable_sector_of_a_table_costs_only_the_entries_in_its_page() {
     disk.set_unreadable(&name, offset, true);
     let store = open(&disk);
     assert_eq!((counts(&store), store.metrics().damage_found.get()), ((36, 0), 64));
-    assert_eq!(store.status().unreadable_files, 1);
+    assert_eq!(store.upkeep().status().unreadable_files, 1);
     samples[99].read_all(&store).await.unwrap();
 
     // This is what repair does.
@@ -162,7 +162,7 @@ async fn nothing_is_reclaimed_that_an_unreadable_sector_may_name() {
         drop(store);
         disk.set_unreadable(&name, offset, false);
         let store = open(&disk);
-        assert_eq!(store.status().unreadable_files, 0);
+        assert_eq!(store.upkeep().status().unreadable_files, 0);
         for sample in &samples {
             sample.read_all(&store).await.unwrap();
         }

@@ -87,7 +87,7 @@ async fn list(store: &Store, group: ColumnId) -> Vec<Holding> {
     let mut holdings: Vec<Holding> = Vec::new();
     loop {
         let after = holdings.last().map(key_of);
-        let page = store.inventory(group, after, 7).await.unwrap();
+        let page = store.upkeep().inventory(group, after, 7).await.unwrap();
         holdings.extend(page.holdings);
         if !page.more {
             return holdings;
@@ -196,7 +196,7 @@ impl Sample {
     }
 
     async fn remove(&self, store: &Store) -> Result<(), Error> {
-        store.remove(self.label.group, vec![self.label.key]).await
+        store.upkeep().remove(self.label.group, vec![self.label.key]).await
     }
 }
 

@@ -61,14 +61,14 @@ async fn p2_c_only_the_exact_chunk_is_sealed_and_nothing_shows_before() {
         let other_bytes = Label { checksum: checksum ^ 1, ..sample.label.clone() };
         assert!(matches!(seal_as(other_bytes.clone()).await, Err(Error::WrongChecksum)));
         assert!(matches!(sample.read_all(&store).await, Err(Error::Missing)));
-        assert_eq!(store.status().chunks, 0);
+        assert_eq!(store.upkeep().status().chunks, 0);
 
         sample.seal(&store, Epoch(1)).await.unwrap();
         sample.seal(&store, Epoch(1)).await.unwrap();
         assert!(matches!(seal_as(other_bytes).await, Err(Error::Conflict)));
         store.abandon(sample.draft());
         sample.read_all(&store).await.unwrap();
-        assert_eq!((store.status().chunks, store.status().open_chunks), (1, 0));
+        assert_eq!((store.upkeep().status().chunks, store.upkeep().status().open_chunks), (1, 0));
     }
 }
 
@@ -92,7 +92,7 @@ async fn an_idle_or_abandoned_chunk_is_forgotten() {
     idle.append_all(&store).await.unwrap();
     store.abandon(abandoned.draft());
     store.forget_idle_chunks(Duration::from_secs(3600));
-    assert_eq!(store.status().open_chunks, 1);
+    assert_eq!(store.upkeep().status().open_chunks, 1);
     store.forget_idle_chunks(Duration::ZERO);
     assert!(matches!(abandoned.seal(&store, Epoch(1)).await, Err(Error::Incomplete)));
     assert!(matches!(idle.seal(&store, Epoch(1)).await, Err(Error::Incomplete)));
@@ -108,7 +108,7 @@ async fn p4_h_a_restarted_node_seals_nothing_before_it_has_a_map() {
     let store = try_open(&disk, u64::MAX).unwrap();
     old.read_all(&store).await.unwrap();
     assert!(matches!(new.put(&store, Epoch(1)).await, Err(Error::NoMap)));
-    assert!(matches!(store.drop_group(ColumnId(0), Epoch(1)).await, Err(Error::NoMap)));
+    assert!(matches!(store.upkeep().drop_group(ColumnId(0), Epoch(1)).await, Err(Error::NoMap)));
 
     let groups = vec![Group { epoch: Epoch(4), ..Group::default() }];
     store.learn(&ClusterMap { epoch: Epoch(9), groups, ..ClusterMap::default() });
@@ -129,7 +129,7 @@ async fn a_fence_waits_for_seals_under_way_and_outlives_a_power_cut() {
         disk.stall_syncs(Some(".small"));
         let mut sealing = pin!(early.put(&store, Epoch(1)));
         assert!(poll!(&mut sealing).is_pending());
-        let mut fencing = pin!(store.fence(BTreeMap::from([(GroupId(0), Epoch(2))])));
+        let mut fencing = pin!(store.upkeep().fence(BTreeMap::from([(GroupId(0), Epoch(2))])));
         let waited = tokio::time::timeout(Duration::from_millis(100), &mut fencing).await;
         disk.stall_syncs(None);
         assert!(waited.is_err());
@@ -148,10 +148,13 @@ async fn a_late_order_to_drop_a_group_spares_it() {
     elsewhere.label.group = ColumnId(1);
     elsewhere.put(&store, Epoch(1)).await.unwrap();
     first.put(&store, Epoch(3)).await.unwrap();
-    assert!(matches!(store.drop_group(ColumnId(0), Epoch(2)).await, Err(Error::StaleEpoch { .. })));
+    assert!(matches!(
+        store.upkeep().drop_group(ColumnId(0), Epoch(2)).await,
+        Err(Error::StaleEpoch { .. })
+    ));
     first.read_all(&store).await.unwrap();
 
-    store.drop_group(ColumnId(0), Epoch(4)).await.unwrap();
+    store.upkeep().drop_group(ColumnId(0), Epoch(4)).await.unwrap();
     let store = cut_power(&disk, store);
     assert!(matches!(first.read_all(&store).await, Err(Error::Missing)));
     assert!(matches!(first.put(&store, Epoch(3)).await, Err(Error::StaleEpoch { .. })));
@@ -161,8 +164,9 @@ async fn a_late_order_to_drop_a_group_spares_it() {
 #[tokio::test]
 async fn digests_agree_exactly_when_the_chunks_do() {
     let ((_, one), (_, other)) = (fresh(), fresh());
-    let digest =
-        async |store: &Store, skipped| store.digests(BTreeSet::new(), skipped).await.unwrap();
+    let digest = async |store: &Store, skipped| {
+        store.upkeep().digests(BTreeSet::new(), skipped).await.unwrap()
+    };
     let samples: Vec<_> = (0..20).map(|number| Sample::new(number, 100)).collect();
     for (forwards, backwards) in samples.iter().zip(samples.iter().rev()) {
         forwards.put(&one, Epoch(1)).await.unwrap();
@@ -229,12 +233,12 @@ async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
     let mut removals = pin!(try_join_all(samples.iter().map(|sample| sample.remove(&store))));
     let asking = async {
         until(|| disk.stalled_syncs() > 0).await;
-        let digests = store.digests(BTreeSet::new(), 0..0);
+        let digests = store.upkeep().digests(BTreeSet::new(), 0..0);
         let is_answered = tokio::time::timeout(2 * HUNG_AFTER / 2, digests).await.is_ok();
-        let at_first = store.status().health();
+        let at_first = store.upkeep().status().health();
         tokio::time::pause();
         tokio::time::advance(2 * HUNG_AFTER).await;
-        (is_answered, at_first, store.status().health())
+        (is_answered, at_first, store.upkeep().status().health())
     };
     let seen = tokio::select! {
         biased;
@@ -244,7 +248,7 @@ async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
     disk.stall_syncs(None);
     assert_eq!(seen, Some((true, Health::Good, Health::Failing)));
     removals.await.unwrap();
-    assert_eq!(store.status().health(), Health::Good);
+    assert_eq!(store.upkeep().status().health(), Health::Good);
 }
 
 #[tokio::test]
@@ -323,7 +327,7 @@ async fn thousands_of_interleaved_uploads_share_a_few_files_and_syncs() {
     for block in 0..2 {
         try_join_all(samples.iter().map(|s| s.append(&store, block..block + 1))).await.unwrap();
     }
-    assert_eq!(store.status().open_chunks, 2000);
+    assert_eq!(store.upkeep().status().open_chunks, 2000);
     assert_eq!(disk.names().unwrap().len(), 2);
     assert!(disk.syncs() < 40);
     try_join_all(samples.iter().map(|sample| sample.seal(&store, Epoch(1)))).await.unwrap();

@@ -47,6 +47,7 @@ async fn p2_f_churn_gives_its_space_back_while_reads_go_on() {
                 samples.into_iter().zip(0..).partition(|s| s.1 % 3 == 0);
             kept.extend(keep.into_iter().map(|(sample, _)| sample));
             store
+                .upkeep()
                 .remove(ColumnId(0), discard.iter().map(|(s, _)| s.label.key).collect())
                 .await
                 .unwrap();
@@ -65,14 +66,14 @@ async fn p2_f_churn_gives_its_space_back_while_reads_go_on() {
                 }
             };
             tokio::join!(reclaiming, reading);
-            let live = store.status().live_bytes;
+            let live = store.upkeep().status().live_bytes;
             assert!(disk.used_bytes() <= live * 13 / 10 + FIXED_OVERHEAD, "{live} are live");
         }
         let store = cut_power(&disk, store);
         try_join_all(kept.iter().map(|sample| sample.read_all(&store))).await.unwrap();
-        store.drop_group(ColumnId(0), Epoch(1)).await.unwrap();
+        store.upkeep().drop_group(ColumnId(0), Epoch(1)).await.unwrap();
         reclaim_all(&store).await;
-        assert_eq!((disk.used_bytes(), store.status().used_bytes), (8192, 0));
+        assert_eq!((disk.used_bytes(), store.upkeep().status().used_bytes), (8192, 0));
     }
 }
 
@@ -102,9 +103,9 @@ async fn p1_e_a_full_disk_refuses_and_can_restart_delete_and_write_again() {
             disk.set_capacity(LIMIT);
         }
         let samples = fill(&store, size).await;
-        assert_eq!(store.status().health(), Health::Full);
+        assert_eq!(store.upkeep().status().health(), Health::Full);
         assert!(disk.used_bytes() <= LIMIT + (64 << 10));
-        assert!(store.status().live_bytes > LIMIT * 3 / 4);
+        assert!(store.upkeep().status().live_bytes > LIMIT * 3 / 4);
 
         kill(&disk, store);
         if !is_configured {
@@ -112,7 +113,7 @@ async fn p1_e_a_full_disk_refuses_and_can_restart_delete_and_write_again() {
         }
         let store = ready(try_open(&disk, capacity).unwrap());
         let every_other = samples.iter().step_by(2).map(|sample| sample.label.key);
-        store.remove(ColumnId(0), every_other.collect()).await.unwrap();
+        store.upkeep().remove(ColumnId(0), every_other.collect()).await.unwrap();
         for _ in 0..100 {
             let _ = store.reclaim().await;
         }
@@ -138,8 +139,8 @@ async fn a_restart_reads_the_tables_and_not_the_data() {
     let before = disk.bytes_read();
     kill(&disk, store);
     let store = open(&disk);
-    assert_eq!(store.status().chunks, 60);
-    assert!(disk.bytes_read() - before < store.status().live_bytes / 10);
+    assert_eq!(store.upkeep().status().chunks, 60);
+    assert!(disk.bytes_read() - before < store.upkeep().status().live_bytes / 10);
 }
 
 /// A power cut may take the marks that say which segments were closed, and then the last batch of
@@ -153,6 +154,6 @@ async fn a_restart_after_a_power_cut_reads_little_more() {
     }
     let before = disk.bytes_read();
     let store = cut_power(&disk, store);
-    assert_eq!(store.status().chunks, 60);
-    assert!(disk.bytes_read() - before < store.status().live_bytes / 10);
+    assert_eq!(store.upkeep().status().chunks, 60);
+    assert!(disk.bytes_read() - before < store.upkeep().status().live_bytes / 10);
 }
