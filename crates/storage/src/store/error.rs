@@ -17,9 +17,9 @@ pub enum OpenError {
     /// It was formatted for another node of this cluster.
     #[error("it belongs to node {0}")]
     OtherNode(String),
-    /// It was written by a later version of Keelhaul.
-    #[error("it has format {0}, which is newer than this program")]
-    NewerFormat(u32),
+    /// It was written by another version of Keelhaul.
+    #[error("it has format {0}, which this program does not read")]
+    OtherFormat(u32),
     /// It holds chunks, but nothing says whose they are.
     #[error("its superblock is missing or damaged; empty the folder to start as a new disk")]
     BadSuperblock,

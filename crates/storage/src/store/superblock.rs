@@ -22,7 +22,7 @@ use crate::disk::{Disk, Mode, Reach};
 pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
-/// Format 2 adds pieces of coded chunks, whose entries a program that knows only 1 would discard.
+/// Raise it for a change that an older program could not safely ignore.
 const FORMAT: u32 = 2;
 
 #[derive(Clone, PartialEq, Message)]
@@ -75,8 +75,8 @@ impl Superblock {
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let (format, payload) =
             unwrap(first).or_else(|| unwrap(second)).ok_or(OpenError::BadSuperblock)?;
-        if format > FORMAT {
-            return Err(OpenError::NewerFormat(format));
+        if format != FORMAT {
+            return Err(OpenError::OtherFormat(format));
         }
         let found = Self::decode(payload).map_err(|_| OpenError::BadSuperblock)?;
         if found.cluster_id != cluster_id {
@@ -85,9 +85,7 @@ impl Superblock {
         if found.node_name != node_name {
             return Err(OpenError::OtherNode(found.node_name));
         }
-        if format < FORMAT {
-            found.save(disk)?;
-        } else if first != second
+        if first != second
             && let Err(error) = found.save(disk)
         {
             tracing::warn!(%error, "cannot mend the superblock's damaged half");
@@ -144,11 +142,11 @@ mod tests {
     }
 
     #[test]
-    fn a_newer_format_is_refused() {
+    fn another_format_is_refused() {
         let disk = SimulatedDisk::new(0);
         let file = disk.open(NAME, Mode::Create).unwrap();
         file.write_slice(&wrap(FORMAT + 1, b"who knows").repeat(2), 0).unwrap();
-        assert!(matches!(claim(&disk), Err(OpenError::NewerFormat(it)) if it == FORMAT + 1));
+        assert!(matches!(claim(&disk), Err(OpenError::OtherFormat(it)) if it == FORMAT + 1));
     }
 
     #[test]
