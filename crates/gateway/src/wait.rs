@@ -50,14 +50,14 @@ pub(crate) async fn watch(call: Call<'_>, watch: Watch) -> Answer {
     let bucket = call.session.bucket(Verb::List, &bucket, &prefix)?;
     let until = end_of_wait(call, wait_ms)?;
     let memory = &call.gateway.list_memory;
-    memory.admit(call)?;
+    call.admit_to(memory)?;
     let mut reader = {
-        let _working_memory = memory.take(call, FeedReader::READ_BYTES).await?;
+        let _working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
         Box::pin(call.catalog().feeds().open(bucket, prefix, from.as_ref())).await?
     };
     let _charge = call.charge(reader.waiting_bytes())?;
     loop {
-        let working_memory = memory.take(call, FeedReader::READ_BYTES).await?;
+        let working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
         let page = Box::pin(reader.read()).await?;
         if !page.changes.is_empty() || Instant::now() >= until {
             let bytes = page.encode_to_vec();

@@ -67,4 +67,3 @@ impl Kind {
         KINDS[self as usize]
     }
 }
-
