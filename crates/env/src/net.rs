@@ -80,10 +80,14 @@ impl TcpStream {
 
     /// Waits until a read would not wait.
     pub async fn readable(&self) -> io::Result<()> {
-        poll_fn(|cx| self.poll_read_ready(cx)).await
+        match &self.0 {
+            // Readiness is only a hint, and tokio assumes it of every socket that it has accepted.
+            Real(tcp) => tcp.peek(&mut [0]).await.map(drop),
+            Simulated(_) => poll_fn(|cx| self.poll_read_ready(cx)).await,
+        }
     }
 
-    /// Is ready when a read would not wait. It makes no system call.
+    /// Is ready when a read may not have to wait. It makes no system call.
     #[inline]
     pub fn poll_read_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         match &self.0 {

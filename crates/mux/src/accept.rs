@@ -18,6 +18,7 @@ use keelhaul_env::net::{TcpListener, TcpStream};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::task::coop;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// The most connections that may be open without having sent a byte. It is also the length of
@@ -62,7 +63,9 @@ pub fn accept(
         ))
     });
     accepted
-        .map(move |incoming| first_bytes(incoming, timeout))
+        // Tokio would put off some of these whenever the task has been busy, and so shuffle them.
+        // Under a flood, one could then be passed over for ever.
+        .map(move |incoming| coop::unconstrained(first_bytes(incoming, timeout)))
         .buffer_unordered(usize::MAX)
         .filter_map(ready)
         .then(move |(socket, address)| {
@@ -197,6 +200,7 @@ impl Drop for Permit {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use tokio::io::AsyncWriteExt;
 
     use super::*;
 
@@ -210,5 +214,16 @@ mod tests {
         tokio::join!(limit.admit(), leave);
         assert!(confirmed.evicted().now_or_never().is_none());
         assert!(newer.evicted().now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn p6_b_a_connection_that_has_sent_nothing_gets_no_permit() {
+        let listener = TcpListener::bind(([127, 0, 0, 1], 0).into(), 8).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _silent = tokio::net::TcpStream::connect(address).await.unwrap();
+        let mut speaking = tokio::net::TcpStream::connect(address).await.unwrap();
+        speaking.write_all(b"x").await.unwrap();
+        let mut incoming = Box::pin(accept(listener, 8, Duration::MAX));
+        assert_eq!(incoming.next().await.unwrap().address, speaking.local_addr().unwrap());
     }
 }
