@@ -98,12 +98,13 @@ fn several_sources_go_into_a_folder_under_their_own_names() {
     for name in ["a", "b", "hd/1", "sd/1"] {
         shell.write(&format!("in/{name}"), name);
     }
-    shell.ok("cp in/a in/b kh://farm/two");
+    shell.ok("cp in/a --if-absent in/b -j1 kh://farm/two");
     assert_eq!(shell.names("ls -r kh://farm"), ["two/a", "two/b"]);
     shell.ok("cp -r in/a in/b in/hd in/sd/ kh://farm/all/");
     shell.ok("cp -r kh://farm/two/a kh://farm/two/b kh://farm/all/hd kh://farm/all/sd/ out");
     assert!(shell.tree("out") == shell.tree("in"));
 
+    shell.fails("cp in/a", 1, "DEST is missing");
     shell.fails("cp in/hd/1 in/sd/1 kh://farm/", 1, "two sources have the name");
     shell.fails("cp kh://farm/two/a kh://farm/two/b in/a", 1, "need a folder");
     shell.fails("cp -r kh://farm/none kh://farm/two/b rest", 3, "1 of 2 failed");

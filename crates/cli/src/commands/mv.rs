@@ -9,19 +9,19 @@ use super::cp::{self, Mode};
 use crate::remote::Location;
 
 #[derive(clap::Args)]
+#[command(override_usage = "keelhaul mv [OPTIONS] <SOURCE>... <DEST>")]
 pub(crate) struct Args {
     #[command(flatten)]
     job: cp::Job,
 }
 
 pub(crate) async fn run(Args { job }: Args) -> anyhow::Result<()> {
-    let has_stream = job.sources.contains(&Location::Standard) || job.dest == Location::Standard;
-    ensure!(!has_stream, "- cannot be moved, or moved to");
+    ensure!(!job.places.contains(&Location::Standard), "- cannot be moved, or moved to");
     let folder = |source: &Location| match source {
         Location::Local(path) if job.patterns.is_empty() && path.is_dir() => Some(path.clone()),
         _ => None,
     };
-    let folders: Vec<PathBuf> = job.sources.iter().filter_map(folder).collect();
+    let folders: Vec<PathBuf> = job.places.iter().rev().skip(1).filter_map(folder).collect();
     job.run(Mode::Move, None, None).await?;
     folders.iter().for_each(|folder| remove_empty_folders(folder));
     Ok(())

@@ -26,6 +26,7 @@ use crate::exit::Interrupted;
 use crate::remote::{Cluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
+#[command(override_usage = "keelhaul cp [OPTIONS] <SOURCE>... <DEST>")]
 pub(crate) struct Args {
     #[command(flatten)]
     job: Job,
@@ -49,13 +50,11 @@ pub(super) enum Mode {
 // The arguments that `cp` and `mv` share.
 #[derive(clap::Args)]
 pub(super) struct Job {
-    /// A path, kh://BUCKET/NAME, or - for standard input. Several go into the folder DEST, each
-    /// under its own name
-    #[arg(value_name = "SOURCE", required = true, value_parser = Location::parser())]
-    pub(super) sources: Vec<Location>,
-    /// A path, kh://BUCKET/NAME, or - for standard output. In a folder, the copy keeps its name
-    #[arg(value_parser = Location::parser())]
-    pub(super) dest: Location,
+    /// SOURCE... and then DEST: paths, kh://BUCKET/NAME, or - for standard input and output. In a
+    /// folder, a copy keeps its name, and several sources need a folder
+    // One list, since clap would allow no option between two.
+    #[arg(value_name = "PLACE", required = true, value_parser = Location::parser())]
+    pub(super) places: Vec<Location>,
     /// Take everything under SOURCE to the same place under DEST
     #[arg(short, long)]
     recursive: bool,
@@ -99,13 +98,15 @@ impl Job {
         size: Option<u64>,
     ) -> anyhow::Result<()> {
         self.patterns.expect_folder(self.recursive)?;
+        let mut sources = self.places;
+        let dest = sources.pop().filter(|_| !sources.is_empty()).context("DEST is missing")?;
         let has_metadata = self.content_type.is_some() || !self.attributes.is_empty();
-        let is_download = !matches!(self.dest, Location::Remote(_));
+        let is_download = !matches!(dest, Location::Remote(_));
         ensure!(
             !(is_download && has_metadata),
             "a download has no content type or attributes to set"
         );
-        let is_single = self.sources.len() == 1;
+        let is_single = sources.len() == 1;
         ensure!(is_single || self.if_version.is_none(), "--if-version is for one SOURCE");
         ensure!(is_single || size.is_none(), "--size is for one SOURCE");
         let absent = self.if_absent.then_some(Condition::Absent);
@@ -120,19 +121,17 @@ impl Job {
             }),
             size,
             json: self.json,
-            bar: progress_bar(
-                is_single && !self.recursive && self.sources[0] != Location::Standard,
-            )?,
+            bar: progress_bar(is_single && !self.recursive && sources[0] != Location::Standard)?,
             tasks: TaskTracker::new(),
         });
 
         // An upload leaves the signals alone. Dying at once is its cleanest abort, since Ctrl-C also
         // kills a pipe's writer, and the end of file that follows must never pass for the body's end.
-        let makes_files = matches!(self.dest, Location::Local(_));
+        let makes_files = matches!(dest, Location::Local(_));
         // A move would otherwise remove files that are outside its folder.
         let follows_links = mode == Mode::Copy;
         let tree = self.recursive.then_some(Tree { patterns: self.patterns, follows_links });
-        let work = copy(copier.clone(), plan::roots(self.sources, self.dest)?, tree, self.jobs);
+        let work = copy(copier.clone(), plan::roots(sources, dest)?, tree, self.jobs);
         let result =
             if makes_files { until_interrupted(work, &copier.tasks).await } else { work.await };
         copier.bar.finish_and_clear();
