@@ -15,6 +15,7 @@ fn each_buckets_traffic_and_contents_are_counted() {
         &["cp", file, "kh://masters/b"],
         &["cp", "kh://masters/a", "kh://proxies/a"],
         &["cp", "kh://proxies/a", "/dev/null"],
+        &["cat", "kh://proxies/a", "--wait=1m"],
     ] {
         cluster.run(command);
     }
@@ -30,7 +31,7 @@ fn each_buckets_traffic_and_contents_are_counted() {
             .map(|metric| figure("gateway-0", metric, bucket))
     };
     assert_eq!(traffic("masters"), [Some(3), Some(200_000), Some(0)]);
-    assert_eq!(traffic("proxies"), [Some(3), Some(0), Some(100_000)]);
+    assert_eq!(traffic("proxies"), [Some(4), Some(0), Some(200_000)]);
     assert_eq!(traffic("made-up"), [None; 3]);
 
     let keepers = cluster.names("keeper");

@@ -48,7 +48,7 @@ impl Series {
 
     fn add_bytes(&self, kind: Kind, bytes: u64) {
         self.add(
-            if matches!(kind, Kind::Get) { Count::Downloaded } else { Count::Uploaded },
+            if matches!(kind, Kind::Put) { Count::Uploaded } else { Count::Downloaded },
             bytes,
         );
     }
@@ -147,6 +147,8 @@ fn bucket_of(operation: &Operation) -> &str {
         Operation::Head(it) => &it.bucket,
         Operation::Delete(it) => &it.bucket,
         Operation::List(it) => &it.bucket,
+        Operation::Watch(it) => &it.bucket,
+        Operation::ConfigureBucket(it) => &it.bucket,
         Operation::Copy(it) => &it.bucket,
         Operation::CreateMultipart(it) => &it.bucket,
         Operation::CompleteMultipart(it) => &it.bucket,
@@ -155,7 +157,11 @@ fn bucket_of(operation: &Operation) -> &str {
         Operation::ListMultiparts(it) => &it.bucket,
         Operation::CreateBucket(it) => &it.bucket,
         Operation::DeleteBucket(it) => &it.bucket,
-        _ => "",
+        Operation::ListBuckets(_)
+        | Operation::AdminStatus(_)
+        | Operation::AdminApply(_)
+        | Operation::AdminView(_)
+        | Operation::AdminPolicy(_) => "",
     }
 }
 
