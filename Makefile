@@ -91,7 +91,7 @@ test-packages:
 	PACKAGES=$(TARGET)/dist python3 -m unittest discover testing/packages
 
 test-dist: dist
-	scripts/setup nspawn
+	scripts/setup ffmpeg nspawn observers
 	PACKAGES=$(CURDIR)/dist python3 -m unittest discover testing/packages
 
 test-python:

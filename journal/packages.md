@@ -36,3 +36,8 @@ Traffic is counted in gateways, and a bucket is named only once a request to it 
 
 What a bucket holds is added up by the audit, which reads every record anyway. A counter in the catalog would be exact and prompt, but every put to a bucket would then write
 one more key on its shard, and that key would have to be split when a range moves. The price is that the figure is as old as one pass.
+
+## The example
+
+`examples/transcode` is run from the wheel and the tarball. The plan was to kill a worker and a gateway. But a dead worker publishes nothing, so that test would pass with no
+condition on the publishing put at all. It therefore also freezes a worker, and wakes it when its rendition is out. With `if_absent` taken away, the test fails.

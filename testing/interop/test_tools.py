@@ -1,9 +1,9 @@
-"""The aws CLI, rclone, minio-go and ffmpeg; and the examples in the guide."""
+"""The aws CLI, rclone and minio-go; and the examples in the guide."""
 
 import filecmp
 import re
 
-from .harness import MIB, ROOT, Case, needs_ffmpeg, noise
+from .harness import MIB, ROOT, Case, noise
 
 TREE = {"empty": 0, "a b/c+d é.ts": 1000, "a b/e/f": 70_000, "master": 17 * MIB + 1}
 
@@ -56,10 +56,3 @@ class Tools(Case):
         self.assertTrue(blocks[0][1].startswith("keelhaul s3 --listen"))
         for language, code in blocks[1:]:
             self.tool(*{"sh": ["sh", "-ec"], "python": ["python", "-c"]}[language], code)
-
-    @needs_ffmpeg
-    def test_the_transcoding_example(self):
-        output = self.tool(
-            "python", ROOT / "examples/transcode/farm.py", "--seconds=8", "--workers=2"
-        )
-        self.assertIn("ffprobe accepts", output)

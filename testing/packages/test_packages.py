@@ -49,13 +49,19 @@ def eventually(attempt):
         time.sleep(0.1)
 
 
+def require(test: unittest.TestCase, is_there, what: str):
+    if not is_there:
+        test.assertNotEqual(os.environ.get("CI"), "true", f"CI must have {what}")
+        test.skipTest(f"it needs {what}")
+
+
 class Machine:
     """A container with its own systemd, which has the packages in /packages."""
 
     def __init__(self, test: unittest.TestCase):
-        if os.geteuid() != 0 or not shutil.which("systemd-nspawn"):
-            test.assertNotEqual(os.environ.get("CI"), "true", "CI must have root and nspawn")
-            test.skipTest("it needs root and systemd-nspawn")
+        require(
+            test, os.geteuid() == 0 and shutil.which("systemd-nspawn"), "root and systemd-nspawn"
+        )
         folder = test.enterContext(tempfile.TemporaryDirectory())
         self.console = test.enterContext(tempfile.TemporaryFile("w+"))
         files = {"stdin": subprocess.DEVNULL, "stdout": self.console, "stderr": self.console}
@@ -143,19 +149,31 @@ class Packages(unittest.TestCase):
         self.assertEqual(set(results.split()), {"Result=success"})
         return units
 
-    def test_the_wheel_needs_nothing_else(self):
+    def install_for_a_user(self) -> tuple[Path, dict[str, str]]:
+        """Puts the program and the wheel in a new folder, and gives an environment that has them."""
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        shell(
-            f"{sys.executable} -m venv venv; tar -xzf {PACKAGES}/*.tar.gz --strip-components=1",
-            cwd=folder,
-        )
-        environment = {
-            "PATH": f"{folder}/venv/bin:{folder}/bin:/usr/bin:/bin",
-            "PIP_NO_INDEX": "1",
-            "KEELHAUL_CONFIG": f"{folder}/store/client.toml",
-        }
+        shell(f"{sys.executable} -m venv venv", cwd=folder)
+        shell(f"tar -xzf {PACKAGES}/*.tar.gz --strip-components=1", cwd=folder)
+        environment = {"PATH": f"{folder}/venv/bin:{folder}/bin:/usr/bin:/bin", "PIP_NO_INDEX": "1"}
         shell(guide("The libraries")[0], cwd=PACKAGES, env=environment)
+        return folder, environment
 
+    def test_the_transcoding_example_publishes_once_and_plays(self):
+        require(
+            self,
+            all(map(shutil.which, ["chromium", "curl", "ffmpeg"])),
+            "chromium, curl and ffmpeg",
+        )
+        _, environment = self.install_for_a_user()
+        # It ends by itself if it hangs, and then stops all that it has started.
+        farm = [HERE / "../../examples/transcode/farm.py"]
+        ended = subprocess.run(farm, env=environment, check=False, capture_output=True, text=True)
+        self.assertEqual(ended.returncode, 0, ended.stdout + ended.stderr)
+        self.assertIn("published once", ended.stdout)
+
+    def test_the_wheel_needs_nothing_else(self):
+        folder, environment = self.install_for_a_user()
+        environment["KEELHAUL_CONFIG"] = f"{folder}/store/client.toml"
         serve = [folder / "bin/keelhaul", "serve", folder / "store"]
         server = self.enterContext(
             subprocess.Popen(serve, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
