@@ -9,6 +9,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 |---|---|
 | [Why not HTTP/2 or QUIC](why-not-http2-or-quic.md) | Neither can take credit back, so a stalled stream either freezes its connection or pins memory. |
 | [The credit design](credit.md) | Credit is counted in blocks, each backed by a page. No floor; a reserve for streams that can move. |
+| [The credit policy has no I/O and no clock](credit-policy-core.md) | Three controllers take counts and return counts, so they are tested on a stepped clock. Each end of a stream has its own type. |
 | [Charging a request for what it holds](charging-requests.md) | Real memory was several times the budget. Large requests, layouts and unread lists are now charged to their tenant. |
 | [What a parked stream costs](parked-streams.md) | Under 4 KiB, measured from outside. What a request needs only while other nodes work for it is charged apart. |
 | [Connections that never show credentials](strangers.md) | Every listener evicts the oldest of them to make room, after a grace that follows honest peers' times. |

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_wire::{Balance, Content, Frame, MAX_MESSAGE, Side, Violation};
+use keelhaul_wire::{Balance, Content, Frame, MAX_MESSAGE, Violation};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::budget::{Account, Block, Budget, Lease, Purpose};
 use crate::driver::Driver;
 use crate::socket::{CONNECTION_BYTES, Socket};
-use crate::state::Shared;
+use crate::state::{Shared, Signals};
 use crate::{ClientStream, Config, Error, Loss, task};
 
 /// What the dialling side is charged for an open stream's state.
@@ -51,9 +51,10 @@ impl Dialer {
         let (charge, socket, reply) = result.unwrap_or(Err(Loss::Silent)).map_err(Error::Unsent)?;
         match reply {
             Content::Welcome(welcome) => {
-                let shared = Shared::new(Side::Client, &self.budget, "", self.config.clone());
+                let signals = Arc::new(Signals::new());
+                let shared = Shared::client(&self.budget, &self.config, signals.clone());
                 task::spawn(Driver::new(shared.clone(), *socket, charge).run(|_, _| ()));
-                Ok((Connection(Arc::new(Handle(shared))), welcome))
+                Ok((Connection(Arc::new(Handle { shared, signals })), welcome))
             }
             Content::GoAway { code, payload, .. } => Err(Error::Closed { code, payload }),
             _ => Err(Error::Unsent(Violation::UnexpectedFrame.into())),
@@ -129,7 +130,10 @@ pub enum Repeatable {
 pub struct Connection(Arc<Handle>);
 
 #[derive(Debug)]
-struct Handle(Arc<Shared>);
+struct Handle {
+    shared: Arc<Shared>,
+    signals: Arc<Signals>,
+}
 
 impl Connection {
     /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
@@ -145,8 +149,8 @@ impl Connection {
     }
 
     async fn open_in(&self, open: Open, is_small: bool) -> Result<ClientStream, Error> {
-        let shared = self.shared();
-        let ((slot, is_reserved), _caller) = match shared.slots.try_acquire() {
+        let Handle { shared, signals } = &*self.0;
+        let ((slot, is_reserved), _caller) = match signals.slots.try_acquire() {
             Ok(slot) => ((Ok(slot), false), None),
             Err(_) => {
                 let caller = Caller::new(shared);
@@ -154,8 +158,8 @@ impl Connection {
                 let slot = Box::pin(async {
                     tokio::select! {
                         biased;
-                        slot = shared.slots.acquire() => (slot, false),
-                        slot = shared.reserved_slots.acquire(), if is_small => (slot, true),
+                        slot = signals.slots.acquire() => (slot, false),
+                        slot = signals.reserved_slots.acquire(), if is_small => (slot, true),
                     }
                 });
                 (slot.await, Some(caller))
@@ -174,13 +178,13 @@ impl Connection {
 
     /// How many streams are open.
     pub fn open_streams(&self) -> usize {
-        self.shared().with(|state| state.open_streams())
+        self.shared().with(|state| state.wire().open_streams())
     }
 
     /// How many more could be opened without asking. A server gives slots out as they are needed,
     /// so zero does not mean that the connection is full.
     pub fn free_slots(&self) -> usize {
-        self.shared().slots.available_permits()
+        self.0.signals.slots.available_permits()
     }
 
     /// How many callers are waiting for a slot.
@@ -190,12 +194,12 @@ impl Connection {
 
     /// Whether new streams can be opened: it is neither closed nor going away.
     pub fn is_usable(&self) -> bool {
-        !self.shared().slots.is_closed()
+        !self.0.signals.slots.is_closed()
     }
 
     /// Waits until it is no longer [usable](Self::is_usable).
     pub async fn unusable(&self) {
-        let changed = self.shared().on_loss.notified();
+        let changed = self.0.signals.on_end.notified();
         if self.is_usable() {
             changed.await;
         }
@@ -203,18 +207,18 @@ impl Connection {
 
     /// How long a ping has gone unanswered with nothing else heard.
     pub fn silence(&self) -> Duration {
-        self.shared().with(|state| state.silence())
+        self.shared().with(|state| state.liveness.silence(Instant::now()))
     }
 
     /// How much longer than the best ever the latest ping has taken, or is taking. `None` unless a
     /// ping is out, or was answered `within` this long ago.
     pub fn lag(&self, within: Duration) -> Option<Duration> {
-        self.shared().with(|state| state.lag(within))
+        self.shared().with(|state| state.liveness.lag(within, Instant::now()))
     }
 
     /// Whether the server says that it is cut off from what it needs for its work (T-53).
     pub fn is_cut_off(&self) -> bool {
-        self.shared().with(|state| state.is_cut_off())
+        self.shared().with(|state| state.wire().is_cut_off())
     }
 
     /// Cancels the streams that are at least as cheap to repeat as `which`. To their holders it
@@ -225,7 +229,7 @@ impl Connection {
 
     /// The connection's credit ledger.
     pub fn balance(&self) -> Balance {
-        self.shared().with(|state| state.balance())
+        self.shared().with(|state| state.wire().balance())
     }
 
     /// The account that its streams' pages are charged under.
@@ -236,7 +240,7 @@ impl Connection {
     /// Waits until the connection has ended, and says why.
     pub async fn closed(&self) -> Error {
         loop {
-            let lost = self.shared().on_loss.notified();
+            let lost = self.0.signals.on_end.notified();
             match self.shared().with(|state| state.loss()) {
                 Some(loss) => return Error::Lost(loss),
                 None => lost.await,
@@ -250,13 +254,13 @@ impl Connection {
     }
 
     fn shared(&self) -> &Arc<Shared> {
-        &self.0.0
+        &self.0.shared
     }
 }
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.0.with(|state| state.leave());
+        self.shared.with(|state| state.leave());
     }
 }
 

@@ -13,36 +13,37 @@ use keelhaul_wire::{Code, Frame, StreamId};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::Loss;
+use crate::batch_size::BatchSize;
 use crate::budget::{Buffer, Charge};
-use crate::pace::Pace;
 use crate::socket::{Batch, Socket};
 use crate::state::Shared;
 
 /// How long a connection that is closing waits for its last words to be taken.
 pub(crate) const LINGER: Duration = Duration::from_secs(1);
 
-const MOST_SKEW_MS: u64 = 32;
+/// More would spread the timers of connections further, and make pings and take-backs less punctual.
+const MAX_SKEW_MS: u64 = 32;
 
 pub(crate) struct Driver {
     shared: Arc<Shared>,
     socket: Socket,
     timer: Pin<Box<Sleep>>,
     frames: Vec<Frame<Buffer>>,
-    /// How many blocks the peer could send, as of the last turn.
+    /// How many blocks the peer could send, as of the last poll.
     peer_credit: u64,
     batch: Batch,
-    pace: Pace,
+    batch_size: BatchSize,
     /// Added to every wait for the timer. Connections that were dialled together would otherwise
-    /// tick together for ever, and small requests would queue behind each burst.
+    /// wake together for ever, and small requests would queue behind each burst.
     skew: Duration,
     _charge: Charge,
 }
 
 impl Driver {
     pub(crate) fn new(shared: Arc<Shared>, socket: Socket, charge: Charge) -> Self {
-        let pace = Pace::new(shared.account.budget().clone());
+        let batch_size = BatchSize::new(shared.account.budget().clone());
         let (timer, frames) = (Box::pin(sleep(Duration::ZERO)), Vec::new());
-        let skew = Duration::from_millis(RandomState::new().hash_one(()) % MOST_SKEW_MS);
+        let skew = Duration::from_millis(RandomState::new().hash_one(()) % MAX_SKEW_MS);
         Self {
             shared,
             socket,
@@ -50,7 +51,7 @@ impl Driver {
             frames,
             peer_credit: 0,
             batch: Batch::default(),
-            pace,
+            batch_size,
             skew,
             _charge: charge,
         }
@@ -58,7 +59,7 @@ impl Driver {
 
     /// Runs the connection to its end, giving each new request to `on_open`.
     pub(crate) async fn run(mut self, mut on_open: impl FnMut(StreamId, Bytes)) {
-        let loss = poll_fn(|cx| match self.turn(cx, &mut on_open) {
+        let loss = poll_fn(|cx| match self.poll_once(cx, &mut on_open) {
             Ok(()) => Poll::Pending,
             Err(loss) => Poll::Ready(loss),
         })
@@ -76,9 +77,9 @@ impl Driver {
             Loss::Closed if !was_aborted => Code::OK,
             _ => return,
         };
-        let last_word = self.shared.with(|state| state.last_word(code));
+        let last_frame = self.shared.with(|state| state.last_frame(code));
         let _ = timeout(LINGER, async {
-            self.socket.write_one(last_word?).await.ok()?;
+            self.socket.write_one(last_frame?).await.ok()?;
             self.socket.close().await.ok()
         })
         .await;
@@ -86,14 +87,14 @@ impl Driver {
 
     /// Reads a little and writes a little. If there is more to do, it asks to be polled again,
     /// behind the tasks that it has just woken.
-    fn turn(
+    fn poll_once(
         &mut self,
         cx: &mut Context<'_>,
         on_open: &mut impl FnMut(StreamId, Bytes),
     ) -> Result<(), Loss> {
         let read = self.socket.poll_read(cx, &mut self.frames, self.peer_credit);
         let flushed = self.poll_flush(cx);
-        let is_tick = self.timer.as_mut().poll(cx).is_ready();
+        let has_fired = self.timer.as_mut().poll(cx).is_ready();
 
         let mut opened = Vec::new();
         let outcome = self.shared.with(|state| {
@@ -104,24 +105,24 @@ impl Driver {
             // What came before the end of the socket still counts: it may be an answer.
             let more_to_read = read?.is_ready();
             let can_write = flushed?.is_ready();
-            if is_tick {
-                state.tick(Instant::now())?;
+            if has_fired {
+                state.on_timer(Instant::now())?;
             }
             state.transmit(can_write.then_some(&mut self.batch), cx);
-            let balance = state.balance();
+            let balance = state.wire().balance();
             self.peer_credit = balance.incoming.available().saturating_sub(balance.unsettled);
-            Ok::<_, Loss>((more_to_read, state.is_done(), state.tick_period()))
+            Ok::<_, Loss>((more_to_read, state.is_done(), state.timer_period()))
         });
         for (id, request) in opened {
             on_open(id, request);
         }
-        let (more_to_read, is_done, tick_period) = outcome?;
+        let (more_to_read, is_done, timer_period) = outcome?;
 
         let more_to_write = self.write(cx)?;
         if is_done {
             return Err(Loss::Closed);
         }
-        self.set_timer(is_tick, tick_period, cx);
+        self.set_timer(has_fired, timer_period, cx);
         if more_to_read || more_to_write {
             cx.waker().wake_by_ref();
         }
@@ -135,7 +136,7 @@ impl Driver {
         }
         let was_full = self.batch.is_full();
         if was_full {
-            self.pace.start_full_batch();
+            self.batch_size.start_full_batch();
         }
         self.socket.write(&mut self.batch)?;
         Ok(self.poll_flush(cx)?.is_ready() && was_full)
@@ -144,9 +145,9 @@ impl Driver {
     /// Is ready when the last batch has gone to the kernel, and the next has been given its size.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.socket.poll_flush(cx))?;
-        self.pace.flushed();
-        if self.batch.limit != self.pace.batch_size() {
-            self.batch.limit = self.pace.batch_size();
+        self.batch_size.flushed();
+        if self.batch.limit != self.batch_size.bytes() {
+            self.batch.limit = self.batch_size.bytes();
             self.socket.fit_batches(self.batch.limit)?;
         }
         Poll::Ready(Ok(()))
@@ -154,7 +155,7 @@ impl Driver {
 
     fn set_timer(&mut self, has_fired: bool, period: Duration, cx: &mut Context<'_>) {
         if has_fired {
-            self.pace.tick();
+            self.batch_size.on_timer();
         }
         let due = Instant::now() + period + self.skew;
         if has_fired || self.timer.deadline() > due {

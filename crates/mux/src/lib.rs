@@ -9,10 +9,11 @@
 //! holds has a page set aside for it. So the task that reads a socket never waits for a stream,
 //! and a stream that stops holds nothing but its own pages.
 //!
-//! `keelhaul-wire` keeps the ledger and the rules. This crate adds what needs a clock, a socket
-//! or a view of the whole process: how much credit to give, and when to take it back.
+//! `keelhaul-wire` has the rules, the ledger and the credit policy. This crate adds what needs a
+//! clock, a socket or a view of the whole process: the memory behind the credit, and the waiting.
 
 mod accept;
+mod batch_size;
 mod budget;
 mod config;
 mod dial;
@@ -21,7 +22,6 @@ mod error;
 mod few;
 mod health;
 mod listen;
-mod pace;
 mod probe;
 mod socket;
 mod state;

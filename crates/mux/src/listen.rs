@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use keelhaul_env::net::{TcpListener, TcpStream};
-use keelhaul_wire::{Code, Content, Frame, Side, StreamId, Violation};
+use keelhaul_wire::{Code, Content, Frame, StreamId, Violation};
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::runtime::Handle;
@@ -222,9 +222,8 @@ impl Connections {
             // If this fails, the connection works all the same, with one more wake-up a read.
             let _ = new.socket.move_here();
         }
-        let shared =
-            Shared::new(Side::Server, &server.budget, &new.admitted.tenant, server.config.clone());
-        shared.with(|state| state.reserve_slots(S::reserved_slots(&new.admitted.session)));
+        let reserved = S::reserved_slots(&new.admitted.session);
+        let shared = Shared::server(&server.budget, &new.admitted.tenant, &server.config, reserved);
         let driver = Driver::new(shared.clone(), new.socket, new.charge);
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));

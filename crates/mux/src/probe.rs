@@ -1,5 +1,5 @@
-//! Looking into a served connection, for operators. Nothing is kept up for the purpose: a look
-//! reads the state that the connection runs on, so it costs nothing while nobody looks.
+//! Snapshots of a served connection, for operators. Nothing is kept up for the purpose: a snapshot
+//! reads the state that the connection runs on, so it costs nothing until one is taken.
 
 use std::any::Any;
 use std::sync::{Arc, Weak};
@@ -7,10 +7,10 @@ use std::sync::{Arc, Weak};
 use crate::state::Shared;
 use crate::{Code, Loss};
 
-/// What a service knows about a stream, and wants back when it looks.
+/// What a service knows about a stream, and wants back in a snapshot.
 pub type Label = Arc<dyn Any + Send + Sync>;
 
-/// A way to look into a connection, which does not keep it alive.
+/// A handle on a served connection, which does not keep it alive.
 #[derive(Clone, Debug)]
 pub struct Probe(pub(crate) Weak<Shared>);
 
@@ -45,9 +45,9 @@ pub struct StreamSnapshot {
 impl Probe {
     /// `None` once the connection has ended. It holds the connection's lock for one pass over
     /// its streams.
-    pub fn look(&self) -> Option<ConnectionSnapshot> {
+    pub fn snapshot(&self) -> Option<ConnectionSnapshot> {
         let shared = self.0.upgrade()?;
-        let streams = shared.with(|state| state.look())?;
+        let streams = shared.with(|state| state.snapshot())?;
         Some(ConnectionSnapshot { pages: shared.account.held(), streams })
     }
 

@@ -171,6 +171,7 @@ impl Balance {
 
     /// Counts a block that is leaving.
     pub(crate) fn spend(&mut self, flow: &mut Outflow) {
+        assert!(flow.window.available() > 0, "a block leaves without credit");
         flow.window.spent += 1;
         self.outgoing.spent += 1;
     }

@@ -2,8 +2,8 @@
 //!
 //! A [`Decoder`] turns bytes into [`Frame`]s. A [`Connection`] takes the peer's frames, checks
 //! them against the protocol and turns them into [`Event`]s; when the socket has room, it says
-//! which frame should leave next. It keeps the credit ledger, but it has no policy: how much to
-//! grant, and when to ask for it back, is its caller's choice.
+//! which frame should leave next. It keeps the credit ledger. The controllers in [`policy`] decide
+//! how much credit to grant and when to ask for it back; their caller finds the memory.
 //!
 //! Numbers such as T-21 are requirements in `docs/spec/protocol.md`.
 
@@ -12,12 +12,13 @@ mod connection;
 mod credit;
 mod decode;
 mod frame;
+pub mod policy;
 mod schedule;
 mod stream;
 mod violation;
 
 pub use code::{Code, Outcome};
-pub use connection::{Connection, Event, Side};
+pub use connection::{ClientConnection, Connection, Event, ServerConnection, Side};
 pub use credit::{Balance, Window};
 pub use decode::{BlockBuffer, Decoder};
 pub use frame::{Content, Frame, StreamId};

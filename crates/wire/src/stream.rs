@@ -23,7 +23,7 @@ pub(crate) struct Stream<B> {
     pub(crate) head: Option<Bytes>,
     /// Boxed, since few streams ever have one.
     pub(crate) note: Option<Box<Bytes>>,
-    /// Blocks waiting for credit or for their turn, with their checksums.
+    /// Blocks waiting for credit or for the socket, with their checksums.
     pub(crate) blocks: VecDeque<(u32, B)>,
     /// Blocks that the application would add, given credit.
     pub(crate) expected: u32,
@@ -31,7 +31,7 @@ pub(crate) struct Stream<B> {
     pub(crate) last: Option<Last>,
 
     pub(crate) in_control_queue: bool,
-    pub(crate) in_turns: bool,
+    pub(crate) is_scheduled: bool,
 }
 
 /// How far the peer has got through its half of the stream.
@@ -63,7 +63,7 @@ impl<B> Stream<B> {
             expected: 0,
             last: None,
             in_control_queue: false,
-            in_turns: false,
+            is_scheduled: false,
         }
     }
 

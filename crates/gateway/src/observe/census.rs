@@ -45,13 +45,14 @@ impl Census {
         let connections = gateway.observer.connections.lock().clone();
         let memory_is_short = gateway.node.budget().usage().waiting > 0;
         for (client, probe) in connections {
-            let Some(look) = probe.look() else { continue };
-            let memory_bytes = u64::from(look.pages) * PAGE_BYTES;
+            let Some(snapshot) = probe.snapshot() else { continue };
+            let memory_bytes = u64::from(snapshot.pages) * PAGE_BYTES;
             let mut tally = Tally { connections: 1, memory_bytes, ..Tally::default() };
             let names = [&client.tenant, &client.subject, &client.label, &client.address];
             let is_wanted = text.is_some_and(|text| names.iter().any(|name| name.contains(text)));
             let moment = (Instant::now(), gateway.observer.stall_after, memory_is_short);
-            for stream in look.streams.iter().filter_map(|it| Sighting::of(&client, it, moment)) {
+            for stream in snapshot.streams.iter().filter_map(|it| Sighting::of(&client, it, moment))
+            {
                 tally.streams += 1;
                 tally.stalled += u64::from(stream.is_stalled);
                 *tally.waiting.entry(stream.wait).or_default() += 1;

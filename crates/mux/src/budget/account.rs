@@ -30,7 +30,7 @@ pub(super) struct Node {
     /// Its own pages and its children's. A root keeps this count in its tenant instead.
     held: AtomicU32,
     /// `watchers` are woken when `held` falls below this.
-    alarm: AtomicU32,
+    wake_below: AtomicU32,
     watchers: Mutex<Vec<Waker>>,
 }
 
@@ -68,8 +68,8 @@ impl Account {
         class: Class,
         weight: u64,
     ) -> Self {
-        let (held, alarm, watchers) = Default::default();
-        Self(Arc::new(Node { budget, parent, tenant, class, weight, held, alarm, watchers }))
+        let (held, wake_below, watchers) = Default::default();
+        Self(Arc::new(Node { budget, parent, tenant, class, weight, held, wake_below, watchers }))
     }
 
     /// The budget that this account is part of.
@@ -182,7 +182,7 @@ impl Account {
 
     /// Turns a charge for one page into a lease of it.
     pub(crate) fn adopt(&self, charge: Charge) -> Lease {
-        debug_assert_eq!(charge.bytes, PAGE_BYTES);
+        assert_eq!(charge.bytes, PAGE_BYTES);
         charge.into_pages();
         self.count(1)
     }
@@ -193,7 +193,7 @@ impl Account {
         if !watchers.iter().any(|watcher| watcher.will_wake(waker)) {
             watchers.push(waker.clone());
         }
-        self.0.alarm.fetch_max(pages, SeqCst);
+        self.0.wake_below.fetch_max(pages, SeqCst);
         self.held() >= pages
     }
 
@@ -222,10 +222,11 @@ impl Account {
             self.budget().0.small_pages.fetch_sub(pages.into(), Relaxed);
         }
         for node in self.lineage() {
-            if node.held().fetch_sub(pages, SeqCst) - pages < node.alarm.load(SeqCst) {
+            let held = node.held().fetch_sub(pages, SeqCst).checked_sub(pages);
+            if held.expect("an account frees only what it holds") < node.wake_below.load(SeqCst) {
                 let watchers = {
                     let mut watchers = node.watchers.lock();
-                    node.alarm.store(0, SeqCst);
+                    node.wake_below.store(0, SeqCst);
                     mem::take(&mut *watchers)
                 };
                 watchers.into_iter().for_each(Waker::wake);
@@ -283,6 +284,12 @@ impl Lease {
         let pages = pages.min(self.pages);
         self.pages -= pages;
         Self { account: self.account.clone(), pages }
+    }
+
+    /// Takes out pages that the credit ledger says are there.
+    pub(crate) fn split_exactly(&mut self, pages: u32) -> Self {
+        assert!(pages <= self.pages, "credit has no memory behind it");
+        self.split(pages)
     }
 
     /// Takes over the pages of another lease from the same budget, whichever account's it is.

@@ -289,6 +289,28 @@ impl Budget {
         }
     }
 
+    /// Takes memory, or else waits for it in `entry` and has `cx` woken. A connection has one entry
+    /// for each purpose, however many of its streams are waiting, so connections are served in rotation.
+    pub(crate) fn poll_take(
+        &self,
+        entry: &mut Option<QueueEntry>,
+        tenant: &Arc<Tenant>,
+        purpose: Purpose,
+        bytes: u64,
+        cx: &mut Context<'_>,
+    ) -> Option<Charge> {
+        if entry.is_none()
+            && let Some(charge) = self.try_take(purpose, bytes)
+        {
+            return Some(charge);
+        }
+        let waiting =
+            entry.get_or_insert_with(|| self.enqueue(purpose, Some(tenant.clone()), bytes));
+        let Poll::Ready(charge) = Pin::new(waiting).poll(cx) else { return None };
+        *entry = None;
+        Some(charge)
+    }
+
     /// Joins the queue for one of the [`Purpose::QUEUED`], where the tenant that holds the least
     /// memory goes first.
     pub(crate) fn enqueue(
@@ -350,7 +372,8 @@ impl Budget {
     }
 
     fn release(&self, bytes: u64) {
-        self.0.used.fetch_sub(bytes, SeqCst);
+        let used = self.0.used.fetch_sub(bytes, SeqCst);
+        assert!(used >= bytes, "more is given back than was taken");
         if self.has_waiters() {
             self.serve_waiters();
         }

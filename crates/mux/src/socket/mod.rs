@@ -18,8 +18,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use self::inbox::{Inbox, ReadQuota};
 pub(crate) use self::outbox::Batch;
 use self::outbox::Outbox;
+use crate::batch_size::SMALL_BATCH;
 use crate::budget::{Block, Buffer};
-use crate::pace::SMALL_BATCH;
 use crate::{Config, Loss};
 
 /// What a connection is charged, whatever it is doing:

@@ -1,12 +1,13 @@
 //! What has arrived for one stream, and who is waiting for it.
 
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use keelhaul_wire::{Connection, StreamId};
 
-use super::window::Window;
-use crate::budget::Charge;
-use crate::{Error, Label};
+use super::receiver::Receiver;
+use crate::budget::{Account, Block, Charge};
+use crate::{Error, Label, Repeatable, StreamSnapshot};
 
 /// What a task can wait for. The end of the stream wakes all of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,11 +22,12 @@ pub(super) enum Interest {
 
 /// It lasts until the stream is closed on the wire and the application has let go of it.
 #[derive(Debug)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     /// Made when first needed: half of all streams never receive a block.
-    pub(super) window: Option<Window>,
-    /// Tells the driver that pages of `window` have been freed.
-    pub(super) stream_waker: Option<Waker>,
+    pub(super) receiver: Option<Receiver>,
+    /// Tells the driver that pages of `receiver` have been freed.
+    pub(super) on_freed: Option<Waker>,
+    /// It is in the connection's queue for a page from the reserve.
     pub(super) is_starving: bool,
 
     /// These three are boxed, since a stream that is parked has none of them.
@@ -34,10 +36,10 @@ pub(super) struct Entry {
     pub(super) trailer: Option<Box<Bytes>>,
     /// How the stream ended; a successful answer is `Closed` with the code OK.
     pub(super) ending: Option<Error>,
-    pub(super) end_sent: bool,
-    pub(super) repeatable: Option<crate::Repeatable>,
-    pub(super) is_reserved: bool,
-    pub(super) label: Option<Label>,
+    pub(crate) end_sent: bool,
+    pub(crate) repeatable: Option<Repeatable>,
+    pub(crate) is_reserved: bool,
+    pub(crate) label: Option<Label>,
 
     /// Writers are woken when no more than this many blocks are queued.
     pub(super) low_water: u32,
@@ -49,10 +51,15 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub(super) fn new(window: Option<Window>, holders: u8, charge: Option<Charge>) -> Box<Self> {
+    pub(super) fn new(
+        receiver: Option<Receiver>,
+        is_reserved: bool,
+        holders: u8,
+        charge: Option<Charge>,
+    ) -> Box<Self> {
         Box::new(Self {
-            window,
-            stream_waker: None,
+            receiver,
+            on_freed: None,
             is_starving: false,
             head: None,
             note: None,
@@ -60,7 +67,7 @@ impl Entry {
             ending: None,
             end_sent: false,
             repeatable: None,
-            is_reserved: false,
+            is_reserved,
             label: None,
             low_water: 0,
             // One task is the rule, and it waits for two things at most.
@@ -70,8 +77,60 @@ impl Entry {
         })
     }
 
-    pub(super) fn unread(&self) -> u32 {
-        self.window.as_ref().map_or(0, |window| window.unread.len() as u32)
+    /// Its receiver, which is made under the connection's `account` if there is none yet.
+    pub(super) fn receiver_under(&mut self, account: &Account) -> &mut Receiver {
+        self.receiver.get_or_insert_with(|| Receiver::on_demand(account))
+    }
+
+    pub(super) fn expects_blocks(&self) -> bool {
+        self.ending.is_none() && self.trailer.is_none()
+    }
+
+    pub(crate) fn unread(&self) -> u32 {
+        self.receiver.as_ref().map_or(0, |receiver| receiver.unread.len() as u32)
+    }
+
+    pub(crate) fn peer_wants(&self) -> u32 {
+        self.receiver.as_ref().map_or(0, |receiver| receiver.window.wanted())
+    }
+
+    /// The client's end mark, once every block before it has been taken.
+    pub(crate) fn trailer(&self) -> Option<Bytes> {
+        self.trailer.as_deref().filter(|_| self.unread() == 0).cloned()
+    }
+
+    pub(crate) fn poll_note(&mut self, cx: &mut Context<'_>) -> Poll<Result<Bytes, Error>> {
+        if let Some(note) = self.note.take() {
+            return Poll::Ready(Ok(*note));
+        }
+        self.check_open()?;
+        self.wait(Interest::Note, cx.waker());
+        Poll::Pending
+    }
+
+    pub(crate) fn poll_ending(&mut self, cx: &mut Context<'_>) -> Poll<Error> {
+        if let Err(ending) = self.check_open() {
+            return Poll::Ready(ending);
+        }
+        self.wait(Interest::End, cx.waker());
+        Poll::Pending
+    }
+
+    /// `None` unless it has a label.
+    pub(super) fn snapshot(
+        &self,
+        id: StreamId,
+        wire: &Connection<Block>,
+    ) -> Option<StreamSnapshot> {
+        Some(StreamSnapshot {
+            label: self.label.clone()?,
+            receiving_pages: self.receiver.as_ref().map_or(0, |it| it.account().held()),
+            unread: self.unread(),
+            peer_lacks_credit: self.peer_wants() > 0 && wire.promised(id) == 0,
+            peer_has_ended: self.trailer.is_some(),
+            credit: wire.credit(id),
+            queued: wire.queued(id),
+        })
     }
 
     pub(super) fn check_open(&self) -> Result<(), Error> {
@@ -88,18 +147,18 @@ impl Entry {
         self.waiters.iter().any(|(kind, _)| *kind == interest)
     }
 
-    pub(super) fn wake(&mut self, interest: Interest, wakes: &mut Vec<Waker>) {
+    pub(super) fn wake(&mut self, interest: Interest, wakers: &mut Vec<Waker>) {
         let woken = self.waiters.extract_if(.., |(kind, _)| *kind == interest);
-        wakes.extend(woken.map(|(_, waker)| waker));
+        wakers.extend(woken.map(|(_, waker)| waker));
     }
 
     /// Ends the stream, unless it has ended. Blocks that have arrived stay if `keep_unread`.
-    pub(super) fn end(&mut self, ending: Error, keep_unread: bool, wakes: &mut Vec<Waker>) {
+    pub(super) fn end(&mut self, ending: Error, keep_unread: bool, wakers: &mut Vec<Waker>) {
         self.ending.get_or_insert(ending);
         if !keep_unread {
-            (self.window, self.trailer) = (None, None);
+            (self.receiver, self.trailer) = (None, None);
         }
-        self.window.as_mut().map(Window::close);
-        wakes.extend(self.waiters.drain(..).map(|(_, waker)| waker));
+        self.receiver.as_mut().map(Receiver::close);
+        wakers.extend(self.waiters.drain(..).map(|(_, waker)| waker));
     }
 }

@@ -7,14 +7,18 @@ use tokio::time::Instant;
 use crate::Config;
 
 /// Even a busy connection is pinged this often. A peer that keeps talking but has stopped reading
-/// would otherwise never be found out.
+/// would otherwise never be found out. More often would find it sooner, and wake idle servers more.
 const ROUTINE_PING: Duration = Duration::from_secs(5);
 
 /// While other frames keep coming, a ping gets this many times as long for its answer.
 const TALKING_GRACE: u32 = 4;
 
 #[derive(Debug)]
-pub(super) struct Liveness {
+pub(crate) struct Liveness {
+    /// These three are as in [`Config`].
+    pub(super) ping_after: Duration,
+    ping_every: Duration,
+    dead_after: Duration,
     heard_at: Instant,
     pinged_at: Instant,
     /// Since when an answer has been owed.
@@ -26,8 +30,18 @@ pub(super) struct Liveness {
 }
 
 impl Liveness {
-    pub(super) fn new(now: Instant) -> Self {
-        Self { heard_at: now, pinged_at: now, waiting_since: None, round_trip: None, latest: None }
+    pub(super) fn new(config: &Config, now: Instant) -> Self {
+        let Config { ping_after, ping_every, dead_after, .. } = *config;
+        Self {
+            ping_after,
+            ping_every,
+            dead_after,
+            heard_at: now,
+            pinged_at: now,
+            waiting_since: None,
+            round_trip: None,
+            latest: None,
+        }
     }
 
     pub(super) fn heard(&mut self, now: Instant) {
@@ -49,19 +63,19 @@ impl Liveness {
         self.waiting_since = more.then_some(now);
     }
 
-    pub(super) fn should_ping(&self, now: Instant, has_streams: bool, config: &Config) -> bool {
+    pub(super) fn should_ping(&self, now: Instant, has_streams: bool) -> bool {
         self.waiting_since.is_none()
             && (now - self.pinged_at >= ROUTINE_PING
-                || (has_streams && now - self.pinged_at >= config.ping_every)
-                || (has_streams && now - self.heard_at >= config.ping_after))
+                || (has_streams && now - self.pinged_at >= self.ping_every)
+                || (has_streams && now - self.heard_at >= self.ping_after))
     }
 
     /// Counted from the ping, so a process that was itself paused does not blame its peers.
-    pub(super) fn silence(&self, now: Instant) -> Duration {
+    pub(crate) fn silence(&self, now: Instant) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since.max(self.heard_at))
     }
 
-    pub(super) fn lag(&self, within: Duration, now: Instant) -> Option<Duration> {
+    pub(crate) fn lag(&self, within: Duration, now: Instant) -> Option<Duration> {
         let is_news =
             self.waiting_since.is_some() || self.latest.is_some_and(|(at, _)| now - at <= within);
         let waiting = self.waiting_since.map(|since| now - since);
@@ -71,8 +85,8 @@ impl Liveness {
     }
 
     /// T-52.
-    pub(super) fn is_dead(&self, now: Instant, config: &Config) -> bool {
-        self.silence(now) >= config.dead_after
-            || self.waiting_since.is_some_and(|at| now - at >= config.dead_after * TALKING_GRACE)
+    pub(super) fn is_dead(&self, now: Instant) -> bool {
+        self.silence(now) >= self.dead_after
+            || self.waiting_since.is_some_and(|at| now - at >= self.dead_after * TALKING_GRACE)
     }
 }

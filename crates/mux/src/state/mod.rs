@@ -1,212 +1,165 @@
 //! One connection's state, shared by its driver and its streams under one lock.
 //!
 //! Nothing slow happens under that lock: no I/O, no cryptography, no copying of blocks, and no
-//! waking of tasks. [`calls`] has what streams ask of it, and [`turn`] what the driver does.
+//! waking of tasks. This file has what concerns the whole connection, [`frames`] has what the driver
+//! does, and [`StreamState`] has what concerns one stream.
+//!
+//! The protocol's rules and the credit policy are `keelhaul-wire`'s. What is here joins them to the
+//! budget, and to the tasks that wait.
 
-mod admission;
-mod calls;
+mod end;
 mod entry;
+mod frames;
 mod liveness;
-mod look;
-mod turn;
-mod window;
+mod receiver;
+mod server;
+mod stream;
+mod supply;
 
-use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::task::{Wake, Waker};
-use std::time::Duration;
+use std::task::Waker;
 
 use bytes::Bytes;
-use keelhaul_wire::{Balance, Code, Side, StreamId};
+use keelhaul_wire::policy::WindowController;
+use keelhaul_wire::{Code, Connection, Side, StreamId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
-use self::admission::{Allowance, Slots};
+pub(crate) use self::end::Signals;
+use self::end::{ClientEnd, End};
 use self::entry::Entry;
 use self::liveness::Liveness;
-use self::window::Bounds;
-use crate::budget::{Account, Block, Budget, Class, PAGE_BYTES, QueueEntry};
-use crate::{Config, Error, Loss, Repeatable};
+use self::receiver::Receiver;
+use self::server::ServerEnd;
+pub(crate) use self::stream::StreamState;
+use self::supply::Supply;
+use crate::budget::{Account, Block, Budget, Charge, Class};
+use crate::{Config, Credit, Error, Loss, Open, Repeatable, StreamSnapshot};
 
-type Wire = keelhaul_wire::Connection<Block>;
-
-/// The largest window for a stream that is slow, in blocks: a stripe of 1 MiB, and some to read while
-/// the next is on its way.
-const BURST_WINDOW: u64 = 72;
-
-/// It is given only while so many times as much is free, since it makes the stream no faster.
-const SPARE_FOR_BURST: u64 = 48;
-
-/// A connection's state, and the few things about it that need no lock.
+/// A connection's state, and its accounts, which need no lock.
 #[derive(Debug)]
 pub(crate) struct Shared {
     state: Mutex<State>,
     pub(crate) account: Account,
     /// For streams that the application knows to be small.
     pub(crate) small_account: Account,
-    /// A client's unused slots. Callers wait here in order.
-    pub(crate) slots: Arc<Semaphore>,
-    /// Those that are only for small operations.
-    pub(crate) reserved_slots: Arc<Semaphore>,
-    /// Signalled when the connection is lost, and when a client gets GOAWAY.
-    pub(crate) on_loss: Arc<Notify>,
 }
 
 #[derive(Debug)]
 pub(crate) struct State {
-    wire: Wire,
-    config: Config,
-    account: Account,
-    /// Boxed, because half of a table's places may be empty.
+    wire: End,
+    /// Boxed, because half of a table's buckets may be empty.
     streams: FxHashMap<StreamId, Box<Entry>>,
-    role: Role,
-    liveness: Liveness,
-
-    /// Streams waiting for a page from the reserve, each at most once, and their place in line.
-    starving: VecDeque<StreamId>,
-    ticket: Option<QueueEntry>,
-    wake_list: Arc<WakeList>,
-    swept_at: Instant,
-    /// The budget's count of refusals at the last sweep.
-    refusals: u64,
-
+    supply: Supply,
+    pub(crate) liveness: Liveness,
+    ticked_at: Instant,
     /// What the peer said in its GOAWAY.
-    farewell: Option<Loss>,
+    peer_goaway: Option<Loss>,
     loss: Option<Loss>,
+    wakers: Wakers,
+}
+
+/// The tasks that there is news for, or may be.
+#[derive(Debug, Default)]
+struct Wakers {
+    /// Set while the driver waits.
     driver: Option<Waker>,
     /// To be woken once the lock is released.
-    wakes: Vec<Waker>,
+    due: Vec<Waker>,
 }
 
-#[derive(Debug)]
-enum Role {
-    Client {
-        slots: Arc<Semaphore>,
-        reserved_slots: Arc<Semaphore>,
-        on_loss: Arc<Notify>,
-        callers: u32,
-        is_leaving: bool,
-    },
-    Server {
-        slots: Slots,
-        allowance: Allowance,
-    },
-}
-
-/// How short of memory the process has been since the last sweep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Shortage {
-    None,
-    /// Someone got less surplus than they asked for.
-    Surplus,
-    /// Someone is waiting for what they cannot do without.
-    Reserve,
-}
-
-impl Shortage {
-    /// For how many sweeps credit may lie idle. The first sweep may come at once, so two is the
-    /// least that gives a sender any time.
-    fn idle_sweeps_allowed(self) -> u8 {
-        if self == Self::None { 8 } else { 2 }
+impl Wakers {
+    fn wake_driver(&mut self) {
+        self.due.extend(self.driver.take());
     }
 }
 
 impl Shared {
-    pub(crate) fn new(side: Side, budget: &Budget, tenant: &str, config: Config) -> Arc<Self> {
+    pub(crate) fn client(budget: &Budget, config: &Config, signals: Arc<Signals>) -> Arc<Self> {
+        Self::new(budget, "", config, |_| End::Client(ClientEnd::new(signals)))
+    }
+
+    /// It may grant `reserved_slots` for small operations, beside its ordinary ones.
+    pub(crate) fn server(
+        budget: &Budget,
+        tenant: &str,
+        config: &Config,
+        reserved_slots: u32,
+    ) -> Arc<Self> {
+        let end = |account: &Account| End::Server(ServerEnd::new(account, config, reserved_slots));
+        Self::new(budget, tenant, config, end)
+    }
+
+    fn new(
+        budget: &Budget,
+        tenant: &str,
+        config: &Config,
+        end: impl FnOnce(&Account) -> End,
+    ) -> Arc<Self> {
         let [account, small_account] =
             [Class::Ordinary, Class::Small].map(|class| budget.account_of(tenant, class));
-        let (slots, on_loss) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
-        let reserved_slots = Arc::new(Semaphore::new(0));
-        let role = match side {
-            Side::Client => Role::Client {
-                slots: slots.clone(),
-                reserved_slots: reserved_slots.clone(),
-                on_loss: on_loss.clone(),
-                callers: 0,
-                is_leaving: false,
-            },
-            Side::Server => Role::Server {
-                slots: Slots::new(&account, &config),
-                allowance: Allowance::new(&account, &config),
-            },
-        };
-        let now = Instant::now();
+        let (wire, now) = (end(&account), Instant::now());
         let mut state = State {
-            wire: Wire::new(side),
-            config,
-            account: account.clone(),
+            supply: Supply::new(wire.side(), account.clone(), config),
+            wire,
             streams: FxHashMap::default(),
-            role,
-            liveness: Liveness::new(now),
-            starving: VecDeque::new(),
-            ticket: None,
-            wake_list: Arc::default(),
-            swept_at: now,
-            refusals: budget.refusals(),
-            farewell: None,
+            liveness: Liveness::new(config, now),
+            ticked_at: now,
+            peer_goaway: None,
             loss: None,
-            driver: None,
-            wakes: Vec::new(),
+            wakers: Wakers::default(),
         };
         // Measures the round trip while the connection is still quiet.
         state.ping(now);
-        Arc::new(Self {
-            state: Mutex::new(state),
-            account,
-            small_account,
-            slots,
-            reserved_slots,
-            on_loss,
-        })
+        Arc::new(Self { state: Mutex::new(state), account, small_account })
     }
 
     /// Runs `action` under the lock, and then wakes whoever it has news for.
     pub(crate) fn with<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = action(&mut state);
-        match state.wakes.len() {
+        match state.wakers.due.len() {
             0 => {}
             1 => {
-                let waker = state.wakes.pop();
+                let waker = state.wakers.due.pop();
                 drop(state);
                 waker.into_iter().for_each(Waker::wake);
             }
             _ => {
-                let wakes = mem::take(&mut state.wakes);
+                let wakers = mem::take(&mut state.wakers.due);
                 drop(state);
-                wakes.into_iter().for_each(Waker::wake);
+                wakers.into_iter().for_each(Waker::wake);
             }
         }
         result
     }
 
+    /// The same, for a stream that the caller holds.
+    pub(crate) fn with_stream<T>(
+        &self,
+        id: StreamId,
+        action: impl FnOnce(&mut StreamState) -> T,
+    ) -> T {
+        self.with(|state| action(&mut state.held_stream(id)))
+    }
+
     /// Ends the connection and every stream on it. Only the first cause counts.
     pub(crate) fn lose(&self, loss: Loss) {
-        self.with(|state| state.lose(loss));
-        self.slots.close();
-        self.on_loss.notify_waiters();
+        let signals = self.with(|state| {
+            state.lose(loss);
+            let End::Client(client) = &state.wire else { return None };
+            Some(client.signals.clone())
+        });
+        signals.inspect(|signals| signals.close());
     }
 }
 
 impl State {
-    /// Stops new streams; the connection closes when the open ones have ended.
-    pub(crate) fn leave(&mut self) {
-        match &mut self.role {
-            // Its GOAWAY would overtake OPENs that are still queued, so it comes last (T-57).
-            Role::Client { is_leaving, .. } => *is_leaving = true,
-            Role::Server { .. } => self.wire.go_away(Code::OK, Bytes::new()),
-        }
-        self.wake_driver();
-    }
-
-    /// Lets a server grant so many reserved slots at once.
-    pub(crate) fn reserve_slots(&mut self, most: u32) {
-        if let Role::Server { slots, .. } = &mut self.role {
-            slots.reserved.most = most;
-        }
+    /// The state machine, to read.
+    pub(crate) fn wire(&self) -> &Connection<Block> {
+        &self.wire
     }
 
     pub(crate) fn loss(&self) -> Option<Loss> {
@@ -215,47 +168,105 @@ impl State {
 
     /// Why no more streams can be opened, if that is so.
     pub(crate) fn refusal(&self) -> Option<Loss> {
-        let cause = self.loss.as_ref().or(self.farewell.as_ref()).cloned();
+        let cause = self.loss.as_ref().or(self.peer_goaway.as_ref()).cloned();
         cause.or_else(|| self.wire.is_going_away().then_some(Loss::Closed))
     }
 
-    pub(crate) fn open_streams(&self) -> usize {
-        self.wire.open_streams()
+    /// Opens a stream on a client, for which the caller has a slot.
+    pub(crate) fn open(
+        &mut self,
+        open: Open,
+        is_reserved: bool,
+        charge: Charge,
+    ) -> Result<StreamId, Error> {
+        if let Some(loss) = self.refusal() {
+            return Err(Error::Unsent(loss));
+        }
+        let id = match &mut self.wire {
+            End::Client(client) if is_reserved => client.wire.open_reserved(open.request),
+            End::Client(client) => client.wire.open(open.request),
+            End::Server(_) => None,
+        };
+        let id = id.ok_or(Error::Unsent(Loss::Closed))?;
+        let following = |limit| {
+            let window = WindowController::following(self.supply.bounds().first()).limited(limit);
+            Receiver::new(self.supply.account.child().empty_lease(), window)
+        };
+        let receiver = match open.credit {
+            Credit::None => None,
+            Credit::Window => Some(following(u32::MAX)),
+            Credit::Within(blocks) => Some(following(blocks)),
+            Credit::Exactly(lease) => {
+                self.wire.grant(id, lease.pages());
+                Some(Receiver::new(lease, WindowController::fixed()))
+            }
+        };
+        self.streams.insert(id, Entry::new(receiver, is_reserved, 1, Some(charge)));
+        self.held_stream(id).start(open.body, open.end);
+        Ok(id)
     }
 
-    pub(crate) fn silence(&self) -> Duration {
-        self.liveness.silence(Instant::now())
+    /// Counts a client's callers that start or stop waiting for a slot, and returns how many there are.
+    pub(crate) fn count_callers(&mut self, change: i32) -> u32 {
+        let End::Client(client) = &mut self.wire else { return 0 };
+        client.callers = client.callers.saturating_add_signed(change);
+        if change > 0 {
+            self.wakers.wake_driver();
+        }
+        client.callers
     }
 
-    pub(crate) fn lag(&self, within: Duration) -> Option<Duration> {
-        self.liveness.lag(within, Instant::now())
+    /// Cancels the streams that are at least as cheap to repeat as `which`.
+    pub(crate) fn give_up(&mut self, which: Repeatable) {
+        for (&id, entry) in &mut self.streams {
+            if entry.repeatable.is_some_and(|it| it <= which) && entry.ending.is_none() {
+                entry.end(Error::Lost(Loss::Closed), true, &mut self.wakers.due);
+                self.wire.close(id, Code::CANCELLED, Bytes::new());
+                self.wakers.wake_driver();
+            }
+        }
     }
 
-    pub(crate) fn is_cut_off(&self) -> bool {
-        self.wire.is_cut_off()
+    /// Stops new streams; the connection closes when the open ones have ended.
+    pub(crate) fn leave(&mut self) {
+        match &mut self.wire {
+            // Its GOAWAY would overtake OPENs that are still queued, so it comes last (T-57).
+            End::Client(client) => client.is_leaving = true,
+            End::Server(server) => server.wire.go_away(Code::OK, Bytes::new()),
+        }
+        self.wakers.wake_driver();
     }
 
     pub(crate) fn set_cut_off(&mut self, is_cut_off: bool) {
-        self.wire.set_cut_off(is_cut_off);
-        self.wake_driver();
-    }
-
-    pub(crate) fn give_up(&mut self, which: Repeatable) {
-        let mut has_closed = false;
-        for (&id, entry) in &mut self.streams {
-            if entry.repeatable.is_some_and(|it| it <= which) && entry.ending.is_none() {
-                has_closed = true;
-                entry.end(Error::Lost(Loss::Closed), true, &mut self.wakes);
-                self.wire.close(id, Code::CANCELLED, Bytes::new());
-            }
-        }
-        if has_closed {
-            self.wake_driver();
+        if let End::Server(server) = &mut self.wire {
+            server.wire.set_cut_off(is_cut_off);
+            self.wakers.wake_driver();
         }
     }
 
-    pub(crate) fn balance(&self) -> Balance {
-        self.wire.balance()
+    /// The streams that have a label, unless the connection has ended.
+    pub(crate) fn snapshot(&self) -> Option<Vec<StreamSnapshot>> {
+        let streams = self.streams.iter().filter_map(|(id, entry)| entry.snapshot(*id, &self.wire));
+        self.loss.is_none().then(|| streams.collect())
+    }
+
+    /// One of the stream's holders has let go.
+    pub(crate) fn release(&mut self, id: StreamId) {
+        let holders = &mut self.held_stream(id).entry.holders;
+        *holders = holders.checked_sub(1).expect("each holder lets go once");
+        self.retire(id);
+        if let (Some(_), End::Server(server)) = (&self.loss, &mut self.wire) {
+            server.close();
+        }
+    }
+
+    pub(crate) fn held_stream(&mut self, id: StreamId) -> StreamState<'_> {
+        self.stream(id).expect("an entry lasts as long as its holders")
+    }
+
+    fn stream(&mut self, id: StreamId) -> Option<StreamState<'_>> {
+        let Self { wire, streams, supply, wakers, .. } = self;
+        Some(StreamState { id, entry: streams.get_mut(&id)?, wire, supply, wakers })
     }
 
     fn lose(&mut self, loss: Loss) {
@@ -263,32 +274,32 @@ impl State {
             return;
         }
         // A peer that said why it was leaving has given a better reason than its closed socket.
-        let loss = self.farewell.clone().unwrap_or(loss);
+        let loss = self.peer_goaway.clone().unwrap_or(loss);
         self.loss = Some(loss.clone());
-        let is_client = self.is_client();
         let ids: Vec<_> = self.streams.keys().copied().collect();
         for id in ids {
-            let error = match is_client && self.wire.is_unprocessed(id) {
-                true => Error::Unsent(loss.clone()),
-                false => Error::Lost(loss.clone()),
+            let error = match &self.wire {
+                End::Client(client) if client.wire.is_unprocessed(id) => {
+                    Error::Unsent(loss.clone())
+                }
+                _ => Error::Lost(loss.clone()),
             };
             self.wire.abandon(id);
             self.end_stream(id, error);
         }
-        self.ticket = None;
-        if let Role::Server { slots, allowance } = &mut self.role {
-            slots.close();
-            allowance.close();
+        self.supply.queue_entry = None;
+        if let End::Server(server) = &mut self.wire {
+            server.close();
         }
-        self.wake_driver();
+        self.wakers.wake_driver();
     }
 
     /// Records how a stream ended. A client may still read what came before; on a server, a body
     /// that was cut off is of no use.
     fn end_stream(&mut self, id: StreamId, ending: Error) {
-        let keep_unread = self.is_client();
+        let keep_unread = self.wire.side() == Side::Client;
         if let Some(entry) = self.streams.get_mut(&id) {
-            entry.end(ending, keep_unread, &mut self.wakes);
+            entry.end(ending, keep_unread, &mut self.wakers.due);
         }
         self.retire(id);
     }
@@ -297,98 +308,15 @@ impl State {
     fn retire(&mut self, id: StreamId) {
         if self.streams.get(&id).is_some_and(|entry| entry.holders == 0) && !self.wire.is_open(id) {
             let is_reserved = self.streams.remove(&id).is_some_and(|entry| entry.is_reserved);
-            if let Role::Server { slots, .. } = &mut self.role {
-                slots.vacate(is_reserved);
-                self.wake_driver();
+            if let End::Server(server) = &mut self.wire {
+                server.slots.vacate(is_reserved);
+                self.wakers.wake_driver();
             }
         }
-    }
-
-    /// Gives a stream the credit that it is due, and arranges to do so again.
-    fn renew(&mut self, id: StreamId) {
-        let bounds = self.bounds();
-        let Some(entry) = self.streams.get_mut(&id) else { return };
-        let Some(window) = &mut entry.window else { return };
-        let mut granted = window.renew(bounds);
-        while let Some(alarm) = window.alarm() {
-            let wake_list = &self.wake_list;
-            let stream_waker = (entry.stream_waker).get_or_insert_with(|| {
-                Arc::new(StreamWaker { id, wake_list: wake_list.clone() }).into()
-            });
-            if window.account().watch(alarm, stream_waker) {
-                break;
-            }
-            granted += window.renew(bounds);
-        }
-
-        // The reserve is only for streams whose reader is waiting, and so will free the page soon.
-        // That is why stalled streams cannot use it up, although none has a floor.
-        let joins_line =
-            window.is_starving() && entry.is_awaited(entry::Interest::Read) && !entry.is_starving;
-        if joins_line {
-            entry.is_starving = true;
-            self.starving.push_back(id);
-        }
-        if granted > 0 {
-            self.wire.grant(id, granted);
-        }
-        if granted > 0 || joins_line {
-            self.wake_driver();
-        }
-    }
-
-    /// A window of 2 MiB hides the delays within two machines. A download's must cover the read
-    /// from storage as well. The rest is for the distance between them, at 400 MB/s.
-    fn bounds(&self) -> Bounds {
-        let millis = self.liveness.round_trip.map_or(0, |time| time.as_millis().min(1000) as u32);
-        let local = if self.is_client() { 256 } else { 128 };
-        let largest = (local + 24 * millis).min(self.config.max_window).max(1);
-        let first = self.config.first_window.clamp(1, largest);
-        let spare = self.account.budget().surplus() / PAGE_BYTES / SPARE_FOR_BURST;
-        let burst = (spare.min(BURST_WINDOW) as u32).clamp(first, largest);
-        Bounds { first, largest, burst, reads_in_bursts: self.is_client() }
     }
 
     fn ping(&mut self, now: Instant) {
         self.wire.ping();
         self.liveness.pinged(now);
-    }
-
-    fn is_client(&self) -> bool {
-        matches!(self.role, Role::Client { .. })
-    }
-
-    fn wake_driver(&mut self) {
-        self.wakes.extend(self.driver.take());
-    }
-}
-
-/// The streams whose pages have been freed. Blocks are dropped anywhere, under other connections'
-/// locks too, so this has a lock of its own, under which no other is taken.
-#[derive(Debug, Default)]
-struct WakeList(Mutex<(Vec<StreamId>, Option<Waker>)>);
-
-impl WakeList {
-    fn collect(&self, driver: &Waker) -> Vec<StreamId> {
-        let (ids, waker) = &mut *self.0.lock();
-        waker.get_or_insert_with(|| driver.clone());
-        mem::take(ids)
-    }
-}
-
-/// Wakes once each time it is set, so the list holds a stream at most once for each renewal.
-struct StreamWaker {
-    id: StreamId,
-    wake_list: Arc<WakeList>,
-}
-
-impl Wake for StreamWaker {
-    fn wake(self: Arc<Self>) {
-        let driver = {
-            let (ids, waker) = &mut *self.wake_list.0.lock();
-            ids.push(self.id);
-            waker.take()
-        };
-        driver.into_iter().for_each(Waker::wake);
     }
 }

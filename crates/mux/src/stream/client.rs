@@ -23,23 +23,23 @@ impl ClientStream {
 
     /// Sends the end mark, after the queued blocks.
     pub fn end(&self, trailer: Bytes) {
-        self.shared.with(|state| state.end(self.id, trailer));
+        self.with(|state| state.end(trailer));
     }
 
     /// Whether the end mark has left. Until the stream has ended, false can still become true:
     /// to be sure, [`cancel`](Stream::cancel) first.
     pub fn end_sent(&self) -> bool {
-        self.shared.with(|state| state.end_sent(self.id))
+        self.with(|state| state.entry.end_sent)
     }
 
     /// Lets [`Connection::give_up`](crate::Connection::give_up) cancel the stream.
     pub fn set_repeatable(&self, repeatable: Repeatable) {
-        self.shared.with(|state| state.set_repeatable(self.id, repeatable));
+        self.with(|state| state.entry.repeatable = Some(repeatable));
     }
 
     /// The server's head, or `None` if its body or its answer came without one.
     pub async fn head(&self) -> Result<Option<Bytes>, Error> {
-        poll_fn(|cx| self.shared.with(|state| state.poll_head(self.id, cx))).await
+        poll_fn(|cx| self.with(|state| state.poll_head(cx))).await
     }
 
     /// The server's answer. It follows the body, so a body must be read for it to come.

@@ -33,7 +33,7 @@ impl AsyncBufRead for Stream {
         let reading = &mut adapter.get_or_insert_default().reading;
         if reading.is_none() {
             let keep = |block| *reading = Some((block, 0));
-            ready!(shared.with(|state| state.poll_recv(*id, cx, 1, keep)))?;
+            ready!(shared.with_stream(*id, |state| state.poll_recv(cx, 1, keep)))?;
         }
         Poll::Ready(Ok(reading.as_ref().map_or(&[], |(block, offset)| &block[*offset..])))
     }
@@ -81,14 +81,14 @@ impl AsyncWrite for Stream {
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let stream = self.get_mut();
         stream.send_partial()?;
-        stream.shared.with(|state| state.poll_flushed(stream.id, cx)).map_err(Into::into)
+        stream.with(|state| state.poll_flushed(cx)).map_err(Into::into)
     }
 
     /// A client sends an empty end mark, and a server an empty answer.
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let stream = self.get_mut();
         stream.send_partial()?;
-        stream.shared.with(|state| state.poll_shut_down(stream.id, cx)).map_err(Into::into)
+        stream.with(|state| state.poll_shut_down(cx)).map_err(Into::into)
     }
 }
 
@@ -98,7 +98,7 @@ impl Stream {
         if let Some(page) = self.adapter.get_or_insert_default().writing.take() {
             return Poll::Ready(Ok(page));
         }
-        ready!(self.shared.with(|state| state.poll_room(self.id, cx, 0, WRITE_AHEAD)))?;
+        ready!(self.with(|state| state.poll_room(cx, 0, WRITE_AHEAD)))?;
         let mut lease = match self.account().try_lease(1) {
             Some(lease) => lease,
             None => {

@@ -16,7 +16,7 @@ use self::io::Adapter;
 pub use self::server::ServerStream;
 use crate::Error;
 use crate::budget::{Account, Block};
-use crate::state::Shared;
+use crate::state::{Shared, StreamState};
 
 /// What both ends of a request can do: send a body, receive one, and exchange notes.
 ///
@@ -42,6 +42,10 @@ impl Stream {
         Self { shared, id, account: OnceLock::new(), adapter: None }
     }
 
+    fn with<T>(&self, action: impl FnOnce(&mut StreamState) -> T) -> T {
+        self.shared.with_stream(self.id, action)
+    }
+
     /// The account for pages that this stream will send. What it receives is counted apart, so
     /// that neither direction can keep the other from its first page.
     pub fn account(&self) -> &Account {
@@ -50,7 +54,7 @@ impl Stream {
 
     /// Whether it was opened in a slot that is reserved for small operations (T-19).
     pub fn is_in_reserved_slot(&self) -> bool {
-        self.shared.with(|state| state.is_reserved(self.id))
+        self.with(|state| state.entry.is_reserved)
     }
 
     /// The next block, or `None` after the last of a body that is whole.
@@ -61,46 +65,43 @@ impl Stream {
     /// [`recv`](Self::recv), for a caller that cannot keep a future.
     pub fn poll_recv(&self, cx: &mut Context<'_>) -> Poll<Result<Option<Block>, Error>> {
         let mut next = None;
-        let polled = self.shared.with(|state| state.poll_recv(self.id, cx, 1, |b| next = Some(b)));
+        let polled = self.with(|state| state.poll_recv(cx, 1, |b| next = Some(b)));
         polled.map_ok(|_| next)
     }
 
     /// Waits for a block, and adds up to `most` that have arrived to `blocks`. Returns how many,
     /// which is zero after the last of a body that is whole.
     pub async fn recv_many(&self, blocks: &mut Vec<Block>, most: usize) -> Result<usize, Error> {
-        poll_fn(|cx| {
-            self.shared.with(|state| state.poll_recv(self.id, cx, most, |block| blocks.push(block)))
-        })
-        .await
+        poll_fn(|cx| self.with(|state| state.poll_recv(cx, most, |block| blocks.push(block)))).await
     }
 
     /// Gives the peer a window of `blocks` that is never taken back. It is for a trusted peer's long
     /// stream of short messages: a window that followed their rate would be renewed after each.
     pub fn keep_credit(&self, blocks: u32) {
-        self.shared.with(|state| state.keep_credit(self.id, blocks));
+        self.with(|state| state.keep_credit(blocks));
     }
 
     /// How many blocks have arrived and not been taken.
     pub fn unread(&self) -> u32 {
-        self.shared.with(|state| state.unread(self.id))
+        self.with(|state| state.entry.unread())
     }
 
     /// How many blocks the peer says that it has ready, and lacks credit for.
     pub fn peer_wants(&self) -> u32 {
-        self.shared.with(|state| state.peer_wants(self.id))
+        self.with(|state| state.entry.peer_wants())
     }
 
-    /// Queues a block. It leaves when there is credit for it and its turn comes.
+    /// Queues a block. It leaves when there is credit for it and the socket has room.
     ///
     /// The queue is bounded by the budget, which every block is charged to. To keep it short,
     /// wait for [`room`](Self::room) or [`ready`](Self::ready) first.
     pub fn send(&self, block: Block) -> Result<(), Error> {
-        self.shared.with(|state| state.send(self.id, block))
+        self.with(|state| state.send(block))
     }
 
     /// Queues several blocks at once, so that they can share a write.
     pub fn send_all(&self, blocks: Vec<Block>) -> Result<(), Error> {
-        self.shared.with(|state| blocks.into_iter().try_for_each(|b| state.send(self.id, b)))
+        self.with(|state| blocks.into_iter().try_for_each(|b| state.send(b)))
     }
 
     /// Waits until more blocks could leave soon, and says how many: the lesser of the peer's
@@ -110,62 +111,62 @@ impl Stream {
     /// Returns zero only when queued blocks lack credit, as they do after a take-back. Then
     /// either [`retract`](Self::retract) them, or wait until they are [`flushed`](Self::flushed).
     pub async fn room(&self, promised: u32) -> Result<u32, Error> {
-        poll_fn(|cx| self.shared.with(|state| state.poll_room(self.id, cx, promised, 0))).await
+        poll_fn(|cx| self.with(|state| state.poll_room(cx, promised, 0))).await
     }
 
     /// Like [`room`](Self::room), for a sender that cannot fetch its blocks again and does not
     /// mind holding `ahead` of them, at least one, while it waits for credit. Never zero.
     pub async fn ready(&self, ahead: u32) -> Result<u32, Error> {
-        poll_fn(|cx| self.shared.with(|state| state.poll_room(self.id, cx, 0, ahead.max(1)))).await
+        poll_fn(|cx| self.with(|state| state.poll_room(cx, 0, ahead.max(1)))).await
     }
 
     /// Waits until queued blocks lack credit, which is when [`room`](Self::room) would return
     /// zero. It does not ask the peer for any.
     pub async fn stranded(&self) -> Result<(), Error> {
-        poll_fn(|cx| self.shared.with(|state| state.poll_stranded(self.id, cx))).await
+        poll_fn(|cx| self.with(|state| state.poll_stranded(cx))).await
     }
 
     /// Drops the last queued blocks, those that there is no credit for. Returns their bytes.
     pub fn retract(&self) -> u64 {
-        self.shared.with(|state| state.retract(self.id))
+        self.with(|state| state.retract())
     }
 
     /// Waits until every queued block has left.
     pub async fn flushed(&self) -> Result<(), Error> {
-        poll_fn(|cx| self.shared.with(|state| state.poll_flushed(self.id, cx))).await
+        poll_fn(|cx| self.with(|state| state.poll_flushed(cx))).await
     }
 
     /// How many blocks are waiting to leave.
     pub fn queued(&self) -> u32 {
-        self.shared.with(|state| state.queued(self.id))
+        self.with(|state| state.queued())
     }
 
     /// Sends a note, which needs no credit and may overtake blocks. A later note replaces one
     /// that has not been read.
     pub fn send_note(&self, note: Bytes) {
-        self.shared.with(|state| state.send_note(self.id, note));
+        self.with(|state| state.send_note(note));
     }
 
     /// The peer's latest note, once there is one that has not been taken.
     pub async fn note(&self) -> Result<Bytes, Error> {
-        poll_fn(|cx| self.shared.with(|state| state.poll_note(self.id, cx))).await
+        poll_fn(|cx| self.with(|state| state.entry.poll_note(cx))).await
     }
 
     /// Cancels the stream, as dropping it does. Nothing that is still queued will be sent.
     pub fn cancel(&self) {
-        self.shared.with(|state| state.close(self.id, Code::CANCELLED, Bytes::new()));
+        self.with(|state| state.close(Code::CANCELLED, Bytes::new()));
     }
 
     /// Waits until the stream has ended, and says how.
     pub async fn closed(&self) -> Error {
-        poll_fn(|cx| self.shared.with(|state| state.poll_ending(self.id, cx))).await
+        poll_fn(|cx| self.with(|state| state.entry.poll_ending(cx))).await
     }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
         self.shared.with(|state| {
-            state.close(self.id, Code::CANCELLED, Bytes::new());
+            state.held_stream(self.id).close(Code::CANCELLED, Bytes::new());
             state.release(self.id);
         });
     }

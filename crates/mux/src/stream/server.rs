@@ -32,7 +32,7 @@ impl ServerStream {
 
     /// Says that the peer's body is 256 KiB or less, so that its credit need not wait behind bulk.
     pub fn expect_small_body(&self) {
-        self.shared.with(|state| state.treat_as_small(self.id, &self.shared.small_account));
+        self.with(|state| state.treat_as_small(&self.shared.small_account));
     }
 
     /// Charges the client's tenant for memory that this request holds beyond what its slot pays
@@ -54,22 +54,22 @@ impl ServerStream {
 
     /// The client's end mark, once it has come and every block before it has been taken.
     pub fn trailer(&self) -> Option<Bytes> {
-        self.shared.with(|state| state.trailer(self.id))
+        self.with(|state| state.entry.trailer())
     }
 
     /// Sends the head: at most once, and before any block.
     pub fn send_head(&self, head: Bytes) {
-        self.shared.with(|state| state.send_head(self.id, head));
+        self.with(|state| state.send_head(head));
     }
 
     /// Answers. [`Code::OK`] follows the queued blocks; any other code drops them.
     pub fn finish(&self, code: Code, answer: Bytes) {
-        self.shared.with(|state| state.close(self.id, code, answer));
+        self.with(|state| state.close(code, answer));
     }
 
     /// Makes the stream visible to its connection's [`Probe`](crate::Probe).
     pub fn set_label(&self, label: Label) {
-        self.shared.with(|state| state.set_label(self.id, label));
+        self.with(|state| state.entry.label = Some(label));
     }
 }
 

@@ -1,15 +1,20 @@
-//! The connection after its handshake: what the application may ask of it.
+//! The connection after its handshake: what the application may ask of it at either end.
 //!
-//! [`receive`] has what the peer may ask, and [`transmit`] what is written when.
+//! [`client`] and [`server`] have what only one end may ask, [`receive`] has what the peer may ask,
+//! and [`transmit`] what is written when.
 
+mod client;
 mod receive;
+mod server;
 mod transmit;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
+pub use self::client::ClientConnection;
 pub use self::receive::Event;
+pub use self::server::ServerConnection;
 use crate::credit::Reclaim;
 use crate::schedule::Scheduler;
 use crate::stream::{Last, Stream};
@@ -31,7 +36,8 @@ pub enum Side {
     Server,
 }
 
-/// One end of a connection. `B` is a block waiting to be sent.
+/// What the two ends of a connection have in common. A [`ClientConnection`] and a
+/// [`ServerConnection`] each dereference to it. `B` is a block waiting to be sent.
 ///
 /// Calls about a stream that has ended do nothing, since the peer can end one at any time.
 /// Messages that are over their limit are the caller's bug, and panic.
@@ -47,7 +53,7 @@ pub struct Connection<B> {
     cut_off: CutOff,
     /// Streams that may have a control frame due, each at most once.
     control: VecDeque<StreamId>,
-    turns: Scheduler,
+    scheduler: Scheduler,
     /// Streams that have been sent a take-back which no PONG has judged yet.
     reclaiming: BTreeSet<StreamId>,
     /// A GOAWAY that is still to be written.
@@ -100,8 +106,7 @@ struct CutOff {
 }
 
 impl<B> Connection<B> {
-    /// A connection on which HELLO and WELCOME have passed. It has no slots and no credit.
-    pub fn new(side: Side) -> Self {
+    fn new(side: Side) -> Self {
         Self {
             side,
             streams: BTreeMap::from([(StreamId::CONNECTION, Box::new(Stream::new()))]),
@@ -112,45 +117,11 @@ impl<B> Connection<B> {
             cut_off: CutOff::default(),
             control: VecDeque::new(),
             reclaiming: BTreeSet::new(),
-            turns: Scheduler::default(),
+            scheduler: Scheduler::default(),
             goaway: None,
             last_stream: None,
             frame_allowance: MAX_UNPRODUCTIVE_FRAMES,
         }
-    }
-
-    /// Opens a stream, if this is a client with a slot and nobody is going away.
-    ///
-    /// What is granted or queued before the next [`poll_frame`](Self::poll_frame) leaves with it.
-    pub fn open(&mut self, request: Bytes) -> Option<StreamId> {
-        self.open_in(request, false)
-    }
-
-    /// Like [`open`](Self::open), in a reserved slot.
-    pub fn open_reserved(&mut self, request: Bytes) -> Option<StreamId> {
-        self.open_in(request, true)
-    }
-
-    fn open_in(&mut self, request: Bytes, is_reserved: bool) -> Option<StreamId> {
-        assert!(request.len() <= MAX_MESSAGE);
-        let spare = if is_reserved { self.spare_reserved_slots() } else { self.spare_slots() };
-        if self.side == Side::Server || spare == 0 || self.is_going_away() {
-            return None;
-        }
-        self.slots.opened = self.slots.opened.checked_add(1)?;
-        self.reserved.used += u32::from(is_reserved);
-        let id = StreamId(self.slots.opened);
-        self.streams.insert(id, Box::new(Stream::new()));
-        self.change(id, |stream| {
-            (stream.request, stream.is_reserved) = (Some(request), is_reserved)
-        });
-        Some(id)
-    }
-
-    /// Sends the server's head. It must come before the first block.
-    pub fn send_head(&mut self, id: StreamId, head: Bytes) {
-        assert!(self.side == Side::Server && head.len() <= MAX_MESSAGE);
-        self.change(id, |stream| stream.head = Some(head));
     }
 
     /// Sends a note, in place of any that has not left yet.
@@ -186,17 +157,6 @@ impl<B> Connection<B> {
             stream.blocks.split_off(covered.min(stream.blocks.len() as u64) as usize)
         });
         uncovered.into_iter().flatten().map(|(_, block)| block)
-    }
-
-    /// Sends the client's end mark after the queued blocks.
-    pub fn end(&mut self, id: StreamId, trailer: Bytes) {
-        assert!(self.side == Side::Client && trailer.len() <= MAX_NOTE);
-        self.change(id, |stream| {
-            if stream.accepts_blocks() {
-                stream.expected = 0;
-                stream.last = Some(Last::End(trailer));
-            }
-        });
     }
 
     /// Ends a stream. [`Code::OK`] follows the queued blocks; any other code drops them, along
@@ -249,43 +209,9 @@ impl<B> Connection<B> {
         self.pings.due |= asked.flatten().is_some();
     }
 
-    /// Lets the client open `slots` more streams. Stream numbers are never reused, so once they
-    /// run out the server goes away.
-    pub fn grant_slots(&mut self, slots: u32) {
-        assert!(self.side == Side::Server);
-        self.slots.target = self.slots.target.saturating_add(slots);
-        self.go_away_if_out_of_numbers();
-    }
-
-    /// Lets the client open `slots` more streams in reserved slots. It must have asked for those.
-    pub fn grant_reserved_slots(&mut self, slots: u32) {
-        assert!(self.side == Side::Server);
-        self.reserved.target = self.reserved.target.saturating_add(slots);
-        self.go_away_if_out_of_numbers();
-    }
-
-    fn go_away_if_out_of_numbers(&mut self) {
-        let granted = self.slots.target.saturating_add(self.reserved.target);
-        if granted == u32::MAX && !self.is_going_away() {
-            self.go_away(Code::OK, Bytes::new());
-        }
-    }
-
-    /// Tells the server that this many callers are waiting to open streams.
-    pub fn want_slots(&mut self, callers: u32) {
-        assert!(self.side == Side::Client);
-        self.slots.target = self.used_slots().saturating_add(callers);
-    }
-
     /// Asks the peer for a sign of life.
     pub fn ping(&mut self) {
         self.pings.due = true;
-    }
-
-    /// Tells the client whether this server is cut off, if that is news (T-53).
-    pub fn set_cut_off(&mut self, is_cut_off: bool) {
-        assert!(self.side == Side::Server);
-        self.cut_off.now = is_cut_off;
     }
 
     /// Whether the server says that it is cut off.
@@ -300,9 +226,14 @@ impl<B> Connection<B> {
         self.goaway = Some((code, payload));
     }
 
-    /// Notes that time has passed, which renews the peer's right to send idle frames.
+    /// Notes that a [`TICK`](crate::policy::TICK) has passed, which renews the peer's right to send idle frames.
     pub fn tick(&mut self) {
         self.frame_allowance = MAX_UNPRODUCTIVE_FRAMES;
+    }
+
+    /// Which end this is.
+    pub fn side(&self) -> Side {
+        self.side
     }
 
     /// Whether the stream's last frame is still to be written or read.
@@ -317,17 +248,12 @@ impl<B> Connection<B> {
 
     /// How many streams are waiting for the socket.
     pub fn sending_streams(&self) -> usize {
-        self.turns.len()
+        self.scheduler.len()
     }
 
     /// The stream that was opened last.
     pub fn newest(&self) -> StreamId {
         StreamId(self.slots.opened)
-    }
-
-    /// Whether the peer has certainly not processed a stream, and never will (T-56).
-    pub fn is_unprocessed(&self, id: StreamId) -> bool {
-        id.0 > self.slots.on_wire || self.last_stream.is_some_and(|last| id > last)
     }
 
     /// Whether either side has decided to go away.
@@ -377,7 +303,7 @@ impl<B> Connection<B> {
         self.balance
     }
 
-    /// Changes a stream, if it is still open, and lines it up for whatever is then due.
+    /// Changes a stream, if it is still open, and queues it for whatever is then due.
     fn change<T>(&mut self, id: StreamId, change: impl FnOnce(&mut Stream<B>) -> T) -> Option<T> {
         let stream = self.streams.get_mut(&id)?;
         let result = change(stream);
@@ -385,9 +311,9 @@ impl<B> Connection<B> {
             stream.in_control_queue = true;
             self.control.push_back(id);
         }
-        if !stream.in_turns && stream.can_send() {
-            stream.in_turns = true;
-            self.turns.join(id, stream.sent());
+        if !stream.is_scheduled && stream.can_send() {
+            stream.is_scheduled = true;
+            self.scheduler.join(id, stream.sent());
         }
         Some(result)
     }

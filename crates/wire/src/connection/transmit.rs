@@ -128,9 +128,9 @@ impl<B> Connection<B> {
 
     fn poll_block(&mut self) -> Option<Frame<B>> {
         loop {
-            let id = self.turns.next()?;
+            let id = self.scheduler.next()?;
             let Some(stream) = self.streams.get_mut(&id) else { continue };
-            stream.in_turns = false;
+            stream.is_scheduled = false;
             // Its credit or its blocks may have been taken back while it waited.
             let Some(flow) = stream.outflow.as_mut().filter(|flow| flow.window.available() > 0)
             else {
@@ -140,8 +140,8 @@ impl<B> Connection<B> {
             self.balance.spend(flow);
 
             if stream.can_send() {
-                stream.in_turns = true;
-                self.turns.rejoin(id, stream.sent());
+                stream.is_scheduled = true;
+                self.scheduler.rejoin(id, stream.sent());
             } else {
                 self.change(id, |_| ());
             }

@@ -6,6 +6,7 @@ mod harness;
 mod model;
 mod order;
 mod pair;
+mod policy;
 mod properties;
 mod vectors;
 mod violations;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_wire::{Code, Content, StreamId};
 
 use crate::harness::endpoint::ALLOWANCE;
-use crate::pair::{ONE, Wire, drain, frame, name, pair, pass, queue};
+use crate::pair::{ONE, Server, Wire, drain, frame, name, pair, pass, queue};
 
 const EMPTY: Bytes = Bytes::new();
 
@@ -19,7 +19,7 @@ fn senders(wire: &mut Wire, count: usize) -> Vec<u32> {
 
 /// A server with ample credit on `streams` streams, of which the first `bulk` are past their first
 /// turn and have more to send.
-fn busy_server(streams: u32, bulk: u32) -> Wire {
+fn busy_server(streams: u32, bulk: u32) -> Server {
     let (mut client, mut server) = pair(streams);
     (1..=streams).for_each(|id| client.grant(StreamId(id), 1000));
     pass(&mut client, &mut server);

@@ -3,17 +3,19 @@
 use std::iter;
 
 use bytes::Bytes;
-use keelhaul_wire::{Connection, Content, Event, Side, StreamId};
+use keelhaul_wire::{ClientConnection, Connection, Content, Event, ServerConnection, StreamId};
 
 use crate::harness::endpoint::Frame;
 
 pub(crate) type Wire = Connection<Vec<u8>>;
+pub(crate) type Client = ClientConnection<Vec<u8>>;
+pub(crate) type Server = ServerConnection<Vec<u8>>;
 
 pub(crate) const ONE: StreamId = StreamId(1);
 
 /// A client with `streams` open streams and one spare slot, and its server.
-pub(crate) fn pair(streams: u32) -> (Wire, Wire) {
-    let (mut client, mut server) = (Wire::new(Side::Client), Wire::new(Side::Server));
+pub(crate) fn pair(streams: u32) -> (Client, Server) {
+    let (mut client, mut server) = (Client::default(), Server::default());
     server.grant_slots(streams + 1);
     pass(&mut server, &mut client);
     for _ in 0..streams {

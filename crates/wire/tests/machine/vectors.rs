@@ -4,6 +4,7 @@ use bytes::Bytes;
 use keelhaul_wire::{Code, Content, Side};
 use serde_json::{Value, json};
 
+use crate::harness::endpoint::End;
 use crate::harness::endpoint::{ALLOWANCE, Frame};
 use crate::harness::script::decode;
 use crate::pair::{ONE, Wire, drain, name};
@@ -108,40 +109,40 @@ fn t_6_t_7_t_20_t_61_invalid_frames_get_the_violation_that_the_vectors_say() {
 }
 
 /// What each application does before each of its turns to write, by conversation.
-fn cue(conversation: &str, side: Side, turn: usize, wire: &mut Wire) {
+fn cue(conversation: &str, end: &mut End, turn: usize) {
     let send =
         |wire: &mut Wire, checksum, block: &str| assert!(wire.send(ONE, checksum, block.into()));
-    match (conversation, side, turn) {
-        (_, Side::Server, 0) => {
+    match (conversation, end, turn) {
+        (_, End::Server(wire), 0) => {
             wire.grant(ALLOWANCE, if conversation == "a small upload" { 4 } else { 0 });
             wire.grant_slots(2);
         }
-        ("a small upload", Side::Client, 0) => {
+        ("a small upload", End::Client(wire), 0) => {
             wire.open("put".into());
             send(wire, 7, "hi");
             wire.end(ONE, Bytes::new());
         }
-        ("a small upload", Side::Server, 1) => wire.close(ONE, Code::OK, "ok".into()),
+        ("a small upload", End::Server(wire), 1) => wire.close(ONE, Code::OK, "ok".into()),
 
-        ("a download that needs more credit", Side::Client, 0) => {
+        ("a download that needs more credit", End::Client(wire), 0) => {
             wire.open("get".into());
             wire.grant(ONE, 1);
         }
-        ("a download that needs more credit", Side::Server, 1) => {
+        ("a download that needs more credit", End::Server(wire), 1) => {
             wire.send_head(ONE, "h".into());
             send(wire, 1, "a");
             send(wire, 2, "b");
             wire.close(ONE, Code::OK, Bytes::new());
         }
-        ("a download that needs more credit", Side::Client, 1) => wire.grant(ONE, 4),
+        ("a download that needs more credit", End::Client(wire), 1) => wire.grant(ONE, 4),
 
-        ("a take-back" | "a cancel", Side::Client, 0) => {
+        ("a take-back" | "a cancel", End::Client(wire), 0) => {
             wire.open("put".into());
             send(wire, 1, "a");
         }
-        ("a take-back" | "a cancel", Side::Server, 1) => wire.grant(ONE, 4),
-        ("a take-back", Side::Server, 2) => wire.reclaim(ONE),
-        ("a cancel", Side::Client, 1) => wire.close(ONE, Code::CANCELLED, Bytes::new()),
+        ("a take-back" | "a cancel", End::Server(wire), 1) => wire.grant(ONE, 4),
+        ("a take-back", End::Server(wire), 2) => wire.reclaim(ONE),
+        ("a cancel", End::Client(wire), 1) => wire.close(ONE, Code::CANCELLED, Bytes::new()),
         _ => {}
     }
 }
@@ -151,11 +152,11 @@ fn whole_conversations_are_byte_for_byte_as_the_vectors_say() {
     for vector in vectors("conversations") {
         let title = vector["name"].as_str().unwrap();
         let mut ends = [(Side::Server, "server"), (Side::Client, "client")]
-            .map(|(side, name)| (side, name, Wire::new(side)));
+            .map(|(side, name)| (name, End::new(side)));
         let mut said = Vec::new();
         for turn in 0..8 {
-            let [(side, name, speaker), (_, _, listener)] = &mut ends;
-            cue(title, *side, turn / 2, speaker);
+            let [(name, speaker), (_, listener)] = &mut ends;
+            cue(title, speaker, turn / 2);
             for frame in drain(speaker) {
                 said.push((name.to_string(), hex(&encode(frame.clone()))));
                 listener.handle(frame).unwrap();

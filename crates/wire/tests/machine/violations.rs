@@ -7,7 +7,7 @@ use keelhaul_wire::Violation::{self, *};
 use keelhaul_wire::{Code, Event, Outcome, StreamId};
 
 use crate::harness::endpoint::ALLOWANCE;
-use crate::pair::{ONE, Wire, drain, frame, pair, pass};
+use crate::pair::{Client, ONE, Server, Wire, drain, frame, pair, pass};
 
 type Body = Content<Vec<u8>>;
 
@@ -32,7 +32,7 @@ fn verdict(wire: &Wire, stream: u32, frames: &[Body]) -> Option<Violation> {
 }
 
 /// A server that has announced `blocks` of credit on `id`.
-fn granting(id: StreamId, blocks: u32) -> Wire {
+fn granting(id: StreamId, blocks: u32) -> Server {
     let (_, mut server) = pair(1);
     server.grant(id, blocks);
     drain(&mut server);
@@ -209,8 +209,7 @@ fn t_32_keeping_the_allowance_costs_the_connection() {
 
 #[test]
 fn t_53_a_server_says_each_change_once_and_takes_no_advice_itself() {
-    use keelhaul_wire::{Connection, Side};
-    let [mut client, mut server] = [Side::Client, Side::Server].map(Connection::<Bytes>::new);
+    let (mut client, mut server) = (Client::default(), Server::default());
     for is_cut_off in [true, false] {
         server.set_cut_off(is_cut_off);
         assert_eq!(client.handle(server.poll_frame().unwrap()), Ok(None));

@@ -4,13 +4,52 @@
 //! and the machine's ledger disagree, or the two ends do, that is a [`Fault`].
 
 use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
-use keelhaul_wire::{Code, Connection, Event, Side, StreamId, Violation};
+use keelhaul_wire::{
+    ClientConnection, Code, Connection, Event, ServerConnection, Side, StreamId, Violation,
+};
 
 pub(crate) type Frame = keelhaul_wire::Frame<Vec<u8>>;
 
 pub(crate) const ALLOWANCE: StreamId = StreamId::CONNECTION;
+
+/// Either end, for tests that treat the two alike.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum End {
+    Client(ClientConnection<Vec<u8>>),
+    Server(ServerConnection<Vec<u8>>),
+}
+
+impl End {
+    pub(crate) fn new(side: Side) -> Self {
+        match side {
+            Side::Client => Self::Client(ClientConnection::default()),
+            Side::Server => Self::Server(ServerConnection::default()),
+        }
+    }
+}
+
+impl Deref for End {
+    type Target = Connection<Vec<u8>>;
+
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::Client(wire) => wire,
+            Self::Server(wire) => wire,
+        }
+    }
+}
+
+impl DerefMut for End {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        match self {
+            Self::Client(wire) => wire,
+            Self::Server(wire) => wire,
+        }
+    }
+}
 
 /// Something that must never happen between honest peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,7 +108,7 @@ pub(crate) struct Books {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Endpoint {
     pub(crate) side: Side,
-    pub(crate) wire: Connection<Vec<u8>>,
+    pub(crate) wire: End,
     /// The streams that the application has not let go of. A server's allowance is among them.
     pub(crate) streams: BTreeMap<StreamId, Books>,
 }
@@ -77,11 +116,11 @@ pub(crate) struct Endpoint {
 impl Endpoint {
     pub(crate) fn new(side: Side) -> Self {
         let allowance = (side == Side::Server).then(|| (ALLOWANCE, Books::default()));
-        Self { side, wire: Connection::new(side), streams: allowance.into_iter().collect() }
+        Self { side, wire: End::new(side), streams: allowance.into_iter().collect() }
     }
 
     pub(crate) fn act(&mut self, action: Action) {
-        match (action, self.side) {
+        match (action, &mut self.wire) {
             (Action::Open { credit, whole }, _) => self.open(credit, whole),
             (Action::Grant(id, blocks), _) => {
                 if let Some(books) = self.streams.get_mut(&id).filter(|b| !b.peer_has_finished) {
@@ -96,10 +135,10 @@ impl Endpoint {
                 self.wire.close(id, Code::CANCELLED, Bytes::new());
             }
             (Action::Note(id), _) if id != ALLOWANCE => self.wire.send_note(id, "note".into()),
-            (Action::Slots(slots), Side::Server) => self.wire.grant_slots(slots.into()),
-            (Action::Slots(callers), Side::Client) => self.wire.want_slots(callers.into()),
+            (Action::Slots(slots), End::Server(wire)) => wire.grant_slots(slots.into()),
+            (Action::Slots(callers), End::Client(wire)) => wire.want_slots(callers.into()),
             (Action::Ping, _) => self.wire.ping(),
-            (Action::GoAway, Side::Server) => self.wire.go_away(Code::OK, Bytes::new()),
+            (Action::GoAway, End::Server(wire)) => wire.go_away(Code::OK, Bytes::new()),
             (Action::Send(id) | Action::Finish(id) | Action::Head(id), _)
             | (Action::Expect(id, _) | Action::Retract(id), _) => self.act_on_body(id, action),
             _ => {}
@@ -107,7 +146,8 @@ impl Endpoint {
     }
 
     fn open(&mut self, credit: u8, whole: Option<u8>) {
-        let Some(id) = self.wire.open("request".into()) else { return };
+        let End::Client(wire) = &mut self.wire else { return };
+        let Some(id) = wire.open("request".into()) else { return };
         self.streams.insert(id, Books::default());
         self.act(Action::Grant(id, credit));
         if let Some(blocks) = whole {
@@ -121,23 +161,23 @@ impl Endpoint {
         let books = self.streams.get_mut(&id).filter(|b| id != ALLOWANCE && !b.has_finished);
         let Some(books) = books else { return };
         let length = Bytes::copy_from_slice(&books.sent.to_be_bytes());
-        match (action, self.side) {
+        match (action, &mut self.wire) {
             (Action::Send(_), _) => {
                 assert!(self.wire.send(id, books.sent, block(books.sent)));
                 books.sent += 1;
                 books.has_begun = true;
             }
-            (Action::Head(_), Side::Server) if !books.has_begun => {
+            (Action::Head(_), End::Server(wire)) if !books.has_begun => {
                 books.has_begun = true;
-                self.wire.send_head(id, "head".into());
+                wire.send_head(id, "head".into());
             }
             (Action::Expect(_, blocks), _) => _ = self.wire.expect(id, blocks.into()),
             (Action::Retract(_), _) => books.sent -= self.wire.retract(id).count() as u32,
-            (Action::Finish(_), Side::Client) => {
+            (Action::Finish(_), End::Client(wire)) => {
                 books.has_finished = true;
-                self.wire.end(id, length);
+                wire.end(id, length);
             }
-            (Action::Finish(_), Side::Server) => {
+            (Action::Finish(_), End::Server(_)) => {
                 self.streams.remove(&id);
                 self.wire.close(id, Code::OK, length);
             }

@@ -23,23 +23,23 @@ const GROW_UNDER: Duration = Duration::from_micros(300);
 const SHRINK_OVER: Duration = Duration::from_micros(900);
 
 #[derive(Debug)]
-pub(crate) struct Pace {
+pub(crate) struct BatchSize {
     budget: Budget,
     size: usize,
     /// When a full batch began to be written, until it has gone.
     started: Option<Instant>,
-    /// Whether there has been a full batch since the last tick.
+    /// Whether there has been a full batch since the timer last fired.
     is_busy: bool,
     /// Pays for batches above the small size.
     charge: Option<Charge>,
 }
 
-impl Pace {
+impl BatchSize {
     pub(crate) fn new(budget: Budget) -> Self {
         Self { budget, size: SMALL_BATCH, started: None, is_busy: false, charge: None }
     }
 
-    pub(crate) fn batch_size(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         self.size
     }
 
@@ -64,7 +64,7 @@ impl Pace {
     }
 
     /// Gives the memory back once the connection has gone quiet.
-    pub(crate) fn tick(&mut self) {
+    pub(crate) fn on_timer(&mut self) {
         if !std::mem::take(&mut self.is_busy) && self.started.is_none() {
             (self.size, self.charge) = (SMALL_BATCH, None);
         }

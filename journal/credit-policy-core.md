@@ -1,0 +1,34 @@
+# The credit policy has no I/O and no clock
+
+How much credit to grant, and when to take it back, is decided by three controllers in `crates/wire/src/policy`. They take counts and events and return
+counts. `mux` finds the memory and does the waiting. Each end of a connection, and each end of a stream, has a type of its own.
+
+## The problem
+
+The ledger was in `wire` and model-checked, but the policy was in `mux`, where it read the budget's atomics and owned the pages. The window controller had no
+unit test, and the only way to see it work was over real sockets in real time. One `Stream` type had the methods of both ends, and calling the other end's
+method panicked. `mux`'s `State` had 60 methods in four files.
+
+## Where to cut
+
+| | |
+|---|---|
+| Move the whole window, with a trait for its pages | Not built. `wire` would need traits for leases, accounts and wakers, and a test would need to implement them all. |
+| **Pass the controller three numbers** | It needs only the stream's pages of credit, of unread blocks, and in all. That is `Occupancy`. Time is a call to `tick`. |
+
+The policy's behaviour did not change. It now has tests on a stepped clock, in which a body crosses a link with a delay between two real state machines.
+One of them draws a thousand histories of pauses, shortages and readers that keep their blocks, and requires that the window stays within its bound and that
+the body arrives. Minutes of simulated time take milliseconds.
+
+## One table of streams, or two
+
+`wire` and `mux` each keep a table. One table would need `wire` to carry the caller's data, and to keep a stream after its last frame, because the application
+may still hold it and may not have read its blocks. Then "open" would stop meaning "in the table", in the code that the model checker explores. The two
+tables stay. What was costly about them was that a call looked its stream up two or three times; a `StreamState` now does so once.
+
+## A type for each end
+
+| | |
+|---|---|
+| A type parameter for the side | Not built. It would spread through the driver and every helper that sends or reads a body at either end. |
+| **A type for each end, which dereferences to what the ends share** | This is how rustls does it. A helper for either end takes `&Stream`, and no method is left that can be called at the wrong end. |
