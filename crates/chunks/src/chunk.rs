@@ -228,6 +228,8 @@ impl OpenChunk {
         guard: impl Clone + Send + 'static,
     ) {
         let before = self.chunk.size;
+        let stripe_bytes = stripe_blocks(self.scheme()) * BLOCK_BYTES;
+        assert!(before.is_multiple_of(stripe_bytes), "nothing can follow a short stripe");
         grow(&mut self.chunk, &blocks);
         let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
         let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
@@ -243,7 +245,7 @@ impl OpenChunk {
 
     /// Adds blocks to a chunk of copies.
     pub(crate) fn append(&mut self, blocks: Vec<Block>) {
-        assert!(self.pieces.is_none() || blocks.is_empty());
+        assert!(self.pieces.is_none() || blocks.is_empty(), "a coded chunk takes only stripes");
         grow(&mut self.chunk, &blocks);
         self.held.extend(blocks);
         if self.held.len() >= WORTH_AN_APPEND || self.copies.in_flight() == 0 {

@@ -38,8 +38,13 @@ impl Replicas {
     where
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
-        let (mut waiting, mut calls) = (Vec::new(), Few::default());
+        assert!(terms.quorum > 0, "a chunk that no node has would count as durable");
+        let (mut waiting, mut calls) = (Vec::<Arc<Node>>::new(), Few::default());
         for (node, seal) in seals.filter(|(node, _)| terms.group.members.contains(&node.id)) {
+            // One disk is one copy, even if a map should list its node twice.
+            if waiting.iter().any(|other| other.id == node.id) {
+                continue;
+            }
             waiting.push(node.clone());
             calls.push(async move {
                 let timer = Timer::start(&node.seals);
@@ -74,6 +79,7 @@ impl Replicas {
             return Err(failure.map_or_else(too_few, |error| *error));
         }
 
+        assert!(synced <= terms.group.members.len(), "a node that is no member has counted");
         for node in &waiting {
             node.seals.was_late(Instant::now());
             self.caller.waits.excuse(node.id);

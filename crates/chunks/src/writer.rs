@@ -173,6 +173,8 @@ impl Writer {
         };
         let (mut layout, last) = futures::try_join!(earlier, last).map_err(for_client)?;
         if let Some(chunk) = last {
+            let end = chunk.origin + u64::from(chunk.size);
+            assert_eq!(end, expected.size, "the last chunk does not end where the body does");
             layout::push(&mut layout, chunk, &self.destination).await.map_err(for_client)?;
         }
         Ok(layout)
@@ -297,7 +299,10 @@ async fn save(
     mut saved: Saved,
     destination: Arc<Destination>,
 ) -> Result<Saved, Error> {
-    layout::push(&mut saved.layout, seal.await?, &destination).await?;
+    let chunk = seal.await?;
+    let end = chunk.origin + u64::from(chunk.size);
+    assert_eq!(end, saved.sum.size, "a checkpoint would vouch for bytes that are in no chunk");
+    layout::push(&mut saved.layout, chunk, &destination).await?;
     Ok(saved)
 }
 

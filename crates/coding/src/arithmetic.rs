@@ -16,6 +16,7 @@ const SHAPE: &str = "the blocks are those of one row";
 
 /// Overwrites `parity`, whose blocks are all as long as the longest of the row's `data` blocks.
 pub fn encode(scheme: Scheme, data: &[&[u8]], parity: &mut [&mut [u8]]) {
+    assert_eq!((data.len(), parity.len()), (scheme.data(), scheme.parity()), "{SHAPE}");
     let padded: Vec<_> = data.iter().map(|block| pad(block, parity[0].len())).collect();
     let data: Vec<_> = padded.iter().map(|block| &**block).collect();
     if Defect::DirtyParity.is_planted() {
@@ -46,6 +47,7 @@ pub struct Decoder {
 impl Decoder {
     /// `sources` are the indexes of as many different pieces as the scheme has data pieces.
     pub fn new(scheme: Scheme, sources: &[usize]) -> Self {
+        assert_eq!(sources.len(), scheme.data(), "{SHAPE}");
         let present: Vec<_> = (0..scheme.pieces()).map(|index| sources.contains(&index)).collect();
         let missing: Vec<_> = (0..scheme.data()).filter(|&index| !present[index]).collect();
         let plan = coder(scheme).decode_plan(&present, &missing).expect("enough pieces");
@@ -61,6 +63,7 @@ impl Decoder {
     /// outputs are as long as the row's parity, so that of a short block ends in zeros.
     pub fn decode(&self, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
         let Some(length) = outputs.first().map(|output| output.len()) else { return };
+        assert_eq!(blocks.len(), self.sources.len(), "{SHAPE}");
         let padded: Vec<_> = blocks.iter().map(|block| pad(block, length)).collect();
         let mut row = vec![None; self.scheme.pieces()];
         for (&index, block) in self.sources.iter().zip(&padded) {

@@ -124,6 +124,7 @@ impl CodedChunk {
     /// The column that keeps the piece with this index.
     pub fn column_of(&self, index: usize) -> Column {
         let pieces = self.0.scheme().pieces();
+        assert!(index < pieces, "there is no piece {index}");
         let position = (index + pieces - self.rotation()) % pieces;
         Column { group: self.0.group, position: Some(position as u8) }
     }

@@ -22,6 +22,7 @@ mod domains;
 mod duty;
 mod fleet;
 mod founding;
+mod invariants;
 mod jobs;
 mod metrics;
 mod placement;
@@ -193,6 +194,7 @@ impl Keeper {
             if next == *current {
                 return Ok(());
             }
+            invariants::assert_may_follow(&current, &next);
             match self.catalog.update_map(next).await {
                 Ok(next) => {
                     log_changes(&current, &next);

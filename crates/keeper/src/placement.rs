@@ -281,6 +281,10 @@ impl Loads {
     fn replace(&mut self, group: &mut Group, leaver: NodeId, newcomer: NodeId) {
         let Some(position) = group.members.iter().position(|&it| it == leaver) else { return };
         group.members = others(group, leaver);
+        assert!(
+            !group.members.contains(&newcomer),
+            "node {newcomer} would count twice in a quorum"
+        );
         self.change_load(leaver, -1);
         for &member in &group.members {
             self.shared.entry(pair(leaver, member)).and_modify(|shared| *shared -= 1);
@@ -329,7 +333,9 @@ mod tests {
     fn settle(map: &mut ClusterMap, standing: impl Fn(NodeId) -> Standing + Copy) -> usize {
         let mut moves = 0;
         loop {
+            let before = map.clone();
             begin_moves(map, standing);
+            crate::invariants::assert_may_follow(&before, map);
             map.groups.iter_mut().for_each(|group| group.leaver_positions.clear());
             match map.groups.iter_mut().map(|group| group.leavers.drain(..).count()).sum() {
                 0 => return moves,

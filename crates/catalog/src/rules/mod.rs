@@ -41,10 +41,18 @@ pub(crate) fn run(
     }
 
     let is_of_move = moves::is_step(&action);
+    let departure = view.guard.departure.clone();
     let reply = apply(&mut view, action)?;
+    if !is_of_move {
+        // Otherwise a write could escape the move's log, or its freeze.
+        assert!(
+            view.guard.epoch == epoch && view.guard.departure == departure,
+            "only a move's steps change who owns a range"
+        );
+    }
     if !is_of_move
         && !view.effects.is_empty()
-        && let Some(departure) = view.guard.departure.clone()
+        && let Some(departure) = departure
     {
         if departure.frozen {
             return Ok((Reply::Frozen(departure), Vec::new()));

@@ -1,13 +1,13 @@
 //! One range of a shard, as a rule sees it.
 
 use bytes::Bytes;
-use keelhaul_model::{BucketId, Stamp};
+use keelhaul_model::{BucketId, Stamp, Version};
 use prost::Message;
 
 use crate::evaluate::{Context, Effect, Keys};
 use crate::format::commands::WriteKey;
 use crate::format::guard::Guard;
-use crate::format::keys::{self, Position};
+use crate::format::keys::{self, Position, Space};
 use crate::format::records::{BucketState, Counter};
 use crate::{Error, Result, format};
 
@@ -21,6 +21,8 @@ pub(super) struct View<'a> {
     /// The sender's wall clock.
     pub(super) sent_ms: u64,
     pub(super) effects: Vec<Effect>,
+    /// The guard's floor and horizons, as they were before the command.
+    bounds: (Version, Stamp, Stamp),
 }
 
 impl<'a> View<'a> {
@@ -31,8 +33,9 @@ impl<'a> View<'a> {
         guard_key: Bytes,
         sent_ms: u64,
     ) -> Result<Self> {
-        let guard = format::decode_value(&keys.get(&guard_key))?.unwrap_or_default();
-        Ok(Self { keys, guard_key, context, guard, sent_ms, effects: Vec::new() })
+        let guard: Guard = format::decode_value(&keys.get(&guard_key))?.unwrap_or_default();
+        let bounds = (guard.floor, guard.brief_before_ms, guard.lasting_before_ms);
+        Ok(Self { keys, guard_key, context, guard, sent_ms, effects: Vec::new(), bounds })
     }
 
     pub(super) fn bytes(&mut self, key: &[u8]) -> Option<Bytes> {
@@ -60,7 +63,20 @@ impl<'a> View<'a> {
         self.effects.push(Effect::Delete(key));
     }
 
+    /// Whether the command has so far written a record in `space`.
+    pub(super) fn has_put_in(&self, space: Space) -> bool {
+        let is_in = |key: &Bytes| key.first() == Some(&(space as u8));
+        self.effects.iter().any(|effect| matches!(effect, Effect::Put(key, _) if is_in(key)))
+    }
+
     pub(super) fn save_guard(&mut self) {
+        let (floor, brief_before, lasting_before) = self.bounds;
+        assert!(self.guard.floor >= floor, "a deleted object's version could be used again");
+        assert!(
+            self.guard.brief_before_ms >= brief_before
+                && self.guard.lasting_before_ms >= lasting_before,
+            "a range's horizon has gone back"
+        );
         self.effects.push(Effect::Put(self.guard_key.clone(), format::encode(&self.guard)));
     }
 

@@ -12,7 +12,7 @@ use keelhaul_model::{Version, etag_digest};
 use super::view::View;
 use super::{checkpoints, collect, feed, multipart};
 use crate::format::commands::{Content, Intent, Write, WriteStep};
-use crate::format::keys::{Note, Position};
+use crate::format::keys::{Note, Position, Space};
 use crate::format::records::{
     BucketState, GarbageRecord, Outcome, Progress, Receipt, Record, Tombstone,
 };
@@ -69,6 +69,7 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result
             return Ok(reply);
         }
     };
+    let had_record = state.record.is_some();
     let receipt = match step {
         WriteStep::Lookup(()) => return Ok(Reply::DONE),
         WriteStep::Reserve(()) => return Ok(checkpoints::reserve(view, &intent, &state)),
@@ -81,6 +82,11 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result
             keep(view, &intent, Receipt { outcome, ..new_receipt(view, &intent) })
         }
     };
+    let has_receipt = view.has_put_in(Space::Object) || view.has_put_in(Space::Receipt);
+    assert!(has_receipt, "a retry of this write would be applied again");
+    if had_record && state.record.is_none() {
+        assert!(view.has_put_in(Space::Garbage), "a pinned download would lose its version");
+    }
     if let Some(progress) = state.progress {
         view.remove(intent.position.checkpoint(&intent.key.digest()));
         if Some(progress.holder) != intent.upload {

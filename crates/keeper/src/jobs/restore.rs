@@ -59,7 +59,9 @@ impl Restore {
         self.retire_leavers().await?;
         crash_point("GroupRetired");
         // If this is cut short, the rest are strays, and get the same treatment again.
-        let outsiders = ids(fenced.leavers.iter().chain(&fenced.strays)).into_iter();
+        let outsiders = ids(fenced.leavers.iter().chain(&fenced.strays));
+        assert!(!members.iter().any(|it| outsiders.contains(it)), "a member would lose its chunks");
+        let outsiders = outsiders.into_iter();
         try_join_all(outsiders.map(|holder| fleet.drop_group(holder, fenced.group.epoch))).await?;
         Ok(true)
     }

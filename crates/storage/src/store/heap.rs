@@ -153,7 +153,8 @@ impl Heap {
         }
         file.end += count;
         for index in first..file.end {
-            file.set_live(index, true);
+            let was_free = file.set_live(index, true);
+            assert!(was_free, "two blocks would share a slot");
         }
         Some(Slot::new(number, first))
     }

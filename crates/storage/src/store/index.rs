@@ -80,6 +80,13 @@ pub(super) struct SegmentUse {
     pub(super) pinned: bool,
 }
 
+impl SegmentUse {
+    /// A segment is deleted when this count reaches 0, so it must never run ahead.
+    fn forget(&mut self, record: &Sealed) {
+        self.live = self.live.checked_sub(record.footprint()).expect("each live record is counted");
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Index {
     groups: BTreeMap<ColumnId, Group>,
@@ -140,14 +147,16 @@ impl Index {
         if group.chunks.is_empty() {
             self.groups.remove(&number);
         }
-        self.segments.entry(sealed.file()).or_default().live -= sealed.footprint();
+        self.segments.entry(sealed.file()).or_default().forget(&sealed);
     }
 
     /// Points a chunk at a copy of its record.
     pub(super) fn relocate(&mut self, group: ColumnId, moved: Sealed) {
         let found = self.groups.get_mut(&group).and_then(|group| group.chunks.get_mut(moved.key));
         let Some(sealed) = found else { return };
-        self.segments.entry(sealed.file()).or_default().live -= sealed.footprint();
+        let content = |it: &Sealed| (it.size, it.checksum, it.role);
+        assert_eq!(content(sealed), content(&moved), "a chunk has become another by being moved");
+        self.segments.entry(sealed.file()).or_default().forget(sealed);
         self.segments.entry(moved.file()).or_default().live += moved.footprint();
         *sealed = moved;
     }

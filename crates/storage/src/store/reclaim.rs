@@ -63,7 +63,8 @@ impl Core {
         let removed = empty.iter().try_for_each(|&(id, _)| self.files.remove(id));
         self.noting_failure(removed.and_then(|()| self.files.disk.sync()))?;
         for (id, usage) in empty {
-            self.index.write().segments.remove(&id);
+            let removed = self.index.write().segments.remove(&id);
+            assert!(removed.is_none_or(|it| it.live == 0), "a deleted segment has gained a record");
             self.space.release(usage.size);
         }
         Ok(())
@@ -173,6 +174,10 @@ impl Reclaimer<'_> {
         let size = SegmentWriter::size_for(chunks.iter().map(|(_, s)| s.footprint()).sum());
         self.0.space.overdraw(size);
         let mut segment = SegmentWriter::create(self.0, self.0.files.next_id(kind), size)?;
+        assert!(
+            chunks.iter().all(|(_, it)| it.file().kind == kind),
+            "a record would change its kind"
+        );
         let mut moved = Vec::with_capacity(chunks.len());
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for (&(group, sealed), count) in chunks.iter().zip(1..) {
@@ -188,6 +193,7 @@ impl Reclaimer<'_> {
                 batch_bytes = 0;
             }
         }
+        assert_eq!(moved.len(), chunks.len(), "a record was left out of its new segment");
         for batch in moved.chunks(INDEX_BATCH) {
             let mut index = self.0.index.write();
             batch.iter().for_each(|&(group, sealed)| index.relocate(group, sealed));

@@ -132,6 +132,7 @@ impl Store {
             return Ok(());
         }
         let in_heap = self.core.open.take(draft, label)?;
+        assert_eq!(in_heap.len(), chunk::block_count(label.size) as usize, "a block is missing");
         let slots = in_heap.iter().map(|block| block.slot).collect();
         let held = HeldSlots { core: Arc::clone(&self.core), slots };
         let rows = in_heap.iter().map(|&HeapBlock { checksum, slot, .. }| Row { checksum, slot });
