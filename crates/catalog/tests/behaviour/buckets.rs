@@ -90,18 +90,23 @@ async fn p4_h_a_stale_bucket_cache_never_gives_a_wrong_answer() {
 async fn p1_a_bucket_is_never_deleted_from_under_a_saved_object() {
     let world = World::start().await;
     let (writer, admin) = (world.gateway(), world.gateway());
-    for round in 0..20 {
-        let name = round.to_string();
+    // The put is later after it has won and sooner after it has lost, so the race stays close.
+    let (mut saved, mut deleted, mut delay) = (0, 0, std::time::Duration::ZERO);
+    while saved + deleted < 20 || saved.min(deleted) < 3 {
+        assert!(saved + deleted < 200, "{saved} puts won, and {deleted} deletes");
+        let name = (saved + deleted).to_string();
         let upload = writer.upload(&name, new_key(), "bytes").await;
         let put = async {
-            tokio::time::sleep(std::time::Duration::from_micros(500 * round)).await;
+            tokio::time::sleep(delay).await;
             upload.finish().await
         };
         match tokio::join!(put, admin.buckets().delete(BUCKET, new_key())) {
             (Ok(_), Err(Error::BucketNotEmpty)) => {
+                (saved, delay) = (saved + 1, delay * 3 / 2 + std::time::Duration::from_micros(500));
                 assert_eq!(writer.remove(&name, new_key()).await, Ok(Some(1)));
             }
             (Err(Error::BucketNotFound), Ok(())) => {
+                (deleted, delay) = (deleted + 1, delay / 2);
                 admin.buckets().create(BUCKET, new_key()).await.unwrap();
             }
             outcomes => panic!("{outcomes:?}"),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::{Body, Error, Resume, WriteKey};
 
-use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
+use crate::harness::{BUCKET, Gateway, Upload, World, eventually, key, new_key, request};
 
 pub(crate) async fn resumed(gateway: &Gateway, name: &str, key: WriteKey) -> Upload {
     let upload = gateway.start(request(name, key)).await;
@@ -53,8 +53,14 @@ async fn p3_c_an_overtaken_attempt_reports_its_successors_result() {
     let retry = resumed(&b, "a", key("k")).await.with("back");
     assert_eq!(original.write.checkpoint(original.progress()).await, Ok(false));
 
+    a.tap.counts();
     let waiting = tokio::spawn(original.finish());
-    tokio::time::sleep(Duration::from_millis(200)).await;
+    let mut asked = 0;
+    let has_asked_again = async || {
+        asked += a.tap.counts().commits;
+        (asked >= 2).then_some(())
+    };
+    eventually("the original waits for its successor", has_asked_again).await;
     let written = retry.clone().finish().await.unwrap();
     assert_eq!(waiting.await.unwrap(), Ok(written));
     assert_eq!(a.objects().get(BUCKET, "a").await.unwrap().unwrap().layout, retry.layout);

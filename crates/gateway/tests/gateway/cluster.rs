@@ -12,7 +12,9 @@ use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::object::Hello;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{Epoch, NodeId};
+use keelhaul_model::{Priority, chunk};
 use keelhaul_mux::Budget;
+use keelhaul_mux::{Credit, Open};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Node, Role, Shutdown};
@@ -65,6 +67,7 @@ pub(crate) struct Cluster {
     pub(crate) shutdown: Shutdown,
     gateway: SocketAddr,
     metrics: SocketAddr,
+    storage_metrics: Vec<SocketAddr>,
     /// Stands in for a keeper, to look at the storage nodes directly.
     inspector: Node,
     _member: CatalogMember,
@@ -108,10 +111,14 @@ impl Cluster {
         };
         let storage_map = watch::Sender::new(Arc::new(ClusterMap::default()));
         let (mut nodes, mut relays) = (Vec::new(), Vec::new());
+        let storage_metrics = Vec::from_iter((0..plan.storage_nodes).map(|_| free_address()));
         for id in 0..plan.storage_nodes {
             let name = format!("storage-{id}");
-            let node = provision(Role::Storage, &name);
-            let mut config = keelhaul_storage::Config::new(node, dir.path().join(&name));
+            let mut config = keelhaul_storage::Config::new(
+                provision(Role::Storage, &name),
+                dir.path().join(&name),
+            );
+            config.node.metrics = Some(storage_metrics[id as usize]);
             config.capacity = plan.capacities.get(id as usize).copied();
             let storage = Storage::start(config).await.unwrap();
             let relay = Relay::to(storage.address()).await;
@@ -157,6 +164,7 @@ impl Cluster {
             shutdown,
             gateway,
             metrics,
+            storage_metrics,
             inspector,
             _member: member,
             dir,
@@ -222,14 +230,37 @@ impl Cluster {
 
     /// One of the gateway's metrics, by its name and labels, less the common prefix.
     pub(crate) async fn metric(&self, series: &str) -> f64 {
-        let mut socket = TcpStream::connect(self.metrics).await.unwrap();
-        let request = b"GET /metrics HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n";
-        socket.write_all(request).await.unwrap();
-        let mut page = String::new();
-        socket.read_to_string(&mut page).await.unwrap();
-        let prefix = format!("keelhaul_{series} ");
-        let value = page.lines().find_map(|line| line.strip_prefix(&prefix));
-        value.unwrap_or_else(|| panic!("no {series} in {page}")).parse().unwrap()
+        scrape(self.metrics, series).await.unwrap_or_else(|| panic!("there is no {series}"))
+    }
+
+    /// The same for the storage nodes, added up. A series that has not begun counts as 0.
+    pub(crate) async fn storage_metric(&self, series: &str) -> f64 {
+        let series = format!("storage_{series}");
+        let scrapes = self.storage_metrics.iter().map(|address| scrape(*address, &series));
+        futures::future::join_all(scrapes).await.into_iter().flatten().sum()
+    }
+
+    /// Waits until so many requests are waiting for a storage node's answer.
+    pub(crate) async fn await_waiting_for_storage(&self, count: usize) {
+        let waiting = async || self.metric(r#"streams{waiting_for="disk"}"#).await >= count as f64;
+        eventually("requests wait for storage", waiting).await;
+    }
+
+    /// Waits until every storage node has read the map of `epoch`.
+    pub(crate) async fn await_storage_map(&self, epoch: Epoch) {
+        let replicas = self.replicas().await;
+        let operation = Some(chunk::request::Operation::Status(chunk::Status::default()));
+        let request = chunk::Request { operation, ..Default::default() }.encode_to_vec();
+        for node in (0..self.relays.len() as u32).map(NodeId) {
+            let has_read = async || {
+                let (end, credit) = (Some(Default::default()), Credit::Window);
+                let open = Open { end, credit, ..Open::new(request.clone()) };
+                let stream = replicas.open(node, Priority::Small, open).await.unwrap();
+                let status = keelhaul_node::document::receive(&stream, 1 << 20).await.unwrap();
+                chunk::NodeStatus::decode(&*status).unwrap().map_epoch >= epoch
+            };
+            eventually("a storage node reads the map", has_read).await;
+        }
     }
 
     /// Waits until the gateway has taken this many bytes from its clients, in all.
@@ -237,6 +268,16 @@ impl Cluster {
         let arrived = async || self.metric("uploaded_bytes_total").await >= bytes as f64;
         eventually("the bytes arrive", arrived).await;
     }
+}
+
+async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let request = b"GET /metrics HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n";
+    socket.write_all(request).await.unwrap();
+    let mut page = String::new();
+    socket.read_to_string(&mut page).await.unwrap();
+    let prefix = format!("keelhaul_{series} ");
+    page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
 }
 
 pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {

@@ -1,7 +1,5 @@
 //! Each operation does what `docs/spec/requests.md` says, on a healthy cluster.
 
-use std::time::Duration;
-
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 use keelhaul_model::object::condition::Test;
@@ -173,7 +171,7 @@ async fn interrupted_copy(
     let ask = || peer.ask(Operation::Copy(copy.clone()));
     cluster.relays.iter().for_each(|relay| relay.set(State::Paused));
     let (answer, ()) = tokio::join!(ask(), async {
-        tokio::time::sleep(Duration::from_millis(300)).await;
+        cluster.await_waiting_for_storage(1).await;
         meanwhile.await;
         cluster.relays.iter().for_each(|relay| relay.set(State::Running));
     });

@@ -7,7 +7,7 @@ use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_node::token::Claims;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, HOUR, Plan, TENANT};
+use crate::cluster::{Cluster, HOUR, Plan, TENANT, eventually};
 use crate::peer::{MIB, get, put, random_bytes, sum};
 use crate::relay::State;
 
@@ -72,7 +72,9 @@ async fn p6_d_o_76_a_standing_queue_refuses_its_tenants_new_work_and_finishes_th
         sleep(Duration::from_secs(4)).await;
         let resume = async {
             cluster.await_uploaded(403).await;
-            sleep(Duration::from_millis(500)).await;
+            let is_refused = async || cluster.metric("request_refusals_total").await > 0.0;
+            eventually("one newcomer is refused", is_refused).await;
+            cluster.await_waiting_for_storage(401).await;
             set_storage(&cluster, State::Running);
         };
         tokio::join!(greedy.put("new", b"x"), modest.put("new", b"x"), resume)

@@ -132,11 +132,12 @@ async fn uploads_outlast_a_change_of_their_group() {
     next.groups[0].epoch.0 += 1;
     let mut ahead = next.clone();
     ahead.epoch = ahead.epoch.next();
-    cluster.storage_map.send_replace(Arc::new(ahead));
-    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    cluster.storage_map.send_replace(Arc::new(ahead.clone()));
+    cluster.await_storage_map(ahead.epoch).await;
     let catch_up = async {
-        cluster.await_uploaded(body.len() + 5).await;
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        // One upload has three seals, so a fourth refusal is the other's.
+        let refusals = r#"failures_total{kind="StaleEpoch"}"#;
+        eventually("both are refused", async || cluster.storage_metric(refusals).await > 3.0).await;
         cluster.catalog.update_map(next).await.unwrap();
     };
     let (large, small, ()) = tokio::join!(upload.end(), peer.put("small", b"bytes"), catch_up);

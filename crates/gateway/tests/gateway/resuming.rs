@@ -82,13 +82,15 @@ async fn p3_c_an_attempt_that_was_taken_over_reports_its_successors_result() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_d_a_stalled_upload_is_sealed_and_checkpointed_and_can_still_end() {
     let plan = Plan { max_chunk_age: Time::millis(100), ..Plan::default() };
-    let (_cluster, peer) = Cluster::start(plan).await;
+    let (cluster, peer) = Cluster::start(plan).await;
     let body = random_bytes(BLOCK_SIZE + 10);
     let mut upload = peer.begin(put("a")).await;
     upload.send(&body[..BLOCK_SIZE]).await;
     assert_eq!(next_checkpoint(&upload).await, Ok(upload.sum));
     upload.send(&body[BLOCK_SIZE..]).await;
-    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    // The first chunk has three copies at most.
+    let is_sealed = async || cluster.storage_metric("sealed_chunks_total").await > 3.0;
+    eventually("the last bytes are sealed too", is_sealed).await;
     upload.end().await.unwrap();
     peer.expect("a", &body).await;
 }

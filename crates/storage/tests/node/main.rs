@@ -130,7 +130,9 @@ async fn p6_d_a_seal_whose_time_has_run_out_is_not_made() {
     let operation = Some(Operation::Append(Append { id, first_block: 0, salt, origin, seal }));
     let request = Request { id: 1, tenant: 0, time_left_ms: 1, operation }.encode_to_vec();
     let stream = gateway.link.open(Open::new(request)).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    // The request's one millisecond begins when the node has read it.
+    until(&site.call(Role::Keeper, &node).await, |status| status.load > 0).await;
+    tokio::time::sleep(Duration::from_millis(2)).await;
     stream.end(Bytes::new());
     assert_eq!(stream.answer().await.map_err(kind), Err(ErrorKind::TimedOut));
     assert_eq!(gateway.get(&sample).await, Err(ErrorKind::ChunkMissing));
