@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,12 +14,8 @@ use keelhaul_client::{Client, Config, Download, ErrorKind, FileSource, GetOption
 
 use crate::content::WRITE_ATTRIBUTE;
 use crate::rendezvous::{self, CALL};
+use crate::timers::{OPERATION_TIMEOUT, POLL};
 use crate::{Error, Report, run};
-
-const POLL: Duration = Duration::from_millis(250);
-
-/// How long a part may take to end its run and upload its history.
-const TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 const CONCURRENT_PARTS: usize = 8;
 
@@ -60,7 +56,8 @@ pub fn gather(bucket: &str, out: &Path, config: Config) -> Result<Gathered, Erro
         let client = Client::new(config)?;
         let call = client.head(bucket, &rendezvous::name(CALL), None).await?;
         let run = call.metadata.and_then(|it| Some(it.attributes.get(WRITE_ATTRIBUTE)?.to_owned()));
-        let (run, deadline) = (run.unwrap_or_default(), Instant::now() + TIMEOUT);
+        // A part must first end its run, and upload its history.
+        let (run, deadline) = (run.unwrap_or_default(), Instant::now() + 8 * OPERATION_TIMEOUT);
         let parts = Parts { client, bucket, run, out, deadline };
 
         let first = parts.fetch(0).await?;

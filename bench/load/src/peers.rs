@@ -20,13 +20,12 @@ use crate::content::OpId;
 use crate::history::ClockBounds;
 use crate::timeline::unix_time;
 
+/// The least time between two pings, or two words, from one part. Shorter bounds the clocks more
+/// tightly and checks more puts, and adds to the load.
 const PING_EVERY: Duration = Duration::from_millis(50);
 
-/// Of the answers in this time, only the quickest is recorded.
-const RECORD_EVERY: Duration = Duration::from_millis(500);
-
-/// The least time between two words from one part, so that the reads add little to the load.
-const WORD_EVERY: Duration = Duration::from_millis(50);
+/// Of so many answers, only the quickest is recorded.
+const PINGS_PER_RECORD: u32 = 10;
 
 const MAX_DATAGRAM: usize = 2048;
 
@@ -91,7 +90,7 @@ impl Peers {
     /// Tells the next part that `put` has succeeded, unless it has just been told of another.
     pub(crate) fn pass_word(&self, put: OpId, key: &str) {
         let (now, last) = (now_ns(), self.last_word_ns.load(Relaxed));
-        if now >= last + WORD_EVERY.as_nanos() as u64
+        if now >= last + PING_EVERY.as_nanos() as u64
             && self.last_word_ns.compare_exchange(last, now, Relaxed, Relaxed).is_ok()
         {
             let word = Message::Word { put: put.to_string(), key: key.to_owned() };
@@ -125,7 +124,7 @@ impl Peers {
             }
             if let Some(bounds) = best.take_if(|_| now >= next_record) {
                 hear(News::Clock(bounds));
-                next_record = now + RECORD_EVERY;
+                next_record = now + PINGS_PER_RECORD * PING_EVERY;
             }
         }
         best.into_iter().for_each(|bounds| hear(News::Clock(bounds)));

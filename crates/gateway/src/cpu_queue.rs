@@ -30,10 +30,10 @@ const TICK: Duration = Duration::from_millis(1);
 /// While tenants share the gateway, the rate falls if a tick takes longer than this. A lower target
 /// shortens a modest tenant's waits, and leaves the cores idle for more of the time.
 const SHARED_TARGET: Duration = Duration::from_millis(3);
+/// A tenant that is alone has so many times that. Longer queues of tasks make larger batches, which
+/// cost less, and they delay nobody else.
+const ALONE_FACTOR: u32 = 4;
 
-/// The same for a tenant that is alone. Longer queues of tasks make larger batches, which cost less,
-/// and they delay nobody else.
-const ALONE_TARGET: Duration = Duration::from_millis(12);
 /// A tenant is alone when no other has been seen for this long. Shorter wins the larger batches
 /// back sooner, and makes an occasional tenant wait behind them.
 const ALONE_AFTER: Duration = Duration::from_secs(1);
@@ -126,7 +126,7 @@ impl CpuQueue {
 
     fn target(&self) -> Duration {
         let is_shared = self.latest.lock().1.is_some_and(|at| at.elapsed() < ALONE_AFTER);
-        if is_shared { SHARED_TARGET } else { ALONE_TARGET }
+        if is_shared { SHARED_TARGET } else { ALONE_FACTOR * SHARED_TARGET }
     }
 
     /// Refills the queue. It must be a task like any other, to feel their delay. Never returns.
@@ -252,11 +252,11 @@ mod tests {
         };
         assert_eq!(
             ["one", "one", "other"].map(target_after),
-            [ALONE_TARGET, ALONE_TARGET, SHARED_TARGET]
+            [ALONE_FACTOR * SHARED_TARGET, ALONE_FACTOR * SHARED_TARGET, SHARED_TARGET]
         );
         advance(ALONE_AFTER / 2).await;
         assert_eq!(target_after("other"), SHARED_TARGET);
         advance(ALONE_AFTER / 2).await;
-        assert_eq!(target_after("other"), ALONE_TARGET);
+        assert_eq!(target_after("other"), ALONE_FACTOR * SHARED_TARGET);
     }
 }
