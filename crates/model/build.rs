@@ -13,15 +13,15 @@ const TYPED_FIELDS: &[(&str, &[&str])] = &[
     (
         "ColumnId",
         &[
-            "Read.group",
-            "Damage.group",
-            "GroupDigest.group",
-            "Inventory.group",
-            "Remove.group",
-            "DropGroup.group",
+            "Read.column",
+            "Damage.column",
+            "GroupDigest.column",
+            "Inventory.column",
+            "Remove.column",
+            "DropGroup.column",
         ],
     ),
-    ("ColumnIds", &["Status.groups"]),
+    ("ColumnIds", &["Status.columns"]),
     ("ShardId", &["Shard.id", "KeyRange.shard", "RangeMove.destination"]),
     ("BucketId", &["Owner.bucket_id"]),
     (

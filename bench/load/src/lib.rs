@@ -4,7 +4,7 @@
 //!
 //! - `run` takes a `session` (clients, `keys`, `history`) through the `prefill`, the `rendezvous`
 //!   with other parts, and the load itself.
-//! - A `lane` is one class on one connection. It plans operations, in a closed loop or when the
+//! - A `driver` is one class on one connection. It plans operations, in a closed loop or when the
 //!   `metronome` says that one has arrived.
 //! - An `operation` asks the `store`, judges its answer, and tells the class's `meter`.
 //! - A `witness` records what the `peers`, which are the other parts, say of clocks and of puts.
@@ -12,13 +12,13 @@
 
 mod body;
 mod content;
+mod driver;
 mod error;
 mod failure;
 mod flow;
 mod gather;
 mod history;
 mod keys;
-mod lane;
 mod meter;
 mod metronome;
 mod object;

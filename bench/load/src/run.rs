@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout_at};
 
-use crate::lane::{Lane, Traffic};
+use crate::driver::{Driver, Traffic};
 use crate::peers::{Endpoint, Neighbours};
 use crate::report::{ReconnectReport, Recorder, Report};
 use crate::session::{Bucket, Session, bucket_name};
@@ -158,7 +158,7 @@ async fn load(
     let classes: Vec<_> = classes.map(traffic).collect();
 
     session.gauge.take_peak();
-    let open_loops = classes.iter().flat_map(Traffic::lanes).filter_map(Lane::start).collect();
+    let open_loops = classes.iter().flat_map(Traffic::drivers).filter_map(Driver::start).collect();
     let arrivals = tokio::task::spawn_blocking(|| metronome::run(open_loops));
     let events = workload.events.iter().filter(|event| event.at < workload.duration);
     let events = events.map(|event| match event.action {

@@ -10,7 +10,7 @@ use rand::Rng;
 use crate::client::map;
 use crate::format::commands::Entry;
 use crate::format::guard::Guard;
-use crate::format::keys::{self, LAST_BUCKET_ID, Position, Space};
+use crate::format::keys::{self, LAST_BUCKET_ID, NamePosition, Space};
 use crate::format::records::{Bucket, Counter, Receipt, Record};
 use crate::{BucketName, WriteKey, format};
 
@@ -44,7 +44,7 @@ impl Sample {
 
     /// Whether `name` is in one of the shard's ranges.
     pub fn owns(&self, name: &str) -> bool {
-        let position = Position::new(self.map.stripes, BUCKET_ID, name);
+        let position = NamePosition::new(self.map.stripes, BUCKET_ID, name);
         let range = self.map.ranges.iter().rfind(|range| *range.start <= *position.as_bytes());
         range.is_some_and(|range| range.shard == self.shard)
     }
@@ -94,7 +94,7 @@ impl Sample {
         };
         let record =
             Record::new(&key, &receipt, Layout { extents, ..Layout::default() }, None, None);
-        (Position::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
+        (NamePosition::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
     }
 
     /// The row of an object that has no bytes, and so can be read, and passes an audit.
@@ -114,6 +114,6 @@ impl Sample {
             ..Receipt::lasting(&key, Stamp(0))
         };
         let record = Record::new(&key, &receipt, Layout::default(), Some(metadata), None);
-        (Position::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
+        (NamePosition::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
     }
 }

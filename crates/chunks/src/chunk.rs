@@ -24,9 +24,9 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::coded::Pieces;
 use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
-use crate::quorum::SealRequest;
+use crate::quorum::SealRule;
 use crate::timers::{DEAD_AFTER, POLL, STALL};
-use crate::{Caller, Replicas, Upload};
+use crate::{Caller, StorageClient, Upload};
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
@@ -42,14 +42,14 @@ const MAX_TRIES: usize = 3;
 
 /// Where an upload's chunks go, and what names them.
 pub(crate) struct Destination {
-    pub(crate) replicas: Replicas,
+    pub(crate) storage: StorageClient,
     pub(crate) upload: Upload,
     next_sequence: AtomicU32,
 }
 
 impl Destination {
-    pub(crate) fn new(replicas: Replicas, upload: Upload) -> Self {
-        Self { replicas, upload, next_sequence: AtomicU32::new(0) }
+    pub(crate) fn new(storage: StorageClient, upload: Upload) -> Self {
+        Self { storage, upload, next_sequence: AtomicU32::new(0) }
     }
 
     /// Writes and seals a chunk in one request to each replica. The blocks are kept until that
@@ -63,9 +63,9 @@ impl Destination {
         priority: Priority,
         is_new_work: bool,
     ) -> Result<Chunk, Error> {
-        let (mut tries, Replicas { shared, caller }) = (0, &self.replicas);
+        let (mut tries, StorageClient { shared, caller }) = (0, &self.storage);
         loop {
-            let topology = self.replicas.topology();
+            let topology = self.storage.topology();
             let mut chunk = self.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
@@ -80,8 +80,8 @@ impl Destination {
                 let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
                 (node.clone(), async move { node.write(&step, append, blocks).await })
             });
-            let terms = SealRequest { group, quorum: topology.quorum(), late_timeout: STALL };
-            let Err(error) = self.replicas.seal(terms, seals).await else {
+            let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL };
+            let Err(error) = self.storage.seal(rule, seals).await else {
                 shared.rewrites.earn();
                 return Ok(chunk);
             };
@@ -93,7 +93,7 @@ impl Destination {
                 return Err(topology.explain(chunk.group, error));
             }
             if is_stale {
-                Box::pin(self.replicas.await_map_after(topology.map.epoch)).await;
+                Box::pin(self.storage.await_map_after(topology.map.epoch)).await;
             }
             shared.metrics.rewrites.inc();
         }
@@ -147,7 +147,7 @@ pub(crate) struct OpenChunk {
 
 impl OpenChunk {
     pub(crate) fn new(destination: Arc<Destination>, origin: Position) -> Result<Self, Error> {
-        let topology = destination.replicas.topology();
+        let topology = destination.storage.topology();
         let chunk = destination.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
         let nodes = topology.writers(topology.group(chunk.group)?);
         Ok(Self::on(destination, chunk, nodes, topology.quorum()))
@@ -159,7 +159,7 @@ impl OpenChunk {
         scheme: Scheme,
         origin: Position,
     ) -> Option<Self> {
-        let topology = destination.replicas.topology();
+        let topology = destination.storage.topology();
         let chunk = destination.new_chunk(topology.choose_coded_group(scheme)?, scheme, origin);
         let members = topology.group(chunk.group).ok()?.members.iter();
         let nodes = members.map(|&id| topology.node(id).ok()).collect::<Option<_>>()?;
@@ -178,7 +178,7 @@ impl OpenChunk {
             nodes: nodes.into(),
             chunk,
             held: Vec::new(),
-            too_old: Box::pin(sleep(destination.replicas.shared.config.max_chunk_age)),
+            too_old: Box::pin(sleep(destination.storage.shared.config.max_chunk_age)),
             cut_short: false,
             sealed: false,
             destination,
@@ -234,7 +234,7 @@ impl OpenChunk {
         let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
         let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
         let mut cells = pieces.add(&coded, blocks, lease);
-        let Replicas { shared, caller } = &self.destination.replicas;
+        let StorageClient { shared, caller } = &self.destination.storage;
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
         self.copies.append(caller, guard, |node| {
             let index = coded.index_at(position_of(&self.nodes, node));
@@ -260,15 +260,15 @@ impl OpenChunk {
         }
         let first_block = self.chunk.size.div_ceil(BLOCK_BYTES) - blocks.len() as u32;
         let append = |_| (append_request(&self.chunk, first_block, None), blocks.clone());
-        self.copies.append(&self.destination.replicas.caller, (), append);
+        self.copies.append(&self.destination.storage.caller, (), append);
     }
 
     /// Drives the appends. Returns whether that has made room for another.
     pub(crate) fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
         self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
-        let replicas = &self.destination.replicas;
-        let explain = |error| replicas.topology().explain(self.chunk.group, error);
-        let progressed = self.copies.drive(replicas, context).map_err(explain)?;
+        let storage = &self.destination.storage;
+        let explain = |error| storage.topology().explain(self.chunk.group, error);
+        let progressed = self.copies.drive(storage, context).map_err(explain)?;
         if progressed && self.copies.in_flight() == 0 {
             self.send_held();
         }
@@ -278,29 +278,28 @@ impl OpenChunk {
     /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
     pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
         self.send_held();
-        let replicas = &self.destination.replicas;
+        let storage = &self.destination.storage;
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
-        let lag = self.copies.lag(replicas.shared.config.replica_lag);
+        let lag = self.copies.lag(storage.shared.config.replica_lag);
         let members = self.copies.close();
         let late_timeout = if self.copies.is_degraded() { Duration::ZERO } else { lag };
         let (mut tries, began) = (0, Instant::now());
         loop {
             // The group may have changed since the chunk was opened.
-            let topology = replicas.topology();
+            let topology = storage.topology();
             let group = topology.group(self.chunk.group)?;
             let seals = members.iter().cloned().filter_map(|(node, caught_up)| {
-                let (request, caller) =
-                    (self.seal_for(node.id, group)?, replicas.caller.for_step());
+                let (request, caller) = (self.seal_for(node.id, group)?, storage.caller.for_step());
                 Some((node.clone(), seal_after(caught_up, node, caller, request)))
             });
             let quorum =
                 if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
-            let terms = SealRequest { group, quorum, late_timeout };
-            match replicas.seal(terms, Vec::from_iter(seals).into_iter()).await {
+            let rule = SealRule { group, quorum, late_timeout };
+            match storage.seal(rule, Vec::from_iter(seals).into_iter()).await {
                 Ok(()) => break,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {
                     tries += 1;
-                    replicas.await_map_after(topology.map.epoch).await;
+                    storage.await_map_after(topology.map.epoch).await;
                 }
                 // Repair may be copying this very chunk from a replica that sealed it first.
                 // That seal waits for the node's disk. Giving up would have the client send it all again.
@@ -355,9 +354,9 @@ impl Drop for OpenChunk {
             return;
         }
         let request = Operation::Abandon(Abandon { id: self.chunk.id });
-        let caller = self.destination.replicas.caller.clone().with_priority(Priority::Background);
+        let caller = self.destination.storage.caller.clone().with_priority(Priority::Background);
         let nodes = mem::take(&mut self.nodes);
-        self.destination.replicas.run_background_request(STALL, async move {
+        self.destination.storage.run_background_request(STALL, async move {
             let abandon = |node| Node::call(node, &caller, request.clone(), Vec::new());
             join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
         });

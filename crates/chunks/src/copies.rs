@@ -18,8 +18,8 @@ use keelhaul_model::{Error, NodeId};
 use keelhaul_mux::Block;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::node::{Node, Standing};
-use crate::{Caller, Replicas};
+use crate::node::{Node, Preference};
+use crate::{Caller, StorageClient};
 
 /// A replica may lag by this many of the majority's usual writes, if that is more than the setting.
 const LAG_IN_WRITES: u32 = 8;
@@ -58,7 +58,7 @@ impl Copies {
             node: node.clone(),
             appends: None,
             answered: 0,
-            on_probation: node.write_standing(now) != Standing::Good,
+            on_probation: node.write_preference(now) != Preference::Good,
         };
         let members = nodes.iter().map(member).collect();
         // Every parked upload has these, so they are kept small.
@@ -117,13 +117,13 @@ impl Copies {
     /// Drives the appends. Returns whether any has ended, or fails if too few replicas are left.
     pub(crate) fn drive(
         &mut self,
-        replicas: &Replicas,
+        storage: &StorageClient,
         context: &mut Context<'_>,
     ) -> Result<bool, Error> {
         let (before, mut failure) = (self.in_flight(), None);
         self.members.retain_mut(|member| {
             let Err(error) = member.drive(context) else { return true };
-            replicas.blame(&member.node, &error);
+            storage.blame(&member.node, &error);
             failure = Some(error);
             false
         });
@@ -133,10 +133,10 @@ impl Copies {
                 return Err(error);
             }
         }
-        let lag = self.lag(replicas.shared.config.replica_lag);
+        let lag = self.lag(storage.shared.config.replica_lag);
         if !self.is_degraded && self.poll_lag(lag, context).is_ready() {
             self.is_degraded = true;
-            self.note_laggards(replicas);
+            self.note_laggards(storage);
         }
         Ok(self.in_flight() < before)
     }
@@ -169,13 +169,13 @@ impl Copies {
         Poll::Pending
     }
 
-    fn note_laggards(&self, replicas: &Replicas) {
+    fn note_laggards(&self, storage: &StorageClient) {
         let now = Instant::now();
         let target = self.catch_up.as_ref().map_or(0, |(target, _)| *target);
         for Member { node, on_probation, .. } in self.members.iter().filter(|m| m.answered < target)
         {
-            replicas.shared.metrics.left_behind.inc();
-            if node.write_standing(now) == Standing::Good {
+            storage.shared.metrics.left_behind.inc();
+            if node.write_preference(now) == Preference::Good {
                 tracing::warn!(node = node.name, "leaving a lagging replica behind");
             }
             node.seals.eject(Duration::MAX, now);

@@ -8,7 +8,7 @@ use keelhaul_model::chunk::{Extent, Layout};
 
 use crate::chunk::Destination;
 use crate::layout::{MAX_EXTENTS, write_manifest};
-use crate::{Replicas, Upload, for_client};
+use crate::{StorageClient, Upload, for_client};
 
 /// Makes one layout of many. Whatever their number, it holds a few hundred extents at a time.
 ///
@@ -22,9 +22,9 @@ pub struct Joiner {
 
 impl Joiner {
     /// A joiner whose manifests belong to `upload`.
-    pub fn new(replicas: &Replicas, upload: Upload) -> Self {
+    pub fn new(storage: &StorageClient, upload: Upload) -> Self {
         Self {
-            destination: Arc::new(Destination::new(replicas.clone(), upload)),
+            destination: Arc::new(Destination::new(storage.clone(), upload)),
             levels: Vec::new(),
         }
     }

@@ -15,7 +15,7 @@ use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Account;
 use prost::Message;
 
-use crate::Replicas;
+use crate::StorageClient;
 use crate::chunk::{Destination, OpenChunk};
 
 /// An extent takes under 100 bytes, so a manifest always fits in one block.
@@ -64,11 +64,10 @@ pub(crate) async fn write_manifest(
     destination: &Arc<Destination>,
 ) -> Result<Extent, Error> {
     let bytes = Layout { extents: extents.to_vec(), ..Layout::default() }.encode_to_vec();
-    let account =
-        destination.replicas.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
+    let account = destination.storage.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
     // It must survive whatever its chunks do.
     let scheme = if has_coded(extents) {
-        destination.replicas.topology().map.scheme()
+        destination.storage.topology().map.scheme()
     } else {
         Scheme::Copies
     };
@@ -126,7 +125,7 @@ impl Seeker {
     pub(crate) async fn seek(
         &mut self,
         offset: u64,
-        replicas: &Replicas,
+        storage: &StorageClient,
         account: &Account,
     ) -> Result<(u64, Chunk), Error> {
         loop {
@@ -135,7 +134,7 @@ impl Seeker {
             if extent.depth == 0 {
                 return Ok((start, chunk_of(&extent)?));
             }
-            self.leaf = Box::pin(replicas.read_manifest(&extent, account)).await?;
+            self.leaf = Box::pin(storage.read_manifest(&extent, account)).await?;
             self.leaf_start = start;
         }
     }
@@ -156,7 +155,7 @@ fn find(extents: &[Extent], mut start: u64, offset: u64) -> Option<(u64, Extent)
     None
 }
 
-impl Replicas {
+impl StorageClient {
     /// Every chunk that `layout` names, manifests included. A manifest comes after all that it
     /// lists, so deleting in this order never strands a chunk.
     pub async fn chunks(&self, layout: &Layout, account: &Account) -> Result<Vec<Chunk>, Error> {

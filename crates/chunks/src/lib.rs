@@ -12,12 +12,12 @@ mod hedge;
 mod joiner;
 mod layout;
 mod link;
+mod link_limit;
 mod metrics;
 mod node;
 mod quorum;
 mod read;
 mod reader;
-mod room;
 mod timers;
 mod topology;
 mod waits;
@@ -52,8 +52,8 @@ pub use writer::{Saved, Upload, Writer};
 use coded::StripePool;
 use hedge::Hedging;
 use link::Linker;
+use link_limit::LinkLimit;
 use metrics::Metrics;
-use room::Room;
 use timers::REQUEST_TIMEOUT;
 use topology::Topology;
 
@@ -101,12 +101,12 @@ impl Default for Config {
 
 /// One process's view of the storage nodes, and its links to them. Cheap to clone.
 #[derive(Clone)]
-pub struct Replicas {
+pub struct StorageClient {
     shared: Arc<Shared>,
     caller: Caller,
 }
 
-/// The request that a [`Replicas`] works for.
+/// The request that a [`StorageClient`] works for.
 #[derive(Clone, Default)]
 struct Caller {
     context: RequestContext,
@@ -148,7 +148,7 @@ struct Shared {
     metrics: Metrics,
 }
 
-impl Replicas {
+impl StorageClient {
     /// Follows `maps`, and dials storage nodes when they are first needed. `tls` must show this
     /// node's certificate.
     pub fn new(
@@ -157,9 +157,9 @@ impl Replicas {
         maps: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> Self {
-        let (room, stripes) = (Room::new(&budget), StripePool::new(&budget));
+        let (link_limit, stripes) = (LinkLimit::new(&budget), StripePool::new(&budget));
         let dialer = Dialer { tls, budget, config: link::mux_config() };
-        let linker = Arc::new(Linker { dialer, room, close_after: config.link_idle });
+        let linker = Arc::new(Linker { dialer, link_limit, close_after: config.link_idle });
         let topology = Topology::new(maps.borrow().clone(), None, &linker);
         let shared = Arc::new(Shared {
             config,

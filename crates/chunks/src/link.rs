@@ -13,7 +13,7 @@ use prost::Message;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::room::Room;
+use crate::link_limit::LinkLimit;
 use crate::timers::{DEAD_AFTER, POLL, RECHECK, SUSPECT_AFTER};
 
 pub(crate) fn mux_config() -> keelhaul_mux::Config {
@@ -29,7 +29,7 @@ pub(crate) fn mux_config() -> keelhaul_mux::Config {
 /// What all of a process's links share.
 pub(crate) struct Linker {
     pub(crate) dialer: Dialer,
-    pub(crate) room: Room,
+    pub(crate) link_limit: LinkLimit,
     /// A link that has not been used for this long is closed.
     pub(crate) close_after: Duration,
 }
@@ -124,14 +124,14 @@ impl Link {
     async fn maintain(self: Arc<Self>) {
         let mut last_used = Instant::now();
         while !self.is_idle(&mut last_used) {
-            let place = self.linker.room.enter().await;
+            let permit = self.linker.link_limit.acquire().await;
             let connection = self.dial().await;
             sleep(POLL).await;
             match connection {
                 Some(connection) if self.watch(&connection, &mut last_used).await => break,
                 Some(_) => {}
                 None => {
-                    drop(place);
+                    drop(permit);
                     self.pause(SUSPECT_AFTER / 2).await;
                 }
             }
@@ -170,7 +170,7 @@ impl Link {
             let pause = if dozes && !self.used.load(Relaxed) { RECHECK } else { SUSPECT_AFTER / 2 };
             tokio::select! {
                 _ = connection.closed() => break,
-                () = self.linker.room.wanted(), if is_quiet => makes_room = connection.open_streams() == 0,
+                () = self.linker.link_limit.wanted(), if is_quiet => makes_room = connection.open_streams() == 0,
                 () = self.pause(pause.min(self.linker.close_after)) => {}
             }
         }

@@ -37,7 +37,7 @@ const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::f
 
 /// How willing we are to use a storage node. Better is less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Standing {
+pub(crate) enum Preference {
     Good,
     /// Another node is preferred, if there is one.
     Ejected,
@@ -92,15 +92,15 @@ impl Node {
         }
     }
 
-    pub(crate) fn read_standing(&self, now: Instant) -> Standing {
-        self.standing(&self.reads, now)
+    pub(crate) fn read_preference(&self, now: Instant) -> Preference {
+        self.preference(&self.reads, now)
     }
 
-    pub(crate) fn write_standing(&self, now: Instant) -> Standing {
+    pub(crate) fn write_preference(&self, now: Instant) -> Preference {
         if self.unwritable.is_active(now) {
-            Standing::Down
+            Preference::Down
         } else {
-            self.standing(&self.seals, now)
+            self.preference(&self.seals, now)
         }
     }
 
@@ -134,13 +134,13 @@ impl Node {
         (is_down || links.iter().any(|link| link.is_open())).then_some(!is_down)
     }
 
-    fn standing(&self, health: &Health, now: Instant) -> Standing {
+    fn preference(&self, health: &Health, now: Instant) -> Preference {
         if self.small_link.is_down() || self.bulk_link.is_down() {
-            Standing::Down
+            Preference::Down
         } else if self.reported_down.load(Relaxed) || health.is_ejected(now) {
-            Standing::Ejected
+            Preference::Ejected
         } else {
-            Standing::Good
+            Preference::Good
         }
     }
 

@@ -9,7 +9,7 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Few;
 use tokio::time::{Instant, timeout_at};
 
-use crate::Replicas;
+use crate::StorageClient;
 use crate::node::{Node, Timer, recent_latency};
 use crate::timers::REQUEST_TIMEOUT;
 
@@ -20,27 +20,27 @@ const MIN_MARGIN: Duration = Duration::from_millis(2);
 const MAX_MARGIN: Duration = Duration::from_millis(100);
 
 /// What it takes to seal one chunk.
-pub(crate) struct SealRequest<'a> {
+pub(crate) struct SealRule<'a> {
     pub(crate) group: &'a Group,
     pub(crate) quorum: usize,
     /// How long a late seal is kept up after the success, with any blocks that it holds.
     pub(crate) late_timeout: Duration,
 }
 
-impl Replicas {
+impl StorageClient {
     /// Runs one seal for each of some nodes. Succeeds when all have synced the chunk, or when a
     /// quorum has and the rest have failed or are late. Only the group's members count.
     pub(crate) async fn seal<F>(
         &self,
-        terms: SealRequest<'_>,
+        rule: SealRule<'_>,
         seals: impl Iterator<Item = (Arc<Node>, F)>,
     ) -> Result<(), Error>
     where
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
-        assert!(terms.quorum > 0, "a chunk that no node has would count as durable");
+        assert!(rule.quorum > 0, "a chunk that no node has would count as durable");
         let (mut waiting, mut calls) = (Vec::<Arc<Node>>::new(), Few::default());
-        for (node, seal) in seals.filter(|(node, _)| terms.group.members.contains(&node.id)) {
+        for (node, seal) in seals.filter(|(node, _)| rule.group.members.contains(&node.id)) {
             // One disk is one copy, even if a map should list its node twice.
             if waiting.iter().any(|other| other.id == node.id) {
                 continue;
@@ -56,7 +56,7 @@ impl Replicas {
         let started = Instant::now();
         let (mut synced, mut deadline) = (0, self.caller.context.step_deadline(REQUEST_TIMEOUT));
         let mut failure: Option<Box<Error>> = None;
-        while synced + waiting.len() >= terms.quorum
+        while synced + waiting.len() >= rule.quorum
             && let Ok(Some((node, result))) = timeout_at(deadline, calls.next()).await
         {
             waiting.retain(|other| other.id != node.id);
@@ -70,27 +70,27 @@ impl Replicas {
             }
             node.seals.was_timely();
             synced += 1;
-            if synced == terms.quorum {
+            if synced == rule.quorum {
                 deadline = Instant::now() + margin(started.elapsed(), &node);
             }
         }
-        if synced < terms.quorum {
+        if synced < rule.quorum {
             let too_few = || Error::new(ErrorKind::Unavailable, "too few storage nodes answered");
             return Err(failure.map_or_else(too_few, |error| *error));
         }
 
-        assert!(synced <= terms.group.members.len(), "a node that is no member has counted");
+        assert!(synced <= rule.group.members.len(), "a node that is no member has counted");
         for node in &waiting {
             node.seals.was_late(Instant::now());
             self.caller.waits.excuse(node.id);
         }
         let mut expected = synced;
-        if !waiting.is_empty() && !terms.late_timeout.is_zero() {
+        if !waiting.is_empty() && !rule.late_timeout.is_zero() {
             expected += waiting.len();
             self.shared.metrics.late_seals.inc();
-            self.run_background_request(terms.late_timeout, calls.for_each(|_| async {}));
+            self.run_background_request(rule.late_timeout, calls.for_each(|_| async {}));
         }
-        if expected < terms.group.members.len() {
+        if expected < rule.group.members.len() {
             self.shared.metrics.short_chunks.inc();
         }
         Ok(())

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::node::{Node, Timer};
 use crate::timers::REQUEST_TIMEOUT;
-use crate::{Caller, Replicas, Rows, for_client};
+use crate::{Caller, Rows, StorageClient, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]
@@ -27,7 +27,7 @@ pub(crate) struct Wanted<'a> {
     pub(crate) caller: &'a Caller,
 }
 
-impl Replicas {
+impl StorageClient {
     /// Reads verified blocks of `chunk`: at least one, and at most one for each page of `lease`.
     ///
     /// A replica that is slow, lacks the chunk or sends a bad block is passed over, and the pages
@@ -169,7 +169,7 @@ impl Wanted<'_> {
         if count == 0 {
             return Err(Error::new(ErrorKind::Internal, "a read of no blocks"));
         }
-        let read = Read { id: chunk.id, group: chunk.column_id(), first_block, blocks: count };
+        let read = Read { id: chunk.id, column: chunk.column_id(), first_block, blocks: count };
         let priority = caller.context.priority;
         let _watched = (caller.waits.call(node.id), Timer::start(&node.reads));
         let step = caller.for_step();
@@ -194,7 +194,7 @@ impl Wanted<'_> {
             ));
         }
         let mut sums = Vec::new();
-        if chunk.column_id().column().position.is_some()
+        if chunk.column_id().is_coded()
             && let Ok(Some(head)) = stream.head().await
         {
             sums = RowSums::decode(head).unwrap_or_default().sums;

@@ -16,7 +16,7 @@ use keelhaul_model::{BLOCK_SIZE, Error};
 use keelhaul_mux::{Account, Block, Lease};
 use keelhaul_queue::{FairQueue, Permit, overloaded};
 
-use crate::Replicas;
+use crate::StorageClient;
 use crate::layout::{MAX_EXTENTS, Seeker};
 use crate::read::Wanted;
 
@@ -32,7 +32,7 @@ const MAX_READS: usize = 8;
 /// to put blocks, perhaps [`fetch_ahead`](Self::fetch_ahead), and [`next`](Self::next) for the
 /// results. With nothing [`promised`](Self::promised), it holds no pages and nothing on any link.
 pub struct Reader {
-    replicas: Replicas,
+    storage: StorageClient,
     account: Account,
     seeker: Seeker,
     /// Of the next block to hand over. Whatever they were bound to when they were stored, blocks
@@ -60,7 +60,7 @@ impl Reader {
     ///
     /// The request's deadline bounds only the first read. The later ones go at its owner's pace.
     pub async fn new(
-        replicas: &Replicas,
+        storage: &StorageClient,
         layout: Layout,
         range: Range<u64>,
         account: &Account,
@@ -68,17 +68,17 @@ impl Reader {
         let mut seeker = Seeker::new(layout)?;
         let mut position = Position { salt: 0, offset: range.start };
         if !range.is_empty() {
-            let (start, chunk) = seeker.seek(range.start, replicas, account).await?;
+            let (start, chunk) = seeker.seek(range.start, storage, account).await?;
             position.offset -= (range.start - start) % BLOCK_BYTES;
             position.salt = chunk.salt;
             let (context, (chunk, _)) =
-                (&replicas.caller.context, piece_at(&chunk, range.start - start));
-            if context.priority.is_small() && replicas.topology().is_overloaded(&chunk, context) {
+                (&storage.caller.context, piece_at(&chunk, range.start - start));
+            if context.priority.is_small() && storage.topology().is_overloaded(&chunk, context) {
                 return Err(overloaded("storage"));
             }
         }
         Ok(Self {
-            replicas: replicas.clone(),
+            storage: storage.clone(),
             account: account.clone(),
             seeker,
             position,
@@ -130,10 +130,10 @@ impl Reader {
     /// Starts to read up to `max_blocks`, waiting for memory if it must. Call it only when there
     /// is more to read and nothing is promised. Cancel-safe.
     pub async fn fetch(&mut self, max_blocks: u32) -> Result<(), Error> {
-        let (start, chunk) = self.seeker.seek(self.asked_to, &self.replicas, &self.account).await?;
+        let (start, chunk) = self.seeker.seek(self.asked_to, &self.storage, &self.account).await?;
         let blocks = self.blocks_left(start, &chunk).min(max_blocks);
         let permit = match self.queue(start, &chunk) {
-            Some(queue) => Some(queue.acquire(&self.replicas.caller.context, 1).await),
+            Some(queue) => Some(queue.acquire(&self.storage.caller.context, 1).await),
             None => None,
         };
         match self.account.lease(blocks).now_or_never() {
@@ -150,7 +150,7 @@ impl Reader {
 
     /// Starts to read up to `max_blocks` more, if there is memory to spare. Returns whether it did.
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
-        let context = &self.replicas.caller.context;
+        let context = &self.storage.caller.context;
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
             && let Ok(permit) = self
@@ -218,11 +218,11 @@ impl Reader {
 
     /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
     fn queue(&self, start: u64, chunk: &Chunk) -> Option<FairQueue> {
-        if self.replicas.caller.context.priority.is_small() {
+        if self.storage.caller.context.priority.is_small() {
             return None;
         }
         let (stored, _) = piece_at(chunk, self.asked_to - start);
-        Some(self.replicas.topology().readers(&stored).ok()?.first()?.read_queue.clone())
+        Some(self.storage.topology().readers(&stored).ok()?.first()?.read_queue.clone())
     }
 
     fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, permit: Option<Permit>) {
@@ -232,12 +232,12 @@ impl Reader {
 
         let stored_at = Position { salt: chunk.salt, offset: chunk.origin }.advance(within);
         let first_block = (within / BLOCK_BYTES) as u32;
-        let (replicas, account) = (self.replicas.clone(), self.account.clone());
-        self.replicas.caller.context.deadline = None;
+        let (storage, account) = (self.storage.clone(), self.account.clone());
+        self.storage.caller.context.deadline = None;
         self.reads.push_back(maybe_done(Box::pin(async move {
             let _permit = permit;
-            let wanted = Wanted { chunk: &chunk, first_block, caller: &replicas.caller };
-            let blocks = replicas.read_any(wanted, lease, &account).await?;
+            let wanted = Wanted { chunk: &chunk, first_block, caller: &storage.caller };
+            let blocks = storage.read_any(wanted, lease, &account).await?;
             Ok(Fetched { blocks, count, stored_at })
         })));
     }

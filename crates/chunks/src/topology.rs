@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use crate::link::Linker;
-use crate::node::{Node, Standing};
+use crate::node::{Node, Preference};
 
 /// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
 /// are unhealthy once in four billion times.
@@ -68,7 +68,7 @@ impl Topology {
         self.map.groups.get(id.index()).ok_or_else(|| not_in_map(format!("group {id}")))
     }
 
-    /// See [`Replicas::reaches_most_nodes`](crate::Replicas::reaches_most_nodes).
+    /// See [`StorageClient::reaches_most_nodes`](crate::Replicas::reaches_most_nodes).
     pub(crate) fn reaches_most_nodes(&self) -> bool {
         let nodes = self.nodes.values().filter(|node| !node.reported_down.load(Relaxed));
         let verdicts = Vec::from_iter(nodes.filter_map(|node| node.is_reachable()));
@@ -126,7 +126,7 @@ impl Topology {
     pub(crate) fn writers(&self, group: &Group) -> Vec<Arc<Node>> {
         let (members, now) = (|| self.nodes(&group.members).cloned(), Instant::now());
         let up: Vec<_> =
-            members().filter(|node| node.write_standing(now) < Standing::Down).collect();
+            members().filter(|node| node.write_preference(now) < Preference::Down).collect();
         if up.len() >= self.quorum() { up } else { members().collect() }
     }
 
@@ -152,17 +152,17 @@ impl Topology {
         let group = self.group(column.group)?;
         if column.position.is_some() {
             let mut nodes: Vec<_> = self.holders(group, column).cloned().collect();
-            nodes.sort_by_cached_key(|node| node.read_standing(now));
+            nodes.sort_by_cached_key(|node| node.read_preference(now));
             return Ok(nodes);
         }
         let mut nodes: Vec<_> = self.nodes(&group.members).cloned().collect();
         let first = chunk.checksum.checked_rem(nodes.len() as u64).unwrap_or(0);
         nodes.rotate_left(first as usize);
-        let is_good = |node: &Arc<Node>| node.read_standing(now) == Standing::Good;
+        let is_good = |node: &Arc<Node>| node.read_preference(now) == Preference::Good;
         let good_members = nodes.iter().filter(|node| is_good(node)).count();
         nodes.extend(self.nodes(&group.leavers).cloned());
         if good_members < nodes.len() {
-            nodes.sort_by_cached_key(|node| node.read_standing(now));
+            nodes.sort_by_cached_key(|node| node.read_preference(now));
         }
         if good_members > 1 {
             let chosen = Health::choose(nodes[..good_members].iter().map(|node| &node.reads), now);
@@ -201,10 +201,10 @@ struct Cost {
 impl Cost {
     fn of<'a>(members: impl Iterator<Item = &'a Arc<Node>>, now: Instant) -> Self {
         members.fold(Self::default(), |cost, node| {
-            let standing = node.write_standing(now);
+            let preference = node.write_preference(now);
             Self {
-                down: cost.down + u32::from(standing == Standing::Down),
-                ejected: cost.ejected + u32::from(standing == Standing::Ejected),
+                down: cost.down + u32::from(preference == Preference::Down),
+                ejected: cost.ejected + u32::from(preference == Preference::Ejected),
                 load: cost.load.max(node.write_load()),
             }
         })

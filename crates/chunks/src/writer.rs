@@ -13,7 +13,7 @@ use keelhaul_mux::{Account, Block};
 
 use crate::chunk::{Destination, OpenChunk};
 use crate::coded::{Batch, Stripe, Striper};
-use crate::{Replicas, for_client, layout};
+use crate::{StorageClient, for_client, layout};
 
 /// One attempt to write a body.
 #[derive(Clone, Debug)]
@@ -61,8 +61,8 @@ struct Coding {
 
 impl Writer {
     /// A writer that goes on after `saved`, which is empty unless the upload is being resumed.
-    pub fn new(replicas: &Replicas, upload: Upload, saved: Saved) -> Self {
-        let destination = Arc::new(Destination::new(replicas.clone(), upload));
+    pub fn new(storage: &StorageClient, upload: Upload, saved: Saved) -> Self {
+        let destination = Arc::new(Destination::new(storage.clone(), upload));
         let (size, sum) = (saved.sum.size, saved.sum);
         Self { destination, size, sum, saved, open: None, sealing: None, coding: None }
     }
@@ -71,7 +71,7 @@ impl Writer {
     /// is charged to the parent of `account`.
     #[must_use]
     pub fn coding_bursts(mut self, account: &Account) -> Self {
-        if self.destination.replicas.stripe_bytes() > 0 {
+        if self.destination.storage.stripe_bytes() > 0 {
             let has_coded = layout::has_coded(&self.saved.layout.extents);
             let striper = Striper::new(account.clone(), has_coded);
             self.coding = Some(Box::new(Coding { striper, next: None }));
@@ -255,7 +255,7 @@ impl Writer {
         let Some(Coding { striper, next }) = self.coding.as_deref_mut() else { return Ok(false) };
         let batch = match next.take() {
             Some(batch) => Poll::Ready(batch),
-            None => striper.poll_next(&self.destination.replicas, open, context),
+            None => striper.poll_next(&self.destination.storage, open, context),
         };
         if let Poll::Ready(batch) = batch
             && let Some(rest) = self.place(batch)?

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_catalog::Catalog;
-use keelhaul_chunks::Replicas;
+use keelhaul_chunks::StorageClient;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Charge, ServerStream};
 use keelhaul_queue::{FairQueue, Permit, RequestContext};
@@ -47,8 +47,8 @@ impl Call<'_> {
     }
 
     /// The storage nodes, for this request, which has `context` from here on.
-    pub(crate) fn replicas(self, context: RequestContext) -> Replicas {
-        self.gateway.replicas.for_request(context, self.activity.waits.clone())
+    pub(crate) fn storage(self, context: RequestContext) -> StorageClient {
+        self.gateway.storage.for_request(context, self.activity.waits.clone())
     }
 
     /// Charges for `bytes` more until the request ends, as far as its slot does not cover them.

@@ -119,7 +119,7 @@ impl<'a> Checkpoints<'a> {
         match result {
             Ok(Some(BodySum { size, checksum })) => {
                 self.call.gateway.metrics.checkpoints.inc();
-                let stripe_bytes = self.call.gateway.replicas.stripe_bytes();
+                let stripe_bytes = self.call.gateway.storage.stripe_bytes();
                 self.call.stream.send_note(encode(&Progress { size, checksum, stripe_bytes }));
             }
             Ok(None) if self.wanted == 0 => {}

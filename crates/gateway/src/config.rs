@@ -67,7 +67,7 @@ impl Config {
         }
     }
 
-    pub(crate) fn replicas(&self) -> keelhaul_chunks::Config {
+    pub(crate) fn storage(&self) -> keelhaul_chunks::Config {
         keelhaul_chunks::Config {
             replica_lag: self.replica_lag.0,
             max_chunk_age: self.max_chunk_age.0,

@@ -75,12 +75,12 @@ async fn rewrite(
     sum: BodySum,
 ) -> Result<Layout, Error> {
     let context = RequestContext { priority: Priority::of_size(sum.size), ..*call.context };
-    let (replicas, salt) = (&call.replicas(context), rand::random());
-    let mut reader = Reader::new(replicas, source, 0..sum.size, call.stream.account()).await?;
+    let (storage, salt) = (&call.storage(context), rand::random());
+    let mut reader = Reader::new(storage, source, 0..sum.size, call.stream.account()).await?;
     reader.set_salt(salt);
     let upload = Upload { id, owner: write.owner(), salt };
     let mut writer =
-        Writer::new(replicas, upload, Saved::default()).coding_bursts(call.stream.account());
+        Writer::new(storage, upload, Saved::default()).coding_bursts(call.stream.account());
     let mut checkpoints = Checkpoints::for_copy(call, write);
 
     let mut last = Vec::new();

@@ -111,10 +111,10 @@ impl<'a> Download<'a> {
         // Once a download has to wait for its client, the client's deadline has been met (O-75).
         let can_send = || call.stream.room(0).now_or_never().is_some();
         let deadline = call.context.deadline.filter(|_| is_small && can_send());
-        let replicas = &call.replicas(RequestContext { priority, deadline, ..*call.context });
+        let storage = &call.storage(RequestContext { priority, deadline, ..*call.context });
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         call.activity.located(account);
-        let reader = Reader::new(replicas, layout, start..end, account).await?;
+        let reader = Reader::new(storage, layout, start..end, account).await?;
         let first = reader.position();
         let head = GetStart {
             object: Some(info),

@@ -38,7 +38,7 @@ mod wait;
 use std::sync::Arc;
 
 use keelhaul_catalog::Catalog;
-use keelhaul_chunks::Replicas;
+use keelhaul_chunks::StorageClient;
 use keelhaul_mux::Server;
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{Node, Shutdown};
@@ -52,7 +52,7 @@ use cpu_queue::CpuQueue;
 use memory::WorkingMemory;
 use metrics::Metrics;
 use observe::Gauges;
-use reach::Reach;
+use reach::Reachability;
 use state::Gateway;
 
 /// Why a gateway could not start.
@@ -91,23 +91,23 @@ pub async fn run(
 
     let budget = node.budget().clone();
     let access = Access::new(verifier, &maps.borrow(), &budget);
-    let replicas =
-        Replicas::new(node.client_tls(), budget.clone(), maps.clone(), config.replicas());
+    let storage =
+        StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), config.storage());
     let metrics = Metrics::default();
     node.register(|registry| {
         metrics.register(registry);
-        replicas.register(registry);
+        storage.register(registry);
         catalog.register(registry);
     });
     let memory = budget.usage().limit;
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
-    let dealt = u64::from(rand::random::<u32>()).into();
+    let next_gateway = u64::from(rand::random::<u32>()).into();
     let observer = Observer::new(config.stall_after.0);
     let gateway = Arc::new(Gateway {
         node,
         cpu: Arc::new(CpuQueue::new()),
-        reach: Reach::default(),
+        reach: Reachability::default(),
         list_memory: WorkingMemory::new(memory / 32),
         status_memory: WorkingMemory::new(memory / 64),
         admin_memory: WorkingMemory::new(memory / 64),
@@ -115,9 +115,9 @@ pub async fn run(
         access,
         catalog,
         maps,
-        replicas,
+        storage,
         metrics,
-        dealt,
+        next_gateway,
         shutdown: shutdown.clone(),
     });
     let gauges = Gauges(Arc::downgrade(&gateway));
@@ -136,7 +136,7 @@ pub async fn run(
         _ = server.serve(listener, gateway.clone(), stop) => {}
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
-        () = gateway.reach.watch(&gateway.catalog, &gateway.replicas) => {}
+        () = gateway.reach.watch(&gateway.catalog, &gateway.storage) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
     Ok(())

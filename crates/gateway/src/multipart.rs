@@ -122,7 +122,7 @@ async fn join(
     let _memory = call.charge(u64::from(MAX_LIST_PARTS) * PART_BYTES)?;
     let mut assembly = call.catalog().multiparts().assemble(upload).await?;
     let manifests = Upload { id, owner: write.owner(), salt: 0 };
-    let mut joiner = Joiner::new(&call.replicas(*call.context), manifests);
+    let mut joiner = Joiner::new(&call.storage(*call.context), manifests);
     let (mut sum, mut missing) = (BodySum::default(), wanted.count());
     while missing > 0 {
         let parts = assembly.next().await?;

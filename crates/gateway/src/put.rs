@@ -85,7 +85,7 @@ async fn start(call: Call<'_>, put: &Put) -> Result<(Write, Start), Error> {
         send_start(call, saved.sum, salt);
     }
     let upload = Upload { id, owner: write.owner(), salt };
-    let mut writer = Writer::new(&call.replicas(*call.context), upload, saved);
+    let mut writer = Writer::new(&call.storage(*call.context), upload, saved);
     if put.size.is_none_or(|size| size > SMALL_BYTES) {
         writer = writer.coding_bursts(call.stream.account());
     }

@@ -4,7 +4,7 @@
 //! trouble is its own or everyone's. A client can, by asking another gateway.
 
 use keelhaul_catalog::Catalog;
-use keelhaul_chunks::Replicas;
+use keelhaul_chunks::StorageClient;
 use keelhaul_mux::Probe;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 #[derive(Default)]
-pub(crate) struct Reach(Mutex<State>);
+pub(crate) struct Reachability(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -20,7 +20,7 @@ struct State {
     connections: Vec<Probe>,
 }
 
-impl Reach {
+impl Reachability {
     pub(crate) fn is_cut_off(&self) -> bool {
         self.0.lock().is_cut_off
     }
@@ -33,12 +33,12 @@ impl Reach {
     }
 
     /// Never returns.
-    pub(crate) async fn watch(&self, catalog: &Catalog, replicas: &Replicas) {
+    pub(crate) async fn watch(&self, catalog: &Catalog, storage: &StorageClient) {
         let mut reached_storage = true;
         loop {
             let reaches_root = catalog.reaches_root(PEER_TIMEOUT).await;
             // Links can seem down for a moment when this machine is what stalls.
-            let reaches_storage = replicas.reaches_most_nodes();
+            let reaches_storage = storage.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;
             reached_storage = reaches_storage;
             match (self.announce(!reaches_root || has_lost_storage), self.is_cut_off()) {

@@ -137,7 +137,7 @@ impl Gateway {
     /// Fetches the map whenever a storage node's answer casts doubt on it. Never returns.
     pub(crate) async fn refresh_map_when_doubted(&self) {
         loop {
-            self.replicas.map_doubted().await;
+            self.storage.map_doubted().await;
             if let Err(error) = self.catalog.refresh_map().await {
                 tracing::debug!(%error, "could not refresh the cluster map");
             }
@@ -146,13 +146,13 @@ impl Gateway {
         }
     }
 
-    /// Clients that know nothing of each other spread evenly if each takes its `homes` from the head
-    /// of the list, since the list starts where the last such client's homes ended (O-2).
+    /// Assigns gateways round-robin. Each welcome rotates the list by the number of connections that
+    /// the previous client asked for, so clients that take the first entries spread evenly (O-2).
     fn welcome(&self, homes: u32) -> Bytes {
         let map = self.maps.borrow().clone();
         let mut bytes = 0;
-        let dealt = self.dealt.fetch_add(homes.into(), Ordering::Relaxed);
-        let first = dealt.checked_rem(map.gateways.len() as u64).unwrap_or(0);
+        let next_gateway = self.next_gateway.fetch_add(homes.into(), Ordering::Relaxed);
+        let first = next_gateway.checked_rem(map.gateways.len() as u64).unwrap_or(0);
         let (before, after) = map.gateways.split_at(first as usize);
         let gateways = (after.iter().chain(before).take(MAX_WELCOME_GATEWAYS))
             .map(|gateway| gateway.address.clone())
@@ -161,7 +161,7 @@ impl Gateway {
                 bytes <= MAX_WELCOME_BYTES
             })
             .collect();
-        let (gateway, stripe_bytes) = (self.node.name().to_owned(), self.replicas.stripe_bytes());
+        let (gateway, stripe_bytes) = (self.node.name().to_owned(), self.storage.stripe_bytes());
         let cut_off = self.reach.is_cut_off();
         encode(&Welcome { gateway, time_ms: now_ms(), gateways, stripe_bytes, cut_off })
     }

@@ -21,7 +21,7 @@ pub(crate) struct Session {
     pub(crate) tenant: Tenant,
     label: String,
     address: SocketAddr,
-    /// How many gateways the client asked to be dealt.
+    /// How many gateways the client asked to be assigned.
     pub(crate) homes: u32,
     pub(crate) wants_reserved_slots: bool,
 }

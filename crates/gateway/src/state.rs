@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use keelhaul_catalog::Catalog;
-use keelhaul_chunks::Replicas;
+use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::{Node, Shutdown};
 use tokio::sync::watch;
@@ -14,13 +14,13 @@ use crate::connections::Observer;
 use crate::cpu_queue::CpuQueue;
 use crate::memory::WorkingMemory;
 use crate::metrics::Metrics;
-use crate::reach::Reach;
+use crate::reach::Reachability;
 
 pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
     pub(crate) cpu: Arc<CpuQueue>,
-    pub(crate) reach: Reach,
+    pub(crate) reach: Reachability,
     /// For lists of objects, and pages of feeds.
     pub(crate) list_memory: WorkingMemory,
     /// For status reports, which may wait long for a keeper.
@@ -29,10 +29,10 @@ pub(crate) struct Gateway {
     pub(crate) admin_memory: WorkingMemory,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
-    pub(crate) replicas: Replicas,
+    pub(crate) storage: StorageClient,
     pub(crate) metrics: Metrics,
     pub(crate) observer: Observer,
-    /// How far round the list of gateways this one has dealt.
-    pub(crate) dealt: AtomicU64,
+    /// Where in the list of gateways the next client's assignment begins.
+    pub(crate) next_gateway: AtomicU64,
     pub(crate) shutdown: Shutdown,
 }

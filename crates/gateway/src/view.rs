@@ -16,7 +16,7 @@ pub struct View {
     /// Its budget.
     pub memory: Memory,
     /// All its connections together.
-    pub total: Tally,
+    pub total: Totals,
     /// The tenants with the most memory, and with the most stalled streams.
     pub tenants: Vec<Tenant>,
     /// Likewise, the connections.
@@ -99,7 +99,7 @@ impl Wait {
 
 /// Some connections and their streams, added up.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub struct Tally {
+pub struct Totals {
     /// How many connections.
     pub connections: u64,
     /// How many streams.
@@ -112,7 +112,7 @@ pub struct Tally {
     pub waiting: BTreeMap<Wait, u64>,
 }
 
-impl Tally {
+impl Totals {
     /// Counts `other` in.
     pub fn add(&mut self, other: &Self) {
         self.connections += other.connections;
@@ -137,7 +137,7 @@ pub struct Tenant {
     pub name: String,
     /// Its connections.
     #[serde(flatten)]
-    pub tally: Tally,
+    pub totals: Totals,
 }
 
 /// Who is at the other end of a connection.
@@ -160,7 +160,7 @@ pub struct Connection {
     pub client: Client,
     /// Its streams.
     #[serde(flatten)]
-    pub tally: Tally,
+    pub totals: Totals,
 }
 
 /// One request that is being served.
@@ -184,7 +184,7 @@ pub struct Stream {
     pub disk: Option<String>,
     /// Since that node was asked; or else since the stream last moved.
     pub waited_ms: u64,
-    /// See [`Tally::stalled`].
+    /// See [`Totals::stalled`].
     pub stalled: bool,
 }
 

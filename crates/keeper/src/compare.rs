@@ -11,7 +11,7 @@ use keelhaul_model::Error;
 use keelhaul_model::chunk::Status;
 use keelhaul_model::column::Holder;
 
-use crate::fleet::Fleet;
+use crate::storage_admin::StorageAdmin;
 use crate::survey::{agree, digest_of};
 use crate::walk::{Copies, Detail, Walk};
 
@@ -24,17 +24,20 @@ const MAX_IN_FLIGHT: usize = 256;
 pub(crate) struct Comparison<'a>(Walk<'a>);
 
 impl<'a> Comparison<'a> {
-    pub(crate) async fn start(fleet: &'a Fleet, holders: &'a [Holder]) -> Result<Self, Error> {
+    pub(crate) async fn start(
+        storage: &'a StorageAdmin,
+        holders: &'a [Holder],
+    ) -> Result<Self, Error> {
         let mut from_ms = 0;
         for skip_from_ms in AGES_MS.map(|age| crate::now_ms().saturating_sub(age)) {
             let older = |holder: Holder| Status {
                 digests: true,
-                groups: vec![holder.column.id()],
+                columns: vec![holder.column.id()],
                 skip_from_ms,
                 skip_to_ms: u64::MAX,
             };
             let digest = async |&holder: &Holder| {
-                let status = fleet.status(holder.node, older(holder)).await?;
+                let status = storage.status(holder.node, older(holder)).await?;
                 Ok::<_, Error>((holder, digest_of(&status, holder.column)))
             };
             if agree(&try_join_all(holders.iter().map(digest)).await?) {
@@ -42,7 +45,7 @@ impl<'a> Comparison<'a> {
                 break;
             }
         }
-        Ok(Self(Walk::new(fleet, holders, from_ms)))
+        Ok(Self(Walk::new(storage, holders, from_ms)))
     }
 
     /// The chunks of the next stretch that are `short`, and still are after each of the `pauses`.

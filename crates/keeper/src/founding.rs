@@ -15,8 +15,8 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::Node;
 use tokio::sync::watch;
 
-use crate::fleet::Fleet;
-use crate::placement::Standing;
+use crate::placement::NodeState;
+use crate::storage_admin::StorageAdmin;
 use crate::survey::Survey;
 use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Config, Error, placement};
@@ -42,13 +42,13 @@ pub(crate) async fn establish_map(
     catalog: &Catalog,
 ) -> Result<watch::Receiver<Arc<ClusterMap>>, Error> {
     let mut first = placement::first_map(&config.node.cluster_id, &config.roster)?;
-    placement::choose_scheme(&mut first, config.erasure_coding, |_| Standing::Fit);
+    placement::choose_scheme(&mut first, config.erasure_coding, |_| NodeState::Fit);
     let first = Arc::new(first);
     let (_sender, only_first) = watch::channel(first.clone());
-    let fleet = Fleet::new(node, only_first);
+    let storage = StorageAdmin::new(node, only_first);
     let mut explained = Instant::now();
     loop {
-        match find_or_make(catalog, &fleet, &first).await {
+        match find_or_make(catalog, &storage, &first).await {
             Ok(map) if map.cluster_id == first.cluster_id => return Ok(catalog.watch_map().await),
             Ok(map) => return Err(Error::WrongCluster(map.cluster_id.clone())),
             Err(Obstacle::Catalog(error @ keelhaul_catalog::Error::Invalid(_))) => {
@@ -67,13 +67,13 @@ pub(crate) async fn establish_map(
 
 async fn find_or_make(
     catalog: &Catalog,
-    fleet: &Fleet,
+    storage: &StorageAdmin,
     first: &Arc<ClusterMap>,
 ) -> Result<Arc<ClusterMap>, Obstacle> {
     if catalog.has_map().await? {
         return Ok(catalog.refresh_map().await?);
     }
-    check_all_unused(&Survey::take(fleet, first.clone(), &Status::default()).await)?;
+    check_all_unused(&Survey::take(storage, first.clone(), &Status::default()).await)?;
     Ok(catalog.create_map(ClusterMap::clone(first)).await?)
 }
 

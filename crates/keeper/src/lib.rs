@@ -19,18 +19,18 @@
 mod compare;
 mod config;
 mod domains;
-mod duty;
-mod fleet;
 mod founding;
 mod invariants;
 mod jobs;
 mod metrics;
+mod own_status;
 mod placement;
 mod reclaim;
 mod report;
 mod roster;
 mod server;
 pub mod status;
+mod storage_admin;
 mod survey;
 mod timers;
 mod walk;
@@ -49,8 +49,8 @@ pub use placement::first_map;
 pub use roster::{Roster, Storage};
 use tokio::sync::{Mutex, watch};
 
-use fleet::Fleet;
 use metrics::Metrics;
+use storage_admin::StorageAdmin;
 
 /// A standby takes over when the leader has shown no life for this long. Shorter resumes repairs
 /// sooner, and costs the root shard more renewals.
@@ -90,23 +90,23 @@ pub async fn run(
     let establishing = founding::establish_map(&config, &node, &catalog);
     let Some(maps) = shutdown.run_until_cancelled(establishing).await else { return Ok(()) };
     let maps = maps?;
-    let (fleet, metrics) = (Fleet::new(&node, maps.clone()), Metrics::new(&node));
+    let (storage, metrics) = (StorageAdmin::new(&node, maps.clone()), Metrics::new(&node));
     node.register(|registry| catalog.register(registry));
     let keeper = Arc::new(Keeper {
         config,
         node,
         catalog,
         maps,
-        fleet,
+        storage,
         metrics,
         deleting: Default::default(),
-        map_turn: Default::default(),
+        map_edits: Default::default(),
         moved: Default::default(),
         audit_progress: Default::default(),
     });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
-        keeper.stand_for_post(&shutdown).await;
+        keeper.lead_when_elected(&shutdown).await;
         keeper.node.set_ready(false);
     });
     Ok(())
@@ -118,19 +118,19 @@ struct Keeper {
     node: Node,
     catalog: Catalog,
     maps: watch::Receiver<Arc<ClusterMap>>,
-    fleet: Fleet,
+    storage: StorageAdmin,
     metrics: Metrics,
     deleting: reclaim::Deleting,
-    /// Without turns, moves that end together would only spoil each other's swaps.
-    map_turn: Mutex<()>,
+    /// Held while the map is changed. Otherwise moves that end together would only spoil each other's swaps.
+    map_edits: Mutex<()>,
     /// The epoch of each group's latest move that this keeper has seen to its end.
     moved: parking_lot::Mutex<HashMap<GroupId, Epoch>>,
-    audit_progress: duty::Progress,
+    audit_progress: own_status::AuditProgress,
 }
 
 impl Keeper {
     /// Runs the jobs whenever this keeper leads.
-    async fn stand_for_post(self: &Arc<Self>, shutdown: &Shutdown) {
+    async fn lead_when_elected(self: &Arc<Self>, shutdown: &Shutdown) {
         let election = async || {
             loop {
                 self.until_may_lead_is(true).await;
@@ -186,7 +186,7 @@ impl Keeper {
         &self,
         mut edit: impl FnMut(&mut ClusterMap) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let _turn = self.map_turn.lock().await;
+        let _alone = self.map_edits.lock().await;
         loop {
             let current = self.map();
             let mut next = ClusterMap::clone(&current);

@@ -18,7 +18,7 @@ const GROUPS_PER_NODE: usize = 24;
 
 /// What the keeper makes of a storage node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum NodeState {
     /// It can take more groups.
     Fit,
     /// It keeps its groups, but is full or failing.
@@ -63,16 +63,17 @@ fn groups_for(nodes: usize, copies: usize) -> usize {
 pub(crate) fn choose_scheme(
     map: &mut ClusterMap,
     is_coding: bool,
-    standing: impl Fn(NodeId) -> Standing,
+    state_of: impl Fn(NodeId) -> NodeState,
 ) {
     let staying = || map.storage_nodes.iter().filter(|node| !node.draining);
-    let fit = || staying().filter(|node| standing(node.id) == Standing::Fit);
+    let fit = || staying().filter(|node| state_of(node.id) == NodeState::Fit);
     let domains = staying().map(|node| &node.domain).collect::<HashSet<_>>().len();
     let mut widest_first = [Scheme::Rs6Plus3, Scheme::Rs4Plus2].into_iter().filter(|_| is_coding);
     let scheme = widest_first.find(|scheme| scheme.pieces() < domains).unwrap_or(Scheme::Copies);
     if !map.groups.iter().any(|group| group.scheme() == scheme) {
         let fit_domains = fit().map(|node| &node.domain).collect::<HashSet<_>>().len();
-        if fit_domains <= scheme.pieces() || staying().any(|it| standing(it.id) == Standing::Silent)
+        if fit_domains <= scheme.pieces()
+            || staying().any(|it| state_of(it.id) == NodeState::Silent)
         {
             return;
         }
@@ -90,33 +91,33 @@ pub(crate) fn choose_scheme(
 ///
 /// To begin a move is to swap a member for a newcomer, list it as a leaver, and raise the epoch.
 /// The repair job does the rest.
-pub(crate) fn begin_moves(map: &mut ClusterMap, standing: impl Fn(NodeId) -> Standing) {
+pub(crate) fn begin_moves(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> NodeState) {
     let schemes: BTreeSet<_> = map.groups.iter().map(Group::scheme).collect();
-    schemes.into_iter().for_each(|scheme| begin_moves_of(map, scheme, &standing));
+    schemes.into_iter().for_each(|scheme| begin_moves_of(map, scheme, &state_of));
 }
 
-fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, standing: impl Fn(NodeId) -> Standing) {
+fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, state_of: impl Fn(NodeId) -> NodeState) {
     let mut loads = Loads::of(map, scheme);
     let mut groups: Vec<_> = map.groups.iter_mut().filter(|it| it.scheme() == scheme).collect();
-    let answers = |node| !matches!(standing(node), Standing::Silent | Standing::Dead);
-    let fit = |node| standing(node) == Standing::Fit;
+    let answers = |node| !matches!(state_of(node), NodeState::Silent | NodeState::Dead);
+    let fit = |node| state_of(node) == NodeState::Fit;
     // When half the nodes seem gone, the trouble is more likely with the network or the keeper.
     if 2 * map.storage_nodes.iter().filter(|node| answers(node.id)).count() <= loads.groups.len() {
         return;
     }
     for group in groups.iter_mut().filter(|group| group.members.iter().any(|&m| answers(m))) {
-        for dead in group.members.clone().into_iter().filter(|&m| standing(m) == Standing::Dead) {
+        for dead in group.members.clone().into_iter().filter(|&m| state_of(m) == NodeState::Dead) {
             if let Some(newcomer) = loads.best_partner(&others(group, dead), fit) {
                 loads.replace(group, dead, newcomer);
             }
         }
     }
 
-    if map.storage_nodes.iter().any(|node| standing(node.id) == Standing::Silent) {
+    if map.storage_nodes.iter().any(|node| state_of(node.id) == NodeState::Silent) {
         return;
     }
-    separate(&mut groups, &mut loads, &standing);
-    even_out(&mut groups, &mut loads, &standing);
+    separate(&mut groups, &mut loads, &state_of);
+    even_out(&mut groups, &mut loads, &state_of);
 
     // A cluster that has grown needs more groups. They are made last, and empty, so that new nodes
     // first take their share of the old data.
@@ -131,17 +132,17 @@ fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, standing: impl Fn(NodeId
 
 /// Replaces members that share a failure domain, as they may after the roster has changed a node's
 /// domain. A group that has all three in one domain takes two moves, one after the other.
-fn separate(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(NodeId) -> Standing) {
+fn separate(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(NodeId) -> NodeState) {
     let mut room = loads.room_for_moves(groups);
     for group in groups.iter_mut().filter(|group| group.leavers.is_empty()) {
         if room == 0 {
             return;
         }
         let crowded = loads.domains.crowded(group);
-        let is_going = |node| matches!(standing(node), Standing::Draining | Standing::Dead);
+        let is_going = |node| matches!(state_of(node), NodeState::Draining | NodeState::Dead);
         if let Some(from) = crowded.max_by_key(|&node| (is_going(node), loads.groups.get(&node)))
             && let Some(to) =
-                loads.best_partner(&others(group, from), |node| standing(node) == Standing::Fit)
+                loads.best_partner(&others(group, from), |node| state_of(node) == NodeState::Fit)
         {
             loads.replace(group, from, to);
             room -= 1;
@@ -151,13 +152,13 @@ fn separate(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(Node
 
 /// Takes groups from the heaviest nodes. A move costs a look at one node's groups, not at all of
 /// them.
-fn even_out(groups: &mut [&mut Group], loads: &mut Loads, standing: impl Fn(NodeId) -> Standing) {
-    let weight = |loads: &Loads, node| match standing(node) {
-        Standing::Draining => usize::MAX,
+fn even_out(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(NodeId) -> NodeState) {
+    let weight = |loads: &Loads, node| match state_of(node) {
+        NodeState::Draining => usize::MAX,
         _ => loads.groups.get(&node).copied().unwrap_or(0),
     };
-    let fit = |node| standing(node) == Standing::Fit;
-    let answers = |node| !matches!(standing(node), Standing::Silent | Standing::Dead);
+    let fit = |node| state_of(node) == NodeState::Fit;
+    let answers = |node| !matches!(state_of(node), NodeState::Silent | NodeState::Dead);
     let mut groups_of = HashMap::<_, Vec<_>>::new();
     for (number, group) in groups.iter().enumerate() {
         group.members.iter().for_each(|&node| groups_of.entry(node).or_default().push(number));
@@ -330,11 +331,11 @@ mod tests {
     }
 
     /// Begins and finishes moves until none is due, and counts them.
-    fn settle(map: &mut ClusterMap, standing: impl Fn(NodeId) -> Standing + Copy) -> usize {
+    fn settle(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> NodeState + Copy) -> usize {
         let mut moves = 0;
         loop {
             let before = map.clone();
-            begin_moves(map, standing);
+            begin_moves(map, state_of);
             crate::invariants::assert_may_follow(&before, map);
             map.groups.iter_mut().for_each(|group| group.leaver_positions.clear());
             match map.groups.iter_mut().map(|group| group.leavers.drain(..).count()).sum() {
@@ -345,8 +346,8 @@ mod tests {
         }
     }
 
-    fn only(node: NodeId, standing: Standing) -> impl Fn(NodeId) -> Standing + Copy {
-        move |id| if id == node { standing } else { Standing::Fit }
+    fn only(node: NodeId, state_of: NodeState) -> impl Fn(NodeId) -> NodeState + Copy {
+        move |id| if id == node { state_of } else { NodeState::Fit }
     }
 
     #[test]
@@ -368,9 +369,9 @@ mod tests {
     fn a_dead_node_becomes_a_leaver_under_a_new_epoch() {
         let before = first_map("c", &roster(5, 5)).unwrap();
         let mut map = before.clone();
-        begin_moves(&mut map, only(NodeId(2), Standing::Silent));
+        begin_moves(&mut map, only(NodeId(2), NodeState::Silent));
         assert_eq!(map, before);
-        begin_moves(&mut map, only(NodeId(2), Standing::Dead));
+        begin_moves(&mut map, only(NodeId(2), NodeState::Dead));
         assert_eq!(loads(&map)[1], 0);
         for (old, new) in before.groups.iter().zip(&map.groups) {
             let moved = old.members.contains(&NodeId(2));
@@ -384,10 +385,10 @@ mod tests {
     #[test]
     fn nothing_moves_when_there_is_no_spare_domain_or_half_the_nodes_seem_dead() {
         let mut map = first_map("c", &roster(3, 3)).unwrap();
-        assert_eq!(settle(&mut map, only(NodeId(1), Standing::Dead)), 0);
+        assert_eq!(settle(&mut map, only(NodeId(1), NodeState::Dead)), 0);
         let mut map = first_map("c", &roster(8, 8)).unwrap();
         assert_eq!(
-            settle(&mut map, |id| if id > NodeId(4) { Standing::Dead } else { Standing::Fit }),
+            settle(&mut map, |id| if id > NodeId(4) { NodeState::Dead } else { NodeState::Fit }),
             0
         );
     }
@@ -396,9 +397,9 @@ mod tests {
     fn a_new_node_gets_its_share_and_a_drained_one_loses_it_with_no_wasted_move() {
         let mut map = first_map("c", &roster(5, 6)).unwrap();
         roster(6, 6).enrol(&mut map);
-        assert_eq!(settle(&mut map, |_| Standing::Fit), 20);
+        assert_eq!(settle(&mut map, |_| NodeState::Fit), 20);
         assert_eq!(loads(&map), [20; 6]);
-        assert_eq!(settle(&mut map, only(NodeId(1), Standing::Draining)), 20);
+        assert_eq!(settle(&mut map, only(NodeId(1), NodeState::Draining)), 20);
         assert_eq!(loads(&map), [0, 24, 24, 24, 24, 24]);
     }
 
@@ -407,7 +408,7 @@ mod tests {
         for (nodes, domains) in [(4, 3), (9, 3), (10, 4), (300, 3), (300, 20)] {
             let mut map = first_map("c", &roster(nodes, nodes)).unwrap();
             roster(nodes, domains).enrol(&mut map);
-            settle(&mut map, |_| Standing::Fit);
+            settle(&mut map, |_| NodeState::Fit);
             let loads = loads(&map);
             if nodes % domains == 0 {
                 assert!(loads.iter().all(|load| load.abs_diff(GROUPS_PER_NODE) <= 1), "{loads:?}");
@@ -419,9 +420,9 @@ mod tests {
     fn p1_h_pieces_spread_evenly_over_domains_that_are_merged() {
         for (nodes, domains, most) in [(9, 3, 2), (8, 5, 2), (12, 3, 3), (12, 5, 2)] {
             let mut map = first_map("c", &roster(nodes, nodes)).unwrap();
-            choose_scheme(&mut map, true, |_| Standing::Fit);
+            choose_scheme(&mut map, true, |_| NodeState::Fit);
             Roster { revision: 2, ..roster(nodes, domains) }.apply(&mut map).unwrap();
-            settle(&mut map, |_| Standing::Fit);
+            settle(&mut map, |_| NodeState::Fit);
             for group in map.groups.iter().filter(|group| group.scheme().is_coded()) {
                 let members: HashSet<_> = group.members.iter().collect();
                 assert_eq!(members.len(), group.scheme().pieces());
@@ -441,11 +442,11 @@ mod tests {
         {
             let before: Vec<_> = map.groups.iter().map(Group::scheme).collect();
             roster(nodes, 20).enrol(&mut map);
-            let standing = move |id: NodeId| {
-                if id.0 as usize > nodes { Standing::Draining } else { Standing::Fit }
+            let state_of = move |id: NodeId| {
+                if id.0 as usize > nodes { NodeState::Draining } else { NodeState::Fit }
             };
-            choose_scheme(&mut map, true, standing);
-            settle(&mut map, standing);
+            choose_scheme(&mut map, true, state_of);
+            settle(&mut map, state_of);
             assert_eq!(map.scheme(), scheme);
             assert!(
                 map.groups.iter().map(Group::scheme).zip(before).all(|(now, then)| now == then)
@@ -460,19 +461,19 @@ mod tests {
             }
         }
         assert!(roster(9, 20).check(&map).is_ok() && roster(8, 20).check(&map).is_err());
-        choose_scheme(&mut map, false, |_| Standing::Fit);
+        choose_scheme(&mut map, false, |_| NodeState::Fit);
         assert_eq!(map.scheme(), Copies);
     }
 
     #[test]
     fn a_newcomer_takes_the_leavers_position_and_may_be_the_leaver_of_another() {
         let mut map = first_map("c", &roster(7, 7)).unwrap();
-        choose_scheme(&mut map, true, |_| Standing::Fit);
+        choose_scheme(&mut map, true, |_| NodeState::Fit);
         let number = map.groups.len() - 1;
         let before = map.groups[number].members.clone();
         let spare = (1..=7).map(NodeId).find(|node| !before.contains(node)).unwrap();
-        begin_moves(&mut map, only(before[1], Standing::Dead));
-        begin_moves(&mut map, only(before[4], Standing::Dead));
+        begin_moves(&mut map, only(before[1], NodeState::Dead));
+        begin_moves(&mut map, only(before[4], NodeState::Dead));
         let Group { members, leavers, leaver_positions, .. } = &map.groups[number];
         assert_eq!(*members, [before[0], spare, before[2], before[3], before[1], before[5]]);
         assert_eq!(
@@ -486,7 +487,7 @@ mod tests {
         let mut map = first_map("c", &roster(4, 50)).unwrap();
         for (nodes, each) in [(500, 24), (1000, 24)] {
             roster(nodes, 50).enrol(&mut map);
-            settle(&mut map, |_| Standing::Fit);
+            settle(&mut map, |_| NodeState::Fit);
             assert!(loads(&map).iter().all(|load| load.abs_diff(each) <= 1), "{:?}", loads(&map));
         }
     }

@@ -13,7 +13,7 @@ use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use keelhaul_model::column::Holder;
 use parking_lot::Mutex;
 
-use crate::fleet::IDS_PER_REMOVE;
+use crate::storage_admin::IDS_PER_REMOVE;
 use crate::walk::{Copies, Key};
 use crate::{Error, Keeper};
 
@@ -77,7 +77,7 @@ impl Reclaimer<'_> {
     pub(crate) async fn condemn_notes(self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
         // A manifest that cannot be read must not keep its note for ever. The sweep finds the rest.
         let reads =
-            futures::stream::iter(notes).map(|note| self.0.fleet.known_chunks(&note.layout));
+            futures::stream::iter(notes).map(|note| self.0.storage.known_chunks(&note.layout));
         let chunks = reads.buffer_unordered(PARALLEL_MANIFESTS).concat().await;
         let uploads = uploads_of(chunks.iter().map(Key::of));
         Ok(unnamed(
@@ -91,8 +91,9 @@ impl Reclaimer<'_> {
         self.0.catalog.collector().remove_notes(notes).await?;
         let mut condemned = Vec::with_capacity(notes.len());
         for note in notes {
-            condemned
-                .extend(self.0.fleet.known_chunks(&note.layout).await.iter().map(Condemned::from));
+            condemned.extend(
+                self.0.storage.known_chunks(&note.layout).await.iter().map(Condemned::from),
+            );
         }
         Ok(condemned)
     }
@@ -219,7 +220,7 @@ impl Reclaimer<'_> {
     async fn named_by(self, layouts: &[Layout]) -> Result<HashSet<Key>, Error> {
         let mut named = HashSet::new();
         for layout in layouts {
-            named.extend(self.0.fleet.chunks(layout).await?.iter().map(Key::of));
+            named.extend(self.0.storage.chunks(layout).await?.iter().map(Key::of));
         }
         Ok(named)
     }
@@ -245,7 +246,7 @@ impl Reclaimer<'_> {
             requests.extend(ids.chunks(IDS_PER_REMOVE).map(|ids| (holder, ids.to_vec())));
         }
         let remove = async |(holder, ids): (Holder, Vec<ChunkId>)| {
-            if let Err(error) = self.0.fleet.remove(holder, ids).await {
+            if let Err(error) = self.0.storage.remove(holder, ids).await {
                 tracing::debug!(?holder, %error, "chunks are left for later");
             }
         };

@@ -22,8 +22,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::compare::Comparison;
 use crate::domains::Domains;
-use crate::duty::Duty;
-use crate::placement::{self, Standing};
+use crate::own_status::OwnStatus;
+use crate::placement::{self, NodeState};
 use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
 use crate::survey::{GroupSurvey, Survey, agree, ids};
 use crate::timers::{REQUEST_TIMEOUT, ROUND};
@@ -50,7 +50,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     let map = keeper.map();
     let digests = Status { digests: true, ..Status::default() };
     let (survey, mut nodes, members) = tokio::join!(
-        Survey::take(&keeper.fleet, map.clone(), &digests),
+        Survey::take(&keeper.storage, map.clone(), &digests),
         probe_servers(keeper, &map),
         keeper.catalog.probe_members(),
     );
@@ -74,17 +74,17 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         ));
     }
 
-    let sightings = survey.sightings();
+    let group_surveys = survey.group_surveys();
     // With a node down the verdict is known, and only the count is wanted.
     let lenience = if problems.is_empty() { REQUEST_TIMEOUT / 2 } else { Duration::ZERO };
-    let (short, unverified) = count_short(keeper, &domains, &sightings, lenience).await;
+    let (short, unverified) = count_short(keeper, &domains, &group_surveys, lenience).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies or pieces"));
     }
     if unverified > 0 {
         problems.push(format!("{unverified} groups could not be compared"));
     }
-    let fullest = || sightings.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
+    let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
     Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.lost_chunks,
@@ -144,17 +144,17 @@ fn disk_warnings(survey: &Survey) -> Vec<String> {
 
 /// Whether the leader is about to move or add groups.
 fn groups_are_due(keeper: &Keeper, survey: &Survey) -> bool {
-    let standing = |node: &StorageNode| match survey.status(node.id) {
-        _ if node.draining || node.broken => Standing::Draining,
-        Some(status) if status.health() == Health::Good => Standing::Fit,
-        _ => Standing::Unfit,
+    let state_of = |node: &StorageNode| match survey.status(node.id) {
+        _ if node.draining || node.broken => NodeState::Draining,
+        Some(status) if status.health() == Health::Good => NodeState::Fit,
+        _ => NodeState::Unfit,
     };
     let nodes = &survey.map.storage_nodes;
-    let standings: HashMap<_, _> = nodes.iter().map(|node| (node.id, standing(node))).collect();
+    let states: HashMap<_, _> = nodes.iter().map(|node| (node.id, state_of(node))).collect();
     let mut next = ClusterMap::clone(&survey.map);
-    let standing = |id| *standings.get(&id).unwrap_or(&Standing::Unfit);
-    placement::choose_scheme(&mut next, keeper.config.erasure_coding, standing);
-    placement::begin_moves(&mut next, standing);
+    let state_of = |id| *states.get(&id).unwrap_or(&NodeState::Unfit);
+    placement::choose_scheme(&mut next, keeper.config.erasure_coding, state_of);
+    placement::begin_moves(&mut next, state_of);
     next != *survey.map
 }
 
@@ -184,7 +184,7 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
         let dialled = timeout(2 * ROUND, dialer.dial(address, &server_name, Bytes::new())).await;
         let why_down = match dialled.map(|dialled| dialled.map_err(stream_error)) {
             Ok(Ok((_, welcome))) => {
-                let Duty { leads, problem } = Duty::decode(&welcome);
+                let OwnStatus { leads, problem } = OwnStatus::decode(&welcome);
                 return NodeReport { leads, problem, ..NodeReport::new(name, role, address, None) };
             }
             // The keeper has no token, and only a gateway that serves would say so.
@@ -252,19 +252,19 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
 async fn count_short(
     keeper: &Keeper,
     domains: &Domains,
-    sightings: &[GroupSurvey],
+    group_surveys: &[GroupSurvey],
     lenience: Duration,
 ) -> (u64, usize) {
     let started = Instant::now();
-    let count = async |sighting| {
-        let estimate = estimate_short(domains, sighting);
-        let listing = list_short(keeper, domains, sighting, estimate, started + lenience);
+    let count = async |group_survey| {
+        let estimate = estimate_short(domains, group_survey);
+        let listing = list_short(keeper, domains, group_survey, estimate, started + lenience);
         match timeout_at(started + REQUEST_TIMEOUT + REQUEST_TIMEOUT / 2, listing).await {
             Ok(Ok(short)) => (short, 0),
             _ => (estimate, 1),
         }
     };
-    let counts: Vec<_> = sightings.iter().map(count).collect();
+    let counts: Vec<_> = group_surveys.iter().map(count).collect();
     let counts = futures::stream::iter(counts).buffer_unordered(PARALLEL_GROUPS);
     counts.fold((0, 0), async |sum, count| (sum.0 + count.0, sum.1 + count.1)).await
 }
@@ -274,16 +274,16 @@ async fn count_short(
 async fn list_short(
     keeper: &Keeper,
     domains: &Domains,
-    sighting: &GroupSurvey,
+    group_survey: &GroupSurvey,
     estimate: u64,
     lenient_until: Instant,
 ) -> Result<u64, keelhaul_model::Error> {
-    let (scheme, wanted) = (sighting.group.scheme(), sighting.group.members.len());
-    let counted = ids(sighting.members.iter().chain(&sighting.leavers));
+    let (scheme, wanted) = (group_survey.group.scheme(), group_survey.group.members.len());
+    let counted = ids(group_survey.members.iter().chain(&group_survey.leavers));
     if domains.spread(scheme, counted.iter().copied()) < wanted || estimate > MAX_GAP_TO_LIST {
         return Ok(estimate);
     }
-    let holders: Vec<_> = sighting.holders().copied().collect();
+    let holders: Vec<_> = group_survey.holders().copied().collect();
     if agree(&holders) {
         return Ok(0);
     }
@@ -297,7 +297,7 @@ async fn list_short(
         std::iter::once(first)
             .chain(rest.into_iter().take_while(|_| Instant::now() < lenient_until))
     };
-    let mut comparison = Comparison::start(&keeper.fleet, &holders).await?;
+    let mut comparison = Comparison::start(&keeper.storage, &holders).await?;
     let mut short = 0;
     while let Some(chunks) = comparison.next(is_short, pauses()).await? {
         short += chunks.len() as u64;
@@ -307,13 +307,14 @@ async fn list_short(
 
 /// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
 /// failure domains, or of the positions, that are needed.
-fn estimate_short(domains: &Domains, sighting: &GroupSurvey) -> u64 {
-    let most = sighting.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
-    let counted = || sighting.members.iter().chain(&sighting.leavers);
+fn estimate_short(domains: &Domains, group_survey: &GroupSurvey) -> u64 {
+    let most =
+        group_survey.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
+    let counted = || group_survey.members.iter().chain(&group_survey.leavers);
     let is_spread = |chunks: &u64| {
         let holders = counted().filter(|(_, digest)| digest.chunks >= *chunks);
         let holders = holders.map(|(holder, _)| *holder);
-        domains.spread(sighting.group.scheme(), holders) >= sighting.group.members.len()
+        domains.spread(group_survey.group.scheme(), holders) >= group_survey.group.members.len()
     };
     let mut counts: Vec<_> = counted().map(|(_, digest)| digest.chunks).collect();
     counts.sort_unstable();

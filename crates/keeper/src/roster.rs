@@ -155,7 +155,7 @@ impl Roster {
 }
 
 /// Takes off the map the storage nodes and shards that are leaving, once nothing is left on them.
-pub(crate) fn see_off(map: &mut ClusterMap) {
+pub(crate) fn remove_departed(map: &mut ClusterMap) {
     if map.storage_nodes.iter().any(|node| node.leaving) {
         let holders = holders(map);
         map.storage_nodes.retain(|node| !node.leaving || holders.contains(&node.id));
@@ -237,10 +237,10 @@ pub(crate) mod tests {
             .iter_mut()
             .for_each(|group| group.members = vec![NodeId(1), NodeId(2), NodeId(3)]);
         map.groups[0].leavers.push(NodeId(4));
-        see_off(&mut map);
+        remove_departed(&mut map);
         assert_eq!(map.storage_nodes.len(), 4);
         map.groups[0].leavers.clear();
-        see_off(&mut map);
+        remove_departed(&mut map);
         roster(4, 4).enrol(&mut map);
         assert_eq!(
             map.storage_nodes.iter().map(|node| node.id.0).collect::<Vec<_>>(),

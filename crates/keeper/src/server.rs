@@ -12,7 +12,7 @@ use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Peer, Role, Shutdown};
 use tokio::sync::Semaphore;
 
-use crate::duty::Duty;
+use crate::own_status::OwnStatus;
 use crate::{Keeper, Roster, report};
 
 /// A report asks something of every node. Requests cannot share one, since each is owed a view
@@ -37,9 +37,11 @@ impl Service for Reporter {
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<()>, (Code, Bytes)> {
         match hello.certificate.as_ref().map(Peer::from_certificate) {
-            Some(Ok(Peer { role: Role::Gateway | Role::Keeper, name })) => {
-                Ok(Admitted { tenant: name, session: (), welcome: Duty::of(&self.keeper).encode() })
-            }
+            Some(Ok(Peer { role: Role::Gateway | Role::Keeper, name })) => Ok(Admitted {
+                tenant: name,
+                session: (),
+                welcome: OwnStatus::of(&self.keeper).encode(),
+            }),
             _ => Err(Error::new(ErrorKind::Forbidden, "for gateways and keepers").encode()),
         }
     }

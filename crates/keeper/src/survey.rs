@@ -9,7 +9,7 @@ use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::{Column, Holder};
 use keelhaul_model::{Error, GroupId, NodeId};
 
-use crate::fleet::Fleet;
+use crate::storage_admin::StorageAdmin;
 
 pub(crate) struct Survey {
     pub(crate) map: Arc<ClusterMap>,
@@ -31,9 +31,13 @@ pub(crate) struct GroupSurvey {
 }
 
 impl Survey {
-    pub(crate) async fn take(fleet: &Fleet, map: Arc<ClusterMap>, request: &Status) -> Self {
+    pub(crate) async fn take(
+        storage: &StorageAdmin,
+        map: Arc<ClusterMap>,
+        request: &Status,
+    ) -> Self {
         let ask =
-            async |node: &StorageNode| (node.id, fleet.status(node.id, request.clone()).await);
+            async |node: &StorageNode| (node.id, storage.status(node.id, request.clone()).await);
         let statuses = join_all(map.storage_nodes.iter().map(ask)).await.into_iter().collect();
         Self { map, statuses }
     }
@@ -76,19 +80,19 @@ impl Survey {
     }
 
     /// One for each group, in order.
-    pub(crate) fn sightings(&self) -> Vec<GroupSurvey> {
-        let sight = |(number, group): (GroupId, &Group)| {
+    pub(crate) fn group_surveys(&self) -> Vec<GroupSurvey> {
+        let survey_group = |(number, group): (GroupId, &Group)| {
             let digest = |it: Holder| Some((it, digest_of(self.status(it.node)?, it.column)));
             let members = group.members_of(number).filter_map(digest).collect();
             let leavers = group.leavers_of(number).filter_map(digest).collect();
             GroupSurvey { number, group: group.clone(), members, leavers, strays: Vec::new() }
         };
-        let mut sightings: Vec<_> = self.map.groups_by_id().map(sight).collect();
+        let mut group_surveys: Vec<_> = self.map.groups_by_id().map(survey_group).collect();
         for (&node, status) in &self.statuses {
             for digest in status.iter().flat_map(|status| &status.digests) {
-                let holder = Holder { node, column: digest.group.column() };
+                let holder = Holder { node, column: digest.column.column() };
                 if let Some(GroupSurvey { number, group, strays, .. }) =
-                    sightings.get_mut(holder.column.group.index())
+                    group_surveys.get_mut(holder.column.group.index())
                     && digest.chunks + digest.damaged_chunks > 0
                     && !group.holders_of(*number).any(|listed| listed == holder)
                 {
@@ -96,7 +100,7 @@ impl Survey {
                 }
             }
         }
-        sightings
+        group_surveys
     }
 }
 
@@ -130,7 +134,7 @@ impl GroupSurvey {
 
 /// A node leaves out the columns of which it holds nothing.
 pub(crate) fn digest_of(status: &NodeStatus, column: Column) -> GroupDigest {
-    let found = status.digests.binary_search_by_key(&column.id(), |digest| digest.group);
+    let found = status.digests.binary_search_by_key(&column.id(), |digest| digest.column);
     found.map(|at| status.digests[at]).unwrap_or_default()
 }
 

@@ -10,7 +10,7 @@ use keelhaul_model::chunk::{
 };
 use keelhaul_model::column::Holder;
 
-use crate::fleet::Fleet;
+use crate::storage_admin::StorageAdmin;
 
 /// A chunk id that can be ordered and hashed. The order is that of inventories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -121,7 +121,7 @@ pub(crate) enum Detail {
 }
 
 pub(crate) struct Walk<'a> {
-    fleet: &'a Fleet,
+    storage: &'a StorageAdmin,
     holders: &'a [Holder],
     after: Option<Key>,
     ended: bool,
@@ -129,9 +129,9 @@ pub(crate) struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     /// Covers the chunks whose uploads started at `from_ms` or later.
-    pub(crate) fn new(fleet: &'a Fleet, holders: &'a [Holder], from_ms: u64) -> Self {
+    pub(crate) fn new(storage: &'a StorageAdmin, holders: &'a [Holder], from_ms: u64) -> Self {
         let after = Key { started_ms: from_ms, random: 0, sequence: 0 }.before();
-        Self { fleet, holders, after, ended: false }
+        Self { storage, holders, after, ended: false }
     }
 
     /// The next stretch, of a few thousand chunks at most, in brief.
@@ -172,7 +172,7 @@ impl<'a> Walk<'a> {
     ) -> Result<(Vec<Copies>, Option<Key>), Error> {
         let (after, brief) = (after.map(Key::id), detail == Detail::Brief);
         let pages = try_join_all(self.holders.iter().map(|&Holder { node, column }| {
-            self.fleet.inventory(node, Inventory { group: column.id(), after, limit, brief })
+            self.storage.inventory(node, Inventory { column: column.id(), after, limit, brief })
         }));
         Ok(merge(self.holders.iter().copied().zip(pages.await?).collect()))
     }

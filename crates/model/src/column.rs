@@ -30,6 +30,16 @@ impl Column {
 }
 
 impl ColumnId {
+    /// The group that the column is part of.
+    pub fn group(self) -> GroupId {
+        self.column().group
+    }
+
+    /// Whether it holds pieces, and not copies.
+    pub fn is_coded(self) -> bool {
+        self.column().position.is_some()
+    }
+
     /// The column that has this id.
     pub fn column(self) -> Column {
         let position = ((self.0 >> POSITION_SHIFT) as u8).checked_sub(1);

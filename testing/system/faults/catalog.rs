@@ -1,4 +1,4 @@
-//! Faults of catalog members that the other tests' decks do not deal: shards of five, and wrong clocks.
+//! Faults of catalog members that the other tests' schedules do not draw: shards of five, and wrong clocks.
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -12,7 +12,7 @@ mod tools;
 
 use std::time::Duration;
 
-use keelhaul_lab::faults::{Deck, Fault, Kind, Plan, Suite};
+use keelhaul_lab::faults::{Fault, Kind, Plan, Schedule, Suite};
 use keelhaul_lab::{Cluster, Lab, Loss, wait_until};
 
 fn plan() -> Plan {
@@ -30,7 +30,7 @@ fn p1_to_p4_hold_through_faults_of_processes_links_and_clocks() {
         [Kill, Terminate, Pause, Isolation, Mute, Deaf, Partition, SlowLink, LossyLink, ClockSkew];
     Suite::run(&plan(), |suite| {
         for (kind, seed) in kinds.into_iter().zip(1..) {
-            let fault = Deck::new(suite.lab(), &[kind], seed).draw();
+            let fault = Schedule::new(suite.lab(), &[kind], seed).draw();
             suite.endure(&[Fault { lasts: Duration::from_millis(1500), ..fault }]);
         }
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_catalog::Catalog;
-use keelhaul_chunks::{Replicas, Saved, Upload, Writer};
+use keelhaul_chunks::{Saved, StorageClient, Upload, Writer};
 use keelhaul_lab::{Cluster, Lab};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Owner, UploadId};
@@ -45,13 +45,13 @@ fn a_seal_waits_for_another_of_the_same_chunk_on_a_slow_disk() {
     });
 }
 
-async fn in_place_of_the_gateway(lab: &Lab) -> (Node, Replicas) {
+async fn in_place_of_the_gateway(lab: &Lab) -> (Node, StorageClient) {
     let path = lab.node("gateway-0").log.with_file_name("config.toml");
     let config: keelhaul_gateway::Config =
         keelhaul_node::config::load(&path, &[]).expect("a config");
     let node = Node::start(&config.node, Role::Gateway).await.expect("a node");
     let maps = Catalog::connect(config.catalog.endpoints, &node.client_tls()).watch_map().await;
     let replicas =
-        Replicas::new(node.client_tls(), node.budget().clone(), maps, Default::default());
+        StorageClient::new(node.client_tls(), node.budget().clone(), maps, Default::default());
     (node, replicas)
 }

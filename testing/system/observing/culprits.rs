@@ -27,8 +27,8 @@ fn a_stalled_client_and_a_slow_disk_are_both_named() {
         let prometheus = has("prometheus").then(|| Prometheus::start(lab));
         runtime.block_on(start_load(connect(lab, "farm", "thumbnailer", "host-4")));
         wait_until("top shows load, and blames nobody", || {
-            let picture = top(lab, "");
-            picture["now"]["get_p99_ms"].is_number() && culprits(&picture).is_empty()
+            let overview = top(lab, "");
+            overview["now"]["get_p99_ms"].is_number() && culprits(&overview).is_empty()
         });
 
         let _stalled = runtime.block_on(stall(connect(lab, "studio", "encoder", "host-17")));
@@ -52,9 +52,9 @@ fn other_waits_are_told_apart(lab: &Lab) {
     // Uploads go on without one slow disk, but must wait for one of two.
     lab.disk("storage-2").set_delay(Duration::from_millis(1500));
     wait_until("the uploads wait for the slow disks", || {
-        let picture = top(lab, "host-4");
+        let overview = top(lab, "host-4");
         let disks: Vec<_> =
-            list(&picture["streams"]).filter_map(|it| it["disk"].as_str()).collect();
+            list(&overview["streams"]).filter_map(|it| it["disk"].as_str()).collect();
         disks.len() >= 4 && !disks.contains(&"storage-0")
     });
     lab.names("storage").iter().for_each(|node| lab.disk(node).set_delay(Duration::ZERO));
@@ -70,11 +70,11 @@ fn top_names_them(lab: &Lab) {
         format!("stalled client: {STALLED_CLIENT}"),
     ]);
     wait_until("top names both, and lists each stalled stream", || {
-        let picture = top(lab, "host-17");
+        let overview = top(lab, "host-17");
         let describe = |it: &Value| json!([it["operation"], it["waiting_for"], it["stalled"]]);
-        let mut streams: Vec<_> = list(&picture["streams"]).map(describe).collect();
+        let mut streams: Vec<_> = list(&overview["streams"]).map(describe).collect();
         streams.sort_by_key(Value::to_string);
-        culprits(&picture) == expected
+        culprits(&overview) == expected
             && streams
                 == ["get", "get", "get", "put"].map(|operation| json!([operation, "client", true]))
     });
@@ -98,7 +98,7 @@ fn alerts_name_them(prometheus: &Prometheus) {
 fn the_page_names_them(lab: &Lab) {
     let page = StatusPage::serve(lab);
     assert!(http_get(page.address(), "/").is_some());
-    assert_eq!(http_get(page.address(), "/picture.json"), None, "that needs the link's key");
+    assert_eq!(http_get(page.address(), "/overview.json"), None, "that needs the link's key");
     if !has("chromium") {
         return;
     }
@@ -118,9 +118,9 @@ fn top(lab: &Lab, text: &str) -> Value {
     serde_json::from_str(&lab.run(&["top", "--json", "--match", text])).expect("JSON")
 }
 
-fn culprits(picture: &Value) -> BTreeSet<String> {
+fn culprits(overview: &Value) -> BTreeSet<String> {
     let name = |it: &Value| Some(format!("{}: {}", it["kind"].as_str()?, it["culprit"].as_str()?));
-    list(&picture["findings"]).filter_map(name).collect()
+    list(&overview["findings"]).filter_map(name).collect()
 }
 
 fn list(value: &Value) -> impl Iterator<Item = &Value> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol::{self, Operation, Request, Status};
-use keelhaul_catalog::engine::{Cluster, Engine, Fault, Query, Remote, Terms};
+use keelhaul_catalog::engine::{AttemptContext, Cluster, Engine, Fault, Query, Remote};
 use keelhaul_mux::{Budget, Connection, Credit, Dialer, Open, tls};
 use keelhaul_node::{Pem, Role};
 use prost::Message;
@@ -82,8 +82,8 @@ impl Swap {
     }
 }
 
-pub(crate) fn soon() -> Terms {
-    Terms { tenant: Default::default(), deadline: Instant::now() + ATTEMPT }
+pub(crate) fn soon() -> AttemptContext {
+    AttemptContext { tenant: Default::default(), deadline: Instant::now() + ATTEMPT }
 }
 
 /// One attempt to read `key`.

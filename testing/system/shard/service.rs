@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_catalog::Error;
-use keelhaul_catalog::engine::{Fault, Query, Terms};
+use keelhaul_catalog::engine::{AttemptContext, Fault, Query};
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
@@ -60,7 +60,7 @@ async fn p6_a_a_write_that_is_caught_in_a_leaders_death_does_not_hang() {
         eventually("it saves a write", async || swap.send(client).await.ok()).await;
     }
     shard.members[order[0]].signal(Signal::STOP);
-    let terms = Terms { deadline: Instant::now() + TIMEOUT, ..soon() };
+    let terms = AttemptContext { deadline: Instant::now() + TIMEOUT, ..soon() };
     let results = join_all(clients.iter().map(|it| it.execute(swap.command(), terms))).await;
     for result in results {
         // Left to itself, the transport gives up later, and with another reason.

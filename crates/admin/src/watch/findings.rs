@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use keelhaul_gateway::view::{Tally, Wait};
+use keelhaul_gateway::view::{Totals, Wait};
 use serde::Serialize;
 
-use super::picture::{On, Picture};
+use super::overview::{On, Overview};
 use super::words::{self, bytes, count, time};
 
 /// The most findings of one kind. In an outage, the first few say it all.
@@ -28,7 +28,7 @@ pub(super) struct Finding {
 }
 
 /// The cluster's own troubles come before its clients'.
-pub(super) fn draw(picture: &Picture) -> Vec<Finding> {
+pub(super) fn draw(overview: &Overview) -> Vec<Finding> {
     let kinds = [
         unhealthy,
         unserved_requests,
@@ -38,20 +38,20 @@ pub(super) fn draw(picture: &Picture) -> Vec<Finding> {
         short_memory,
         stalled_clients,
     ];
-    kinds.into_iter().flat_map(|kind| kind(picture).into_iter().take(MOST)).collect()
+    kinds.into_iter().flat_map(|kind| kind(overview).into_iter().take(MOST)).collect()
 }
 
 fn finding(kind: &'static str, culprit: Option<&str>, text: String) -> Finding {
     Finding { kind, culprit: culprit.map(str::to_owned), text }
 }
 
-fn unhealthy(picture: &Picture) -> Vec<Finding> {
-    let problems = picture.cluster.report.problems.iter();
+fn unhealthy(overview: &Overview) -> Vec<Finding> {
+    let problems = overview.cluster.report.problems.iter();
     problems.map(|problem| finding("unhealthy", None, problem.clone())).collect()
 }
 
-fn unserved_requests(picture: &Picture) -> Vec<Finding> {
-    let now = &picture.now;
+fn unserved_requests(overview: &Overview) -> Vec<Finding> {
+    let now = &overview.now;
     let kinds = [
         ("overloaded", now.refusals, "are refused as busy"),
         ("failing requests", now.failures, "fail or time out"),
@@ -62,17 +62,17 @@ fn unserved_requests(picture: &Picture) -> Vec<Finding> {
     kinds.into_iter().filter(|(_, rate, _)| *rate > 0.0).map(tell).collect()
 }
 
-fn silent_gateways(picture: &Picture) -> Vec<Finding> {
-    let silent = picture.gateways.iter().filter_map(|it| Some((&it.name, it.problem.as_ref()?)));
+fn silent_gateways(overview: &Overview) -> Vec<Finding> {
+    let silent = overview.gateways.iter().filter_map(|it| Some((&it.name, it.problem.as_ref()?)));
     let tell = |(name, problem): (&String, _)| {
         finding("silent gateway", Some(name), format!("is missing from these figures: {problem}"))
     };
     silent.map(tell).collect()
 }
 
-fn slow_disks(picture: &Picture) -> Vec<Finding> {
-    let (typical, mut findings) = (picture.typical_disk_ms, Vec::new());
-    for disk in &picture.disks {
+fn slow_disks(overview: &Overview) -> Vec<Finding> {
+    let (typical, mut findings) = (overview.typical_disk_ms, Vec::new());
+    for disk in &overview.disks {
         if disk.latency_ms() >= SLOW_MS.max(SLOW_FACTOR * typical) {
             let call = if disk.write_ms >= disk.read_ms { "write" } else { "read" };
             let (took, typical) = (time(disk.latency_ms()), time(typical));
@@ -90,25 +90,25 @@ fn slow_disks(picture: &Picture) -> Vec<Finding> {
     findings
 }
 
-fn long_waits(picture: &Picture) -> Vec<Finding> {
+fn long_waits(overview: &Overview) -> Vec<Finding> {
     // A list, or the joining of many parts, may rightly take long.
-    let lookups = picture.streams.iter().filter(|On { it, .. }| {
+    let lookups = overview.streams.iter().filter(|On { it, .. }| {
         it.waiting_for == Wait::Catalog && !it.object.is_empty() && it.waited_ms >= LONG_WAIT_MS
     });
     let tell = |longest: u64| {
-        let streams = count(picture.total.waiting_for(Wait::Catalog), "stream");
+        let streams = count(overview.total.waiting_for(Wait::Catalog), "stream");
         let text = format!("holds up {streams}, for up to {}", time(longest as f64));
         finding("slow catalog", None, text)
     };
     lookups.map(|on| on.it.waited_ms).max().map(tell).into_iter().collect()
 }
 
-fn short_memory(picture: &Picture) -> Vec<Finding> {
+fn short_memory(overview: &Overview) -> Vec<Finding> {
     let mut findings = Vec::new();
-    for gateway in picture.gateways.iter().filter(|gateway| gateway.memory.waiters > 0) {
+    for gateway in overview.gateways.iter().filter(|gateway| gateway.memory.waiters > 0) {
         let mut text = format!("has {} in line for memory", gateway.memory.waiters);
         if let Some(tenant) = gateway.tenants.first() {
-            let held = bytes(tenant.tally.memory_bytes as f64);
+            let held = bytes(tenant.totals.memory_bytes as f64);
             text += &format!("; tenant {} holds the most, {held}", tenant.name);
         }
         findings.push(finding("short of memory", Some(&gateway.name), text));
@@ -117,19 +117,19 @@ fn short_memory(picture: &Picture) -> Vec<Finding> {
 }
 
 /// A client has several connections, to several gateways, from one host.
-fn stalled_clients(picture: &Picture) -> Vec<Finding> {
-    let mut clients = BTreeMap::<_, Tally>::new();
-    for On { it, .. } in picture.connections.iter().filter(|on| on.it.tally.stalled > 0) {
+fn stalled_clients(overview: &Overview) -> Vec<Finding> {
+    let mut clients = BTreeMap::<_, Totals>::new();
+    for On { it, .. } in overview.connections.iter().filter(|on| on.it.totals.stalled > 0) {
         let host = it.client.address.rsplit_once(':').map_or("", |(host, _)| host);
-        clients.entry((words::client(&it.client), host)).or_default().add(&it.tally);
+        clients.entry((words::client(&it.client), host)).or_default().add(&it.totals);
     }
     let mut clients: Vec<_> = clients.into_iter().collect();
-    clients.sort_by_key(|(_, tally)| Reverse(tally.stalled));
+    clients.sort_by_key(|(_, totals)| Reverse(totals.stalled));
     // Gateways list only so many connections.
-    let is_all = clients.iter().map(|(_, it)| it.stalled).sum::<u64>() == picture.total.stalled;
+    let is_all = clients.iter().map(|(_, it)| it.stalled).sum::<u64>() == overview.total.stalled;
     let some = if is_all { "" } else { "at least " };
-    let tell = |((name, host), tally): ((String, _), Tally)| {
-        let (streams, held) = (count(tally.stalled, "stream"), bytes(tally.memory_bytes as f64));
+    let tell = |((name, host), totals): ((String, _), Totals)| {
+        let (streams, held) = (count(totals.stalled, "stream"), bytes(totals.memory_bytes as f64));
         let text = format!("at {host} has stopped moving {some}{streams}, and holds {some}{held}");
         finding("stalled client", Some(&name), text)
     };
@@ -140,7 +140,7 @@ fn stalled_clients(picture: &Picture) -> Vec<Finding> {
 mod tests {
     use keelhaul_gateway::view::{Disk, View};
 
-    use super::super::picture::LatestReport;
+    use super::super::overview::LatestReport;
     use super::*;
 
     /// The culprits when three gateways find that one disk takes so long, and the rest `typical`.
@@ -149,8 +149,8 @@ mod tests {
             let disks = vec![Disk { name: "one".into(), write_ms: Some(ms), ..Disk::default() }];
             (String::new(), Ok(View { disks, typical_disk_ms, ..View::default() }))
         };
-        let picture = Picture::new(LatestReport::default(), latencies.map(view).into());
-        picture.findings.into_iter().map(|finding| finding.culprit).collect()
+        let overview = Overview::new(LatestReport::default(), latencies.map(view).into());
+        overview.findings.into_iter().map(|finding| finding.culprit).collect()
     }
 
     #[test]

@@ -4,8 +4,8 @@
 //! gateways can still be seen when the keepers or the catalog are the trouble.
 
 mod findings;
+mod overview;
 pub mod page;
-mod picture;
 pub mod screen;
 pub mod terminal;
 mod words;
@@ -22,8 +22,8 @@ use keelhaul_node::Role;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::picture::LatestReport;
-pub use self::picture::Picture;
+use self::overview::LatestReport;
+pub use self::overview::Overview;
 use crate::timers::{ANSWER_TIMEOUT, REFRESH};
 
 /// A keeper's report asks something of every node, so it is fetched less often than the views. More
@@ -65,7 +65,7 @@ impl Watcher {
     }
 
     /// The cluster now. It lists only the connections and streams in which `text` occurs.
-    pub async fn look(&mut self, text: &str) -> anyhow::Result<Picture> {
+    pub async fn look(&mut self, text: &str) -> anyhow::Result<Overview> {
         self.refresh_report().await;
         self.follow_gateways()?;
         let ask = |(address, client): (String, Client)| {
@@ -75,7 +75,7 @@ impl Watcher {
         let views = futures::stream::iter(self.gateways.clone()).map(ask);
         let views = views.buffer_unordered(PARALLEL_VIEWS).collect().await;
         let report = self.report.clone().map_or_else(LatestReport::awaited, |(report, _)| report);
-        Ok(Picture::new(report, views))
+        Ok(Overview::new(report, views))
     }
 
     async fn refresh_report(&mut self) {

@@ -30,12 +30,12 @@ struct Site {
 
 struct Latest {
     watcher: Watcher,
-    picture: Option<(Instant, Bytes)>,
+    overview: Option<(Instant, Bytes)>,
 }
 
 /// Serves until it is dropped. Only requests that show `key` are told anything of the cluster.
 pub async fn serve(listener: TcpListener, watcher: Watcher, key: &str) {
-    let latest = Mutex::new(Latest { watcher, picture: None });
+    let latest = Mutex::new(Latest { watcher, overview: None });
     let site = Arc::new(Site { authorization: format!("Bearer {key}"), latest });
     let answer = move |request, permit| site.clone().answer(request, permit);
     http::serve(listener, CONNECTION_LIFETIME, answer).await;
@@ -54,11 +54,11 @@ impl Site {
             "/" => file("text/html; charset=utf-8", include_str!("page/index.html")),
             "/page.css" => file("text/css", include_str!("page/page.css")),
             "/page.js" => file("text/javascript; charset=utf-8", include_str!("page/page.js")),
-            "/picture.json" if has_key => match self.picture().await {
+            "/overview.json" if has_key => match self.overview().await {
                 Ok(json) => (StatusCode::OK, "application/json", json),
                 Err(error) => refusal(StatusCode::BAD_GATEWAY, format!("{error:#}")),
             },
-            "/picture.json" => {
+            "/overview.json" => {
                 let why = "open the whole link that `keelhaul status-page` printed";
                 refusal(StatusCode::UNAUTHORIZED, why.into())
             }
@@ -72,16 +72,16 @@ impl Site {
         response
     }
 
-    async fn picture(&self) -> anyhow::Result<Bytes> {
+    async fn overview(&self) -> anyhow::Result<Bytes> {
         let mut latest = self.latest.lock().await;
-        if let Some((taken, json)) = &latest.picture
+        if let Some((taken, json)) = &latest.overview
             // However many browsers there are, the cluster is asked no more often than this.
             && taken.elapsed() < REFRESH
         {
             return Ok(json.clone());
         }
         let json = Bytes::from(serde_json::to_vec(&latest.watcher.look("").await?)?);
-        latest.picture = Some((Instant::now(), json.clone()));
+        latest.overview = Some((Instant::now(), json.clone()));
         Ok(json)
     }
 }

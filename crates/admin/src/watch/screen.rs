@@ -1,8 +1,8 @@
-//! A [`Picture`] as lines of text.
+//! A [`Overview`] as lines of text.
 
-use keelhaul_gateway::view::{HotName, Tally, Wait};
+use keelhaul_gateway::view::{HotName, Totals, Wait};
 
-use super::picture::{On, Picture, Rates};
+use super::overview::{On, Overview, Rates};
 use super::words::{self, bytes, time};
 use crate::printable;
 
@@ -52,9 +52,9 @@ impl Section {
 }
 
 /// The summary, and then `sections`, which share what is left of `height` lines.
-pub fn draw(picture: &Picture, sections: &[Section], height: usize) -> Vec<Line> {
-    let mut lines = summary(picture);
-    let tables: Vec<_> = sections.iter().map(|section| table(picture, *section)).collect();
+pub fn draw(overview: &Overview, sections: &[Section], height: usize) -> Vec<Line> {
+    let mut lines = summary(overview);
+    let tables: Vec<_> = sections.iter().map(|section| table(overview, *section)).collect();
     let room = height.saturating_sub(lines.len());
     let gap = usize::from(room >= 4 * tables.len());
     let needs = |rows: usize| tables.iter().map(|it| gap + it.len().min(1 + rows)).sum::<usize>();
@@ -68,8 +68,8 @@ pub fn draw(picture: &Picture, sections: &[Section], height: usize) -> Vec<Line>
     lines
 }
 
-fn summary(picture: &Picture) -> Vec<Line> {
-    let Picture { cluster, total, now, .. } = picture;
+fn summary(overview: &Overview) -> Vec<Line> {
+    let Overview { cluster, total, now, .. } = overview;
     let up = cluster.report.nodes.iter().filter(|node| node.up).count();
     let disks = || cluster.report.nodes.iter().filter_map(|node| node.disk.as_ref());
     let used: u64 = disks().map(|disk| disk.used_bytes).sum();
@@ -88,7 +88,7 @@ fn summary(picture: &Picture) -> Vec<Line> {
         cluster.report.moving_groups,
     );
     let trend = |name: &str, figure: String, value: fn(&Rates) -> f64| {
-        (Tone::Plain, format!("{name:<14}{figure:>10}  {}", spark(&picture.history, value)))
+        (Tone::Plain, format!("{name:<14}{figure:>10}  {}", spark(&overview.history, value)))
     };
     let load = format!(
         "{:.0} requests/s, {:.0} failing, {:.0} refused   {} connections   {} streams, waiting for: {}",
@@ -107,15 +107,15 @@ fn summary(picture: &Picture) -> Vec<Line> {
         trend("small get p99", latency(now.get_p99_ms), |it| it.get_p99_ms.unwrap_or(0.0)),
         trend("small put p99", latency(now.put_p99_ms), |it| it.put_p99_ms.unwrap_or(0.0)),
     ];
-    lines.extend(picture.hot_names.iter().map(|HotName { tenant, object, requests }| {
+    lines.extend(overview.hot_names.iter().map(|HotName { tenant, object, requests }| {
         let text =
             format!("{:<14}{:>10}  {object} of {tenant}", "hot name", format!("{requests:.0}/s"));
         (Tone::Plain, printable(&text).into_owned())
     }));
-    if !picture.findings.is_empty() {
+    if !overview.findings.is_empty() {
         lines.push((Tone::Plain, String::new()));
     }
-    lines.extend(picture.findings.iter().map(|finding| {
+    lines.extend(overview.findings.iter().map(|finding| {
         let culprit = finding.culprit.as_ref().map_or(String::new(), |name| format!("{name} "));
         let text = format!("! {}: {culprit}{}", finding.kind, finding.text);
         (Tone::Bad, printable(&text).into_owned())
@@ -130,39 +130,39 @@ fn row(is_bad: bool, cells: &[&dyn ToString]) -> Row {
 }
 
 /// A heading and its rows. A column whose title begins with `>` is set flush right.
-fn table(picture: &Picture, section: Section) -> Vec<Row> {
+fn table(overview: &Overview, section: Section) -> Vec<Row> {
     let (titles, rows) = match section {
-        Section::Gateways => gateways(picture),
-        Section::Disks => disks(picture),
-        Section::Tenants => tenants(picture),
-        Section::Connections => connections(picture),
-        Section::Streams => streams(picture),
-        Section::Shards => shards(picture),
-        Section::Nodes => nodes(picture),
+        Section::Gateways => gateways(overview),
+        Section::Disks => disks(overview),
+        Section::Tenants => tenants(overview),
+        Section::Connections => connections(overview),
+        Section::Streams => streams(overview),
+        Section::Shards => shards(overview),
+        Section::Nodes => nodes(overview),
     };
     [vec![(Tone::Heading, titles.split('|').map(str::to_owned).collect())], rows].concat()
 }
 
 type Table = (&'static str, Vec<Row>);
 
-fn gateways(picture: &Picture) -> Table {
-    let rows = picture.gateways.iter().map(|gateway| {
+fn gateways(overview: &Overview) -> Table {
+    let rows = overview.gateways.iter().map(|gateway| {
         let (memory, now) = (gateway.memory, &gateway.now);
         let [data, credit, overhead, limit] =
             [memory.data_bytes, memory.credit_bytes, memory.overhead_bytes, memory.limit_bytes]
                 .map(size);
         let (down, up) = (rate(now.downloaded_bytes), rate(now.uploaded_bytes));
-        let state = gateway.problem.clone().unwrap_or_else(|| waits(&gateway.tally));
-        let (name, streams) = (&gateway.name, gateway.tally.streams);
+        let state = gateway.problem.clone().unwrap_or_else(|| waits(&gateway.totals));
+        let (name, streams) = (&gateway.name, gateway.totals.streams);
         let is_bad = gateway.problem.is_some() || memory.waiters > 0;
         row(is_bad, &[name, &data, &credit, &overhead, &limit, &down, &up, &streams, &state])
     });
     ("GATEWAY|>DATA|>CREDIT|>OVERHEAD|>BUDGET|>DOWN|>UP|>STREAMS|WAITING FOR", rows.collect())
 }
 
-fn disks(picture: &Picture) -> Table {
-    let rows = picture.disks.iter().map(|disk| {
-        let is_blamed = picture.findings.iter().any(|it| it.culprit.as_ref() == Some(&disk.name));
+fn disks(overview: &Overview) -> Table {
+    let rows = overview.disks.iter().map(|disk| {
+        let is_blamed = overview.findings.iter().any(|it| it.culprit.as_ref() == Some(&disk.name));
         row(
             is_blamed,
             &[&disk.name, &latency(disk.read_ms), &latency(disk.write_ms), &disk.waiting],
@@ -171,27 +171,27 @@ fn disks(picture: &Picture) -> Table {
     ("DISK|>READ|>WRITE|>HOLDS UP", rows.collect())
 }
 
-fn tenants(picture: &Picture) -> Table {
-    let rows = picture.tenants.iter().map(|tenant| {
-        let Tally { connections, streams, stalled, memory_bytes, .. } = &tenant.tally;
-        let (memory, waits) = (size(*memory_bytes), waits(&tenant.tally));
+fn tenants(overview: &Overview) -> Table {
+    let rows = overview.tenants.iter().map(|tenant| {
+        let Totals { connections, streams, stalled, memory_bytes, .. } = &tenant.totals;
+        let (memory, waits) = (size(*memory_bytes), waits(&tenant.totals));
         row(false, &[&tenant.name, &memory, connections, streams, stalled, &waits])
     });
     ("TENANT|>MEMORY|>CONNECTIONS|>STREAMS|>STALLED|WAITING FOR", rows.collect())
 }
 
-fn connections(picture: &Picture) -> Table {
-    let rows = picture.connections.iter().map(|On { gateway, it }| {
-        let Tally { streams, stalled, memory_bytes, .. } = &it.tally;
+fn connections(overview: &Overview) -> Table {
+    let rows = overview.connections.iter().map(|On { gateway, it }| {
+        let Totals { streams, stalled, memory_bytes, .. } = &it.totals;
         let (name, from) = (words::client(&it.client), &it.client.address);
-        let (memory, waits) = (size(*memory_bytes), waits(&it.tally));
+        let (memory, waits) = (size(*memory_bytes), waits(&it.totals));
         row(*stalled > 0, &[&name, from, gateway, &memory, streams, stalled, &waits])
     });
     ("CONNECTION|FROM|TO|>MEMORY|>STREAMS|>STALLED|WAITING FOR", rows.collect())
 }
 
-fn streams(picture: &Picture) -> Table {
-    let rows = picture.streams.iter().map(|On { it, .. }| {
+fn streams(overview: &Overview) -> Table {
+    let rows = overview.streams.iter().map(|On { it, .. }| {
         let what = format!("{} {}", it.operation, it.object);
         let wait = match &it.disk {
             Some(disk) => format!("disk {disk}"),
@@ -204,8 +204,8 @@ fn streams(picture: &Picture) -> Table {
     ("STREAM|CLIENT|>MEMORY|>MOVED|WAITING FOR|>SINCE|REQUEST", rows.collect())
 }
 
-fn shards(picture: &Picture) -> Table {
-    let rows = picture.cluster.report.shards.iter().map(|shard| {
+fn shards(overview: &Overview) -> Table {
+    let rows = overview.cluster.report.shards.iter().map(|shard| {
         let up = format!("{} of {}", shard.members_up, shard.members);
         let leader = shard.leader.as_deref().unwrap_or("none");
         row(shard.members_up < shard.members, &[&shard.shard, &up, &leader])
@@ -213,8 +213,8 @@ fn shards(picture: &Picture) -> Table {
     (">SHARD|MEMBERS UP|LEADER", rows.collect())
 }
 
-fn nodes(picture: &Picture) -> Table {
-    let rows = picture.cluster.report.nodes.iter().map(|node| {
+fn nodes(overview: &Overview) -> Table {
+    let rows = overview.cluster.report.nodes.iter().map(|node| {
         let [used, capacity] = node
             .disk
             .as_ref()
@@ -251,9 +251,9 @@ fn align(rows: &[Row]) -> Vec<Line> {
     lines
 }
 
-fn waits(tally: &Tally) -> String {
+fn waits(totals: &Totals) -> String {
     let wait = |(wait, count): (&Wait, &u64)| format!("{} {count}", wait.name());
-    let waits: Vec<_> = tally.waiting.iter().map(wait).collect();
+    let waits: Vec<_> = totals.waiting.iter().map(wait).collect();
     if waits.is_empty() { "-".to_owned() } else { waits.join(", ") }
 }
 
@@ -280,14 +280,14 @@ fn latency(milliseconds: Option<f64>) -> String {
 mod tests {
     use keelhaul_gateway::view::{Second, View};
 
-    use super::super::picture::LatestReport;
+    use super::super::overview::LatestReport;
     use super::*;
 
     /// The summary, when the keeper finds nothing wrong and two gateways each show `view`.
     fn screen(view: &View) -> Vec<Line> {
         let mut report = LatestReport::default();
         report.report.healthy = true;
-        summary(&Picture::new(report, [(); 2].map(|()| (String::new(), Ok(view.clone()))).into()))
+        summary(&Overview::new(report, [(); 2].map(|()| (String::new(), Ok(view.clone()))).into()))
     }
 
     #[test]

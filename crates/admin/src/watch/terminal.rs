@@ -15,20 +15,20 @@ use futures::{Stream, StreamExt};
 use keelhaul_node::process::shutdown_on_signal;
 
 use super::screen::{self, Section, Tone};
-use super::{Picture, Watcher};
+use super::{Overview, Watcher};
 
 const KEYS: &str = "[o]verview [g]ateways [d]isks [t]enants [c]onnections [s]treams [n]odes [q]uit";
 
-/// Shows a new picture after each `pause`, until the user has seen enough.
+/// Shows a new overview after each `pause`, until the user has seen enough.
 pub async fn run(mut watcher: Watcher, text: &str, pause: Duration) -> anyhow::Result<()> {
-    let mut picture = watcher.look(text).await?;
+    let mut overview = watcher.look(text).await?;
     let mut pictures = std::pin::pin!(later_pictures(watcher, text, pause));
     let (shutdown, _screen) = (shutdown_on_signal()?, Screen::take()?);
     let (mut events, mut sections) = (EventStream::new(), Section::OVERVIEW.as_slice());
     loop {
-        paint(&picture, sections)?;
+        paint(&overview, sections)?;
         tokio::select! {
-            Some(next) = pictures.next() => picture = next?,
+            Some(next) = pictures.next() => overview = next?,
             event = events.next() => match event.transpose()? {
                 Some(Event::Key(key)) if is_quit(key) => return Ok(()),
                 Some(Event::Key(key)) => sections = choose(key.code).unwrap_or(sections),
@@ -45,7 +45,7 @@ fn later_pictures(
     watcher: Watcher,
     text: &str,
     pause: Duration,
-) -> impl Stream<Item = anyhow::Result<Picture>> {
+) -> impl Stream<Item = anyhow::Result<Overview>> {
     futures::stream::unfold(watcher, move |mut watcher| async move {
         tokio::time::sleep(pause).await;
         Some((watcher.look(text).await, watcher))
@@ -70,11 +70,11 @@ fn choose(key: KeyCode) -> Option<&'static [Section]> {
     })
 }
 
-fn paint(picture: &Picture, sections: &[Section]) -> io::Result<()> {
+fn paint(overview: &Overview, sections: &[Section]) -> io::Result<()> {
     let (columns, rows) = terminal::size()?;
     let (width, last_row) = (usize::from(columns), rows.saturating_sub(1));
     let mut frame = Vec::new();
-    for (row, (tone, text)) in (0..).zip(screen::draw(picture, sections, last_row.into())) {
+    for (row, (tone, text)) in (0..).zip(screen::draw(overview, sections, last_row.into())) {
         let text = format!("{text:<width$.width$}");
         let styled = match tone {
             Tone::Plain => text.stylize(),

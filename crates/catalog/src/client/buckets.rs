@@ -12,7 +12,7 @@ use super::list;
 use super::retry::Retry;
 use super::router::{Bounds, Destination, Router};
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
-use crate::format::keys::{self, Position, Space};
+use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
 use crate::{Error, Result, WriteKey, format};
@@ -194,7 +194,7 @@ impl Buckets<'_> {
         bucket: BucketName<'_>,
         name: &str,
         retry: &mut Retry,
-    ) -> Result<(Known, Position)> {
+    ) -> Result<(Known, NamePosition)> {
         let known = self.resolve(bucket, retry).await?;
         let position = self.router.position(known.id, name, retry).await?;
         Ok((known, position))
@@ -204,7 +204,7 @@ impl Buckets<'_> {
     pub(super) async fn execute_when_open(
         self,
         bucket: &Known,
-        position: &Position,
+        position: &NamePosition,
         action: impl Fn() -> Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
@@ -221,10 +221,10 @@ impl Buckets<'_> {
     pub(super) async fn settle(
         self,
         known: &Known,
-        position: &Position,
+        position: &NamePosition,
         retry: &Retry,
     ) -> Result<()> {
-        let record = self.current_record(known, &mut Retry::new(retry.terms())).await;
+        let record = self.current_record(known, &mut Retry::new(retry.attempt())).await;
         let record = record.map_err(|error| retry.failure(error))?;
         let helped = match record.deleter {
             Some(_) => self.finish_delete(&known.name, record).await,

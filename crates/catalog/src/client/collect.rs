@@ -22,7 +22,7 @@ use crate::engine::Query;
 use crate::format::commands::{
     Action, ClearParts, Collect, ExpireCheckpoint, ExpireMultipart, Suspect,
 };
-use crate::format::keys::{self, Note, Position, Space};
+use crate::format::keys::{self, NamePosition, Note, Space};
 use crate::format::records::{GarbageRecord, Progress, Record, StoredPart};
 use crate::{Error, Garbage, MultipartState, Result, Unfinished, format};
 
@@ -149,7 +149,7 @@ impl Collector<'_> {
     /// Fences `uploads`, and then removes `notes`, in as few commands as will hold them.
     async fn raise_fences(
         self,
-        position: &Position,
+        position: &NamePosition,
         mut uploads: &[UploadId],
         mut notes: &[Garbage],
     ) -> Result<()> {
@@ -172,7 +172,7 @@ impl Collector<'_> {
     /// The order of these reads is what makes collection safe. See the module's comment.
     async fn layouts(
         self,
-        position: &Position,
+        position: &NamePosition,
         uploads: &[UploadId],
         versions: RangeInclusive<Version>,
     ) -> Result<Vec<Layout>> {
@@ -218,17 +218,17 @@ impl Collector<'_> {
     }
 
     /// Says whether the command was done, or declined.
-    async fn execute(self, at: &Position, action: Action) -> Result<bool> {
+    async fn execute(self, at: &NamePosition, action: Action) -> Result<bool> {
         self.0.execute(Destination::At(at.as_bytes()), action, &mut self.0.retry()).await?.is_done()
     }
 
-    async fn position(self, owner: &Owner) -> Result<Position> {
+    async fn position(self, owner: &Owner) -> Result<NamePosition> {
         self.0.position(owner.bucket_id, &owner.name, &mut self.0.retry()).await
     }
 }
 
 /// The run of positions that holds a name's records.
-fn all_of(position: &Position) -> (Vec<u8>, Option<Vec<u8>>) {
+fn all_of(position: &NamePosition) -> (Vec<u8>, Option<Vec<u8>>) {
     (position.as_bytes().to_vec(), keys::successor(position.as_bytes()))
 }
 

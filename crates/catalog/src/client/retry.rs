@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_queue::Tenant;
 use tokio::time::{Instant, sleep_until};
 
-use crate::engine::Terms;
+use crate::engine::AttemptContext;
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
 use crate::{Error, Result};
 
@@ -19,15 +19,15 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self::new(Terms { tenant: Tenant::default(), deadline })
+        Self::new(AttemptContext { tenant: Tenant::default(), deadline })
     }
 
-    pub(crate) fn new(Terms { tenant, deadline }: Terms) -> Self {
+    pub(crate) fn new(AttemptContext { tenant, deadline }: AttemptContext) -> Self {
         Self { deadline, tenant, pause: 2 * ROUND_TRIP, in_doubt: false }
     }
 
-    pub(crate) fn terms(&self) -> Terms {
-        Terms { tenant: self.tenant, deadline: self.deadline }
+    pub(crate) fn attempt(&self) -> AttemptContext {
+        AttemptContext { tenant: self.tenant, deadline: self.deadline }
     }
 
     /// Whether the call has too little time left to be sure of another attempt.

@@ -15,11 +15,11 @@ use super::map::Maps;
 use super::retry::Retry;
 use super::routes::Range;
 use super::{Options, moves};
-use crate::engine::{Answer, Cluster, Query, Span, Terms, Work};
+use crate::engine::{Answer, AttemptContext, Cluster, Query, Span, Work};
 use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
 use crate::format::guard::{Departure, Guard};
-use crate::format::keys::{self, Position, Space};
+use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::BucketState;
 use crate::format::replies::Reply;
 use crate::{Error, Result, format};
@@ -87,18 +87,23 @@ impl Router {
     /// Starts a call's time.
     pub(crate) fn retry(&self) -> Retry {
         let deadline = self.context.step_deadline(self.maps.options.timeout);
-        Retry::new(Terms { tenant: self.context.tenant, deadline })
+        Retry::new(AttemptContext { tenant: self.context.tenant, deadline })
     }
 
     /// Refuses a request that is about to begin, if the shard that it needs is overloaded (P6.d).
-    pub(crate) async fn admit(&self, work: Work, at: &Position, retry: &mut Retry) -> Result<()> {
+    pub(crate) async fn admit(
+        &self,
+        work: Work,
+        at: &NamePosition,
+        retry: &mut Retry,
+    ) -> Result<()> {
         let range = self.locate(Destination::At(at.as_bytes()), retry).await?;
         if range.shard.0.is_overloaded(work, &self.context) { Err(Error::Busy) } else { Ok(()) }
     }
 
     /// Whether a call that has used up its time should go on: its client is still waiting, and the
     /// shard is only slow, so another process would do no better.
-    pub(crate) async fn is_worth_waiting_for(&self, at: &Position, retry: &Retry) -> bool {
+    pub(crate) async fn is_worth_waiting_for(&self, at: &NamePosition, retry: &Retry) -> bool {
         let has_more_time = self.context.deadline.is_some_and(|it| it > retry.deadline);
         if !(retry.is_spent() && has_more_time) {
             return false;
@@ -112,8 +117,8 @@ impl Router {
         bucket_id: BucketId,
         name: &str,
         retry: &mut Retry,
-    ) -> Result<Position> {
-        Ok(Position::new(self.maps.routes(retry).await?.stripes, bucket_id, name))
+    ) -> Result<NamePosition> {
+        Ok(NamePosition::new(self.maps.routes(retry).await?.stripes, bucket_id, name))
     }
 
     /// Has the owner of `place` run a command.
@@ -257,7 +262,7 @@ impl MoveWait {
         let (_, since) = self.freeze.get_or_insert_with(|| (frozen.clone(), Instant::now()));
         if since.elapsed() >= MOVER_ALLOWANCE * frozen.freezes.min(MAX_ALLOWANCES) {
             // A doubt about the thaw is no doubt about the caller's write.
-            let own = &mut Retry::new(retry.terms());
+            let own = &mut Retry::new(retry.attempt());
             let thaw = range.command(Action::Thaw(frozen));
             if let Ok(Some(Reply::Done(()))) = Box::pin(range.shard.try_execute(&thaw, own)).await {
                 tracing::warn!("lifted the freeze of a range move that was taking too long");

@@ -20,7 +20,7 @@ pub(crate) struct Shard(pub(crate) Arc<dyn Engine>);
 
 impl Shard {
     pub(crate) async fn try_read(&self, query: Query, retry: &mut Retry) -> Result<Option<Answer>> {
-        match self.0.read(query, retry.terms()).await {
+        match self.0.read(query, retry.attempt()).await {
             Ok(answer) => Ok(Some(answer)),
             Err(fault) => retry.pause(fault).await.map(|()| None),
         }
@@ -62,7 +62,7 @@ impl Shard {
         if Instant::now() >= retry.deadline {
             return Err(retry.failure(Error::Unavailable("no time was left to commit".into())));
         }
-        let answer = match self.0.execute(format::encode(command), retry.terms()).await {
+        let answer = match self.0.execute(format::encode(command), retry.attempt()).await {
             Ok(answer) => answer,
             Err(fault) => {
                 retry.in_doubt |= matches!(fault, Fault::Unknown(_));

@@ -38,11 +38,15 @@ pub trait Cluster: Send + Sync + 'static {
 /// left until the deadline, and returns by then.
 pub trait Engine: Send + Sync + 'static {
     /// Answers all of `query` as of one instant during the call.
-    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>>;
+    fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>>;
 
     /// Has the shard [evaluate](crate::evaluate::evaluate) `command`, and gives the answer once the
     /// effects are committed.
-    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>>;
+    fn execute(
+        &self,
+        command: Bytes,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Bytes, Fault>>;
 
     /// Has the shard report the writes of `key`. Must be called inside a tokio runtime.
     fn subscribe(&self, key: &[u8]) -> Subscription;
@@ -59,7 +63,7 @@ pub trait Engine: Send + Sync + 'static {
 
 /// Whom an attempt is for, and how long it may take.
 #[derive(Clone, Copy, Debug)]
-pub struct Terms {
+pub struct AttemptContext {
     /// Whose share of the shard it uses.
     pub tenant: Tenant,
     /// When its caller stops waiting.

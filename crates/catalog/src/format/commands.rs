@@ -7,7 +7,7 @@ use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
 use super::guard::Departure;
-use super::keys::Position;
+use super::keys::NamePosition;
 use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress};
 
 #[derive(Clone, PartialEq, Message)]
@@ -125,7 +125,7 @@ pub(crate) struct Write {
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Intent {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     #[prost(message, required, tag = "2")]
     pub(crate) key: WriteKey,
     /// The digest of the operation, its conditions and its metadata.
@@ -262,7 +262,7 @@ pub(crate) struct Changes {
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct CreateMultipart {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     /// The key of this creation.
     #[prost(message, required, tag = "2")]
     pub(crate) key: WriteKey,
@@ -285,7 +285,7 @@ pub(crate) struct CreateMultipart {
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct AbortMultipart {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     #[prost(message, required, tag = "2")]
     pub(crate) key: WriteKey,
     #[prost(message, required, tag = "3")]
@@ -340,7 +340,7 @@ pub(crate) struct DecideBucketDelete {
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Suspect {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     #[prost(message, required, tag = "2")]
     pub(crate) chunk: Chunk,
 }
@@ -349,7 +349,7 @@ pub(crate) struct Suspect {
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Collect {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     #[prost(message, repeated, tag = "2")]
     pub(crate) uploads: Vec<UploadId>,
     /// See [`Fence::brief`](super::records::Fence::brief).
@@ -365,7 +365,7 @@ pub(crate) struct Collect {
 #[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct ExpireCheckpoint {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     /// Of the idempotency key.
     #[prost(bytes = "bytes", tag = "2")]
     pub(crate) digest: Bytes,
@@ -380,7 +380,7 @@ pub(crate) struct ExpireCheckpoint {
 #[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct ExpireMultipart {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     #[prost(message, required, tag = "2")]
     pub(crate) id: UploadId,
     #[prost(message, required, tag = "3")]
@@ -391,7 +391,7 @@ pub(crate) struct ExpireMultipart {
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct ClearParts {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: Position,
+    pub(crate) position: NamePosition,
     #[prost(message, required, tag = "2")]
     pub(crate) id: UploadId,
     #[prost(uint32, repeated, tag = "3")]

@@ -202,9 +202,9 @@ pub(crate) enum Note {
 
 /// The position of one object name.
 #[derive(Clone, PartialEq, Eq, Message)]
-pub(crate) struct Position(#[prost(bytes = "bytes", tag = "1")] Bytes);
+pub(crate) struct NamePosition(#[prost(bytes = "bytes", tag = "1")] Bytes);
 
-impl Position {
+impl NamePosition {
     pub(crate) fn new(stripes: u32, bucket_id: BucketId, name: &str) -> Self {
         let mut position = name_prefix(stripe_of(name, stripes), bucket_id, name.as_bytes());
         position.push(0);
@@ -357,7 +357,7 @@ mod tests {
     proptest! {
         #[test]
         fn positions_keep_order_prefixes_and_names(a in AWKWARD, b in AWKWARD) {
-            let (at_a, at_b) = (Position::new(1, BucketId(255), &a), Position::new(1, BucketId(255), &b));
+            let (at_a, at_b) = (NamePosition::new(1, BucketId(255), &a), NamePosition::new(1, BucketId(255), &b));
             prop_assert_eq!(at_a.0.cmp(&at_b.0), a.cmp(&b));
             prop_assert_eq!(at_a.0.starts_with(&at_b.0), a == b);
             // A suffix, such as a version, keeps the order of names.

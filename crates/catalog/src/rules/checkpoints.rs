@@ -7,7 +7,7 @@ use super::view::View;
 use super::write::{State, check_layout};
 use super::{collect, multipart};
 use crate::format::commands::{ExpireCheckpoint, Intent};
-use crate::format::keys::{Note, Position};
+use crate::format::keys::{NamePosition, Note};
 use crate::format::records::{Progress, Receipt};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
@@ -82,14 +82,14 @@ pub(super) fn expire(view: &mut View<'_>, seen: &ExpireCheckpoint) -> Result<Rep
 }
 
 /// Removes the checkpoint of a key that has no result, and keeps the key usable.
-fn give_up(view: &mut View<'_>, at: &Position, digest: &[u8], progress: Progress) {
+fn give_up(view: &mut View<'_>, at: &NamePosition, digest: &[u8], progress: Progress) {
     view.remove(at.checkpoint(digest));
     view.put(at.receipt(digest), &Receipt::reservation(view.stamp_ms()));
     evict(view, at, progress);
 }
 
 /// Must go with removing a checkpoint from under its holder.
-pub(super) fn evict(view: &mut View<'_>, at: &Position, progress: Progress) {
+pub(super) fn evict(view: &mut View<'_>, at: &NamePosition, progress: Progress) {
     collect::fence(view, at, progress.holder);
     collect::discard(view, at, Note::Checkpoint(progress.holder), progress.layout);
 }

@@ -5,28 +5,28 @@ use keelhaul_model::defect::Defect;
 
 use super::view::View;
 use crate::format::commands::{Collect, Suspect};
-use crate::format::keys::{Note, Position};
+use crate::format::keys::{NamePosition, Note};
 use crate::format::records::{Fence, GarbageRecord};
 use crate::format::replies::Reply;
 
-pub(super) fn is_fenced(view: &mut View<'_>, at: &Position, upload: UploadId) -> bool {
+pub(super) fn is_fenced(view: &mut View<'_>, at: &NamePosition, upload: UploadId) -> bool {
     view.guard.expired_uploads.contains(upload.started_ms) || view.has(&at.fence(upload))
 }
 
 /// Stops `upload` from ever naming a chunk again.
-pub(super) fn fence(view: &mut View<'_>, at: &Position, upload: UploadId) {
+pub(super) fn fence(view: &mut View<'_>, at: &NamePosition, upload: UploadId) {
     if !Defect::NoFence.is_planted() {
         put_fence(view, at, upload, false);
     }
 }
 
-fn put_fence(view: &mut View<'_>, at: &Position, upload: UploadId, brief: bool) {
+fn put_fence(view: &mut View<'_>, at: &NamePosition, upload: UploadId, brief: bool) {
     let fence = Fence { stamp_ms: view.stamp_ms(), started_ms: upload.started_ms, brief };
     view.put(at.fence(upload), &fence);
 }
 
 /// Notes that the chunks of `layout` are probably garbage.
-pub(super) fn discard(view: &mut View<'_>, at: &Position, note: Note, layout: Layout) {
+pub(super) fn discard(view: &mut View<'_>, at: &NamePosition, note: Note, layout: Layout) {
     if !layout.extents.is_empty() {
         let stamp_ms = view.stamp_ms();
         view.put(at.garbage(note), &GarbageRecord { stamp_ms, layout, ..GarbageRecord::default() });

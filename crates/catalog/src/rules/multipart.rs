@@ -16,7 +16,7 @@ use crate::format::commands::{
     AbortMultipart, ClearParts, Completion, Content, CreateMultipart, ExpireMultipart, Intent,
     PartNumber,
 };
-use crate::format::keys::{Note, Position};
+use crate::format::keys::{NamePosition, Note};
 use crate::format::records::{Multipart, Receipt, Record, StoredPart};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
@@ -83,11 +83,11 @@ pub(super) fn abort(view: &mut View<'_>, command: &AbortMultipart) -> Result<Rep
 }
 
 /// Tells the keeper that somebody is still working on the upload.
-pub(super) fn keep_alive(view: &mut View<'_>, at: &Position, id: UploadId) -> Result<()> {
+pub(super) fn keep_alive(view: &mut View<'_>, at: &NamePosition, id: UploadId) -> Result<()> {
     renew(view, at, id, 0)
 }
 
-fn renew(view: &mut View<'_>, at: &Position, id: UploadId, replaced: u64) -> Result<()> {
+fn renew(view: &mut View<'_>, at: &NamePosition, id: UploadId, replaced: u64) -> Result<()> {
     let (record, stamp_ms) = (open(view, at, id)?, view.stamp_ms());
     if record.stamp_ms != stamp_ms || replaced > 0 {
         let replacements = record.replacements.wrapping_add(replaced);
@@ -116,7 +116,11 @@ pub(super) fn store_part(
 }
 
 /// Ends an upload whose parts become an object in this command, if they are still the same.
-pub(super) fn complete(view: &mut View<'_>, at: &Position, completion: Completion) -> Result<()> {
+pub(super) fn complete(
+    view: &mut View<'_>,
+    at: &NamePosition,
+    completion: Completion,
+) -> Result<()> {
     let record = open(view, at, completion.id)?;
     if record.replacements != completion.replacements {
         return Err(Error::PartReplaced);
@@ -164,13 +168,13 @@ pub(super) fn clear_parts(view: &mut View<'_>, command: &ClearParts) -> Result<R
 }
 
 /// The upload's record, unless it has ended.
-fn open(view: &mut View<'_>, at: &Position, id: UploadId) -> Result<Multipart> {
+fn open(view: &mut View<'_>, at: &NamePosition, id: UploadId) -> Result<Multipart> {
     let generation = view.generation(at)?;
     let record = view.get::<Multipart>(&at.multipart(id))?;
     record.filter(|record| record.is_open(generation)).ok_or(Error::UploadNotFound)
 }
 
-fn end(view: &mut View<'_>, at: &Position, record: Multipart, used: Vec<u8>) {
+fn end(view: &mut View<'_>, at: &NamePosition, record: Multipart, used: Vec<u8>) {
     collect::fence(view, at, record.id);
     let ended = Multipart { used: Some(used), metadata: None, ..record };
     view.put(at.multipart(ended.id), &ended);

@@ -7,7 +7,7 @@ use prost::Message;
 use crate::evaluate::{Context, Effect, Keys};
 use crate::format::commands::WriteKey;
 use crate::format::guard::Guard;
-use crate::format::keys::{self, Position, Space};
+use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{BucketState, Counter};
 use crate::{Error, Result, format};
 
@@ -119,12 +119,12 @@ impl<'a> View<'a> {
     }
 
     /// Whether a delete of the name's bucket has stopped its writes.
-    pub(super) fn is_closed(&mut self, at: &Position) -> Result<bool> {
+    pub(super) fn is_closed(&mut self, at: &NamePosition) -> Result<bool> {
         BucketState::shows_closed(&self.bytes(&self.bucket_state_key(at.bucket_id())))
     }
 
     /// The [generation](format::records::Bucket::generation) of the name's bucket, if that is open.
-    pub(super) fn generation(&mut self, at: &Position) -> Result<u64> {
+    pub(super) fn generation(&mut self, at: &NamePosition) -> Result<u64> {
         self.count(&self.generation_key(at.bucket_id()))
     }
 

@@ -12,7 +12,7 @@ use keelhaul_model::{Version, etag_digest};
 use super::view::View;
 use super::{checkpoints, collect, feed, multipart};
 use crate::format::commands::{Content, Intent, Write, WriteStep};
-use crate::format::keys::{Note, Position, Space};
+use crate::format::keys::{NamePosition, Note, Space};
 use crate::format::records::{
     BucketState, GarbageRecord, Outcome, Progress, Receipt, Record, Tombstone,
 };
@@ -204,7 +204,7 @@ fn keep(view: &mut View<'_>, intent: &Intent, receipt: Receipt) -> Receipt {
 }
 
 /// Gives the version that the name had when it was deleted, if that is still known.
-fn remove_tombstone(view: &mut View<'_>, position: &Position) -> Result<Option<Version>> {
+fn remove_tombstone(view: &mut View<'_>, position: &NamePosition) -> Result<Option<Version>> {
     let key = position.tombstone();
     let Some(Tombstone { version, .. }) = view.get(&key)? else { return Ok(None) };
     view.remove(key);
@@ -213,7 +213,7 @@ fn remove_tombstone(view: &mut View<'_>, position: &Position) -> Result<Option<V
 
 /// Gives a version that is being replaced or deleted a garbage note, and its receipt a new home.
 /// Returns its number.
-fn retire(view: &mut View<'_>, position: &Position, old: Record) -> Version {
+fn retire(view: &mut View<'_>, position: &NamePosition, old: Record) -> Version {
     let receipt = old.receipt();
     if !view.guard.covers(&receipt) {
         view.put(position.receipt(&old.key), &receipt);

@@ -16,7 +16,7 @@ use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{List, ListPage};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Shards, TIMEOUT, World, eventually, new_key, sample_rows, terms};
+use crate::harness::{BUCKET, Shards, TIMEOUT, World, attempt, eventually, new_key, sample_rows};
 
 /// Each writer counts with conditional puts, so a commit that is lost, doubled or misreported
 /// breaks its chain; and another process must see each step at once.
@@ -63,7 +63,7 @@ async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
 
 /// The map's record, through a process of its own that asks nothing else, and so learns nothing else.
 async fn read_map(root: &Arc<dyn Engine>) -> Bytes {
-    let read = async || root.read(Query::keys(["Mmap".into()]), terms()).await.ok();
+    let read = async || root.read(Query::keys(["Mmap".into()]), attempt()).await.ok();
     eventually("the shard answers", read).await.values.remove(0).unwrap()
 }
 

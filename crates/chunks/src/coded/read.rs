@@ -12,22 +12,22 @@ use keelhaul_mux::{Account, Block, Lease};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Recovery;
-use crate::node::{Node, Standing};
+use crate::node::{Node, Preference};
 use crate::read::Wanted;
 use crate::timers::REQUEST_TIMEOUT;
-use crate::{Caller, Replicas};
+use crate::{Caller, StorageClient};
 
 /// Some blocks of one cell.
 #[derive(Clone, Copy)]
 struct CellRead<'a> {
-    replicas: &'a Replicas,
+    storage: &'a StorageClient,
     caller: &'a Caller,
     account: &'a Account,
     coded: &'a CodedChunk,
     place: BlockLocation,
 }
 
-impl Replicas {
+impl StorageClient {
     /// As [`read`](Self::read), but it stops at the end of the first block's cell.
     pub(crate) async fn read_coded(
         &self,
@@ -37,7 +37,7 @@ impl Replicas {
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
         let place = coded.geometry().locate(first_block);
-        let read = CellRead { replicas: self, caller, account, coded: &coded, place };
+        let read = CellRead { storage: self, caller, account, coded: &coded, place };
         drop(lease.split(lease.pages().saturating_sub(place.run)));
         let blocks = match read.first_try(lease).await {
             Err(error) if !caller.context.is_expired() && error.kind != ErrorKind::TimedOut => {
@@ -60,8 +60,8 @@ impl CellRead<'_> {
     /// A node that is down or slow is not asked, if enough others are neither.
     async fn first_try(self, lease: Lease) -> Result<Vec<Block>, Error> {
         let (piece, now) = (self.coded.piece(self.place.index), Instant::now());
-        let is_good = |node: &Arc<Node>| node.read_standing(now) == Standing::Good;
-        let mut holders = self.replicas.topology().readers(&piece)?;
+        let is_good = |node: &Arc<Node>| node.read_preference(now) == Preference::Good;
+        let mut holders = self.storage.topology().readers(&piece)?;
         if !holders.iter().all(is_good)
             && self.sources()?.iter().filter(|(_, node)| is_good(node)).count() >= self.needed()
         {
@@ -73,7 +73,7 @@ impl CellRead<'_> {
     /// One block, from any node at all. Many pieces may be damaged within a cell, and yet each row
     /// have enough that are good.
     async fn last_try(self) -> Result<Vec<Block>, Error> {
-        let holders = self.replicas.topology().readers(&self.coded.piece(self.place.index))?;
+        let holders = self.storage.topology().readers(&self.coded.piece(self.place.index))?;
         self.race(&holders, self.account.child().lease(1).await).await
     }
 
@@ -85,8 +85,8 @@ impl CellRead<'_> {
             return Box::pin(self.decode(count)).await;
         };
         let wanted = Wanted { chunk: &piece, first_block: self.place.row, caller: self.caller };
-        let mut direct = pin!(self.replicas.race(wanted, holders, lease, self.account));
-        let hedging = self.replicas.hedging(self.caller.context.priority);
+        let mut direct = pin!(self.storage.race(wanted, holders, lease, self.account));
+        let hedging = self.storage.hedging(self.caller.context.priority);
         let mut result = timeout(hedging.delay(), &mut direct).await;
         // Decoding is a read of so many nodes.
         if result.is_err() && !(0..self.needed()).all(|_| hedging.permits()) {
@@ -96,7 +96,7 @@ impl CellRead<'_> {
             Ok(Ok(blocks)) => return Ok(blocks),
             Ok(Err(error)) if self.caller.context.is_expired() => return Err(error),
             Ok(Err(_)) => return Box::pin(self.decode(count)).await,
-            Err(_) => self.replicas.shared.metrics.hedges.inc(),
+            Err(_) => self.storage.shared.metrics.hedges.inc(),
         };
         match select(direct, Box::pin(self.decode(count))).await {
             Either::Left((Ok(blocks), _)) => Ok(blocks),
@@ -111,36 +111,36 @@ impl CellRead<'_> {
 
     /// At least one block, and at most `count`.
     async fn decode(self, count: u32) -> Result<Vec<Block>, Error> {
-        let Self { replicas, caller, account, coded, place: BlockLocation { index, row, .. } } =
+        let Self { storage, caller, account, coded, place: BlockLocation { index, row, .. } } =
             self;
         let sources = self.sources()?;
         let sources: Vec<_> = sources.iter().map(|(index, node)| (*index, &**node)).collect();
         let read = async |index, node, lease| {
             let wanted = Wanted { chunk: &coded.piece(index), first_block: row, caller };
             let rows = wanted.read(node, lease).await;
-            rows.inspect_err(|_| _ = replicas.shared.metrics.failed_reads.inc())
+            rows.inspect_err(|_| _ = storage.shared.metrics.failed_reads.inc())
         };
-        let hedge_delay = replicas.hedging(caller.context.priority).delay();
+        let hedge_delay = storage.hedging(caller.context.priority).delay();
         let recovery = Recovery { coded, index, rows: row..row + count, hedge_delay };
         let deadline = caller.context.step_deadline(REQUEST_TIMEOUT);
         let rows = timeout_at(deadline, recovery.run(&sources, account, read)).await;
         let rows =
             rows.unwrap_or_else(|_| Err(Error::new(ErrorKind::TimedOut, "waiting for pieces")));
         // Pieces may have moved.
-        let rows = rows.inspect_err(|_| replicas.shared.map_doubted.notify_one())?;
-        replicas.shared.metrics.decoded_reads.inc();
+        let rows = rows.inspect_err(|_| storage.shared.map_doubted.notify_one())?;
+        storage.shared.metrics.decoded_reads.inc();
         Ok(rows.blocks)
     }
 
     /// The nodes that may have the other pieces, with their indexes, the most promising first.
     fn sources(self) -> Result<Vec<(usize, Arc<Node>)>, Error> {
-        let (topology, number) = (self.replicas.topology(), self.coded.chunk().group);
+        let (topology, number) = (self.storage.topology(), self.coded.chunk().group);
         let holders = topology.group(number)?.holders_of(number).filter_map(|holder| {
             Some((self.coded.index_at(holder.column.position?), topology.node(holder.node).ok()?))
         });
         let mut sources: Vec<_> = holders.filter(|(index, _)| *index != self.place.index).collect();
         let now = Instant::now();
-        sources.sort_by_cached_key(|(index, node)| (node.read_standing(now), *index));
+        sources.sort_by_cached_key(|(index, node)| (node.read_preference(now), *index));
         Ok(sources)
     }
 

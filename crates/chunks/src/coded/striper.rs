@@ -26,7 +26,7 @@ use keelhaul_mux::{Account, Block, Charge};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::Stripe;
-use crate::Replicas;
+use crate::StorageClient;
 use crate::timers::STALL;
 
 /// A burst is so many blocks within so long. A longer time codes slower uploads, whose stripes then
@@ -159,7 +159,7 @@ impl Striper {
     /// `has_room`, no stripe is begun, since it would only hold the pool's memory.
     pub(crate) fn poll_next(
         &mut self,
-        replicas: &Replicas,
+        storage: &StorageClient,
         (open, has_room): (Option<Scheme>, bool),
         context: &mut Context<'_>,
     ) -> Poll<Batch> {
@@ -167,7 +167,7 @@ impl Striper {
             let is_burst = self.recent.1.saturating_add(self.announced) >= BURST_BLOCKS;
             let is_little = self.is_flushing && self.is_small(self.held.len());
             match &mut self.state {
-                State::Filling(..) => return self.poll_filling(replicas, context),
+                State::Filling(..) => return self.poll_filling(storage, context),
                 State::Waiting(stripe) => {
                     match ready!(stripe.poll_unpin(context)).filter(|_| self.pay_for_chunks()) {
                         Some(mut stripe) => {
@@ -175,7 +175,7 @@ impl Striper {
                             self.state = State::Filling(stripe, Box::pin(sleep(LATE_AFTER)));
                         }
                         None => {
-                            replicas.shared.metrics.uncoded_bursts.inc();
+                            storage.shared.metrics.uncoded_bursts.inc();
                             self.back_off();
                         }
                     }
@@ -190,7 +190,7 @@ impl Striper {
                 _ if is_little || Instant::now() < self.ignore_bursts_until => {
                     return self.copies();
                 }
-                State::Between => self.state = State::Waiting(self.reserve(replicas, open)),
+                State::Between => self.state = State::Waiting(self.reserve(storage, open)),
                 State::Copying if is_burst || self.held.len() > SMALL_BLOCKS => {
                     self.state = State::Between;
                 }
@@ -202,16 +202,16 @@ impl Striper {
 
     fn reserve(
         &self,
-        replicas: &Replicas,
+        storage: &StorageClient,
         open: Option<Scheme>,
     ) -> BoxFuture<'static, Option<Box<Stripe>>> {
-        let topology = replicas.topology();
+        let topology = storage.topology();
         let scheme = topology.map.scheme();
         let has_group = open == Some(scheme) || topology.choose_coded_group(scheme).is_some();
         if !(scheme.is_coded() && has_group) {
             return Box::pin(async { None });
         }
-        let (pool, context) = (replicas.shared.stripes.clone(), replicas.caller.context);
+        let (pool, context) = (storage.shared.stripes.clone(), storage.caller.context);
         let reserving = pool.reserve(scheme, context, self.account.clone());
         Box::pin(async move {
             let (reservation, lease) = reserving.await?;
@@ -219,7 +219,7 @@ impl Striper {
         })
     }
 
-    fn poll_filling(&mut self, replicas: &Replicas, context: &mut Context<'_>) -> Poll<Batch> {
+    fn poll_filling(&mut self, storage: &StorageClient, context: &mut Context<'_>) -> Poll<Batch> {
         let State::Filling(stripe, timer) = &mut self.state else { return Poll::Pending };
         let is_stalled = stripe.room() > 0 && !self.is_flushing;
         if is_stalled && !stripe.reservation.is_late() {
@@ -238,7 +238,7 @@ impl Striper {
         if !is_stalled {
             self.backoff = STALL;
         } else {
-            replicas.shared.metrics.stalled_stripes.inc();
+            storage.shared.metrics.stalled_stripes.inc();
             self.state = State::Copying;
             if stripe.blocks.len() < stripe.room() {
                 self.back_off();

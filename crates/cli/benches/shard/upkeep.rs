@@ -23,14 +23,14 @@ pub(crate) struct Upkeep {
 
 impl Upkeep {
     pub(crate) fn start(catalog: Catalog, grace: Duration) -> Arc<Mutex<Self>> {
-        let tally = Arc::<Mutex<Self>>::default();
-        let (runtime, shared) = (tokio::runtime::Handle::current(), tally.clone());
+        let totals = Arc::<Mutex<Self>>::default();
+        let (runtime, shared) = (tokio::runtime::Handle::current(), totals.clone());
         // The keeper runs its jobs on one thread too.
         std::thread::spawn(move || {
             runtime
                 .block_on(join(collect(&catalog, grace, &shared), purge(&catalog, grace, &shared)))
         });
-        tally
+        totals
     }
 
     pub(crate) fn report(&self) -> String {
@@ -42,7 +42,7 @@ impl Upkeep {
     }
 }
 
-async fn collect(catalog: &Catalog, grace: Duration, tally: &Mutex<Upkeep>) {
+async fn collect(catalog: &Catalog, grace: Duration, totals: &Mutex<Upkeep>) {
     loop {
         sleep(grace / 4).await;
         let pages = stream::unfold(Some(Cursor::default()), |cursor| async move {
@@ -52,22 +52,23 @@ async fn collect(catalog: &Catalog, grace: Duration, tally: &Mutex<Upkeep>) {
         let removals = pages.for_each_concurrent(PARALLEL_PAGES, |mut notes| async move {
             notes.retain(|note| note.age >= grace);
             if catalog.collector().remove_notes(&notes).await.is_ok() {
-                let mut tally = tally.lock();
-                tally.notes += notes.len() as u64;
-                tally.oldest_note = notes.iter().map(|it| it.age).fold(tally.oldest_note, Ord::max);
+                let mut totals = totals.lock();
+                totals.notes += notes.len() as u64;
+                totals.oldest_note =
+                    notes.iter().map(|it| it.age).fold(totals.oldest_note, Ord::max);
             }
         });
         removals.await;
     }
 }
 
-async fn purge(catalog: &Catalog, window: Duration, tally: &Mutex<Upkeep>) {
+async fn purge(catalog: &Catalog, window: Duration, totals: &Mutex<Upkeep>) {
     loop {
         sleep(window / 4).await;
         if let Ok(purged) = catalog.purge(Retention { brief: window, lasting: 100 * window }).await
         {
-            let mut tally = tally.lock();
-            (tally.receipts, tally.overdue) = (tally.receipts + purged.receipts, purged.old);
+            let mut totals = totals.lock();
+            (totals.receipts, totals.overdue) = (totals.receipts + purged.receipts, purged.old);
         }
     }
 }

@@ -38,11 +38,11 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         return terminal::run(watcher, &text, args.interval.0).await;
     }
     watcher.await_report(REPORT_TIMEOUT).await;
-    let picture = watcher.look(&text).await?;
+    let overview = watcher.look(&text).await?;
     if args.json {
-        return Ok(output::line(serde_json::to_string(&picture)?)?);
+        return Ok(output::line(serde_json::to_string(&overview)?)?);
     }
     let sections = [&Section::OVERVIEW[..], &[Section::Shards, Section::Nodes]].concat();
-    let lines = screen::draw(&picture, &sections, ONCE_LINES);
+    let lines = screen::draw(&overview, &sections, ONCE_LINES);
     Ok(lines.iter().try_for_each(|(_, line)| output::line(line.trim_end()))?)
 }

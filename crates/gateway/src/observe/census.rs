@@ -9,7 +9,7 @@ use keelhaul_mux::StreamSnapshot;
 
 use crate::metrics::{Activity, Kind};
 use crate::state::Gateway;
-use crate::view::{Client, Connection, Disk, Memory, Stream, Tally, Tenant, View, Wait};
+use crate::view::{Client, Connection, Disk, Memory, Stream, Tenant, Totals, View, Wait};
 
 /// How many tenants, connections or disks are listed for each reason to list one.
 const LISTED: usize = 16;
@@ -20,15 +20,15 @@ const PAGE_BYTES: u64 = BLOCK_SIZE as u64;
 
 #[derive(Default)]
 pub(super) struct Census {
-    pub(super) total: Tally,
-    pub(super) tenants: HashMap<String, Tally>,
-    connections: Vec<(Arc<Client>, Tally)>,
-    streams: Vec<Sighting>,
+    pub(super) total: Totals,
+    pub(super) tenants: HashMap<String, Totals>,
+    connections: Vec<(Arc<Client>, Totals)>,
+    streams: Vec<StreamState>,
     /// Streams, by the id of the storage node that they wait for.
     disk_queues: HashMap<NodeId, u64>,
 }
 
-struct Sighting {
+struct StreamState {
     client: Arc<Client>,
     activity: Arc<Activity>,
     memory_bytes: u64,
@@ -47,15 +47,15 @@ impl Census {
         for (client, probe) in connections {
             let Some(snapshot) = probe.snapshot() else { continue };
             let memory_bytes = u64::from(snapshot.pages) * PAGE_BYTES;
-            let mut tally = Tally { connections: 1, memory_bytes, ..Tally::default() };
+            let mut totals = Totals { connections: 1, memory_bytes, ..Totals::default() };
             let names = [&client.tenant, &client.subject, &client.label, &client.address];
             let is_wanted = text.is_some_and(|text| names.iter().any(|name| name.contains(text)));
             let moment = (Instant::now(), gateway.observer.stall_after, memory_is_short);
-            for stream in snapshot.streams.iter().filter_map(|it| Sighting::of(&client, it, moment))
+            for stream in snapshot.streams.iter().filter_map(|it| StreamState::of(&client, it, moment))
             {
-                tally.streams += 1;
-                tally.stalled += u64::from(stream.is_stalled);
-                *tally.waiting.entry(stream.wait).or_default() += 1;
+                totals.streams += 1;
+                totals.stalled += u64::from(stream.is_stalled);
+                *totals.waiting.entry(stream.wait).or_default() += 1;
                 if let Some(node) = stream.disk {
                     *census.disk_queues.entry(node).or_default() += 1;
                 }
@@ -63,10 +63,10 @@ impl Census {
                     census.streams.push(stream);
                 }
             }
-            census.total.add(&tally);
-            census.tenants.entry(client.tenant.clone()).or_default().add(&tally);
+            census.total.add(&totals);
+            census.tenants.entry(client.tenant.clone()).or_default().add(&totals);
             if is_wanted {
-                census.connections.push((client, tally));
+                census.connections.push((client, totals));
             }
             if census.streams.len() > 1024 {
                 census.thin_streams();
@@ -90,7 +90,7 @@ impl Census {
         let map = gateway.maps.borrow().clone();
         let name_of = |id| map.storage_nodes.iter().find(|node| node.id == id).map(|it| &it.name);
         let disk = |node: &keelhaul_model::cluster::StorageNode| {
-            let latencies = gateway.replicas.latencies(node.id);
+            let latencies = gateway.storage.latencies(node.id);
             let [read_ms, write_ms] = latencies.map(|it| it.map(|it| it.as_secs_f64() * 1e3));
             let waiting = self.disk_queues.get(&node.id).copied().unwrap_or(0);
             Disk { name: node.name.clone(), read_ms, write_ms, waiting }
@@ -102,7 +102,7 @@ impl Census {
         listed.extend(take_top(&mut disks, LISTED, |disk| disk.waiting));
 
         let usage = gateway.node.budget().usage();
-        let stream = |stream: Sighting| {
+        let stream = |stream: StreamState| {
             let disk = stream.disk.and_then(name_of).cloned();
             stream.show(disk)
         };
@@ -117,10 +117,10 @@ impl Census {
             },
             total: self.total,
             tenants: notable(self.tenants.into_iter().collect())
-                .map(|(name, tally)| Tenant { name, tally })
+                .map(|(name, totals)| Tenant { name, totals })
                 .collect(),
             connections: notable(self.connections)
-                .map(|(client, tally)| Connection { client: Client::clone(&client), tally })
+                .map(|(client, totals)| Connection { client: Client::clone(&client), totals })
                 .collect(),
             streams: self.streams.into_iter().map(stream).collect(),
             disks: listed,
@@ -130,14 +130,14 @@ impl Census {
     }
 }
 
-impl Sighting {
+impl StreamState {
     fn of(
         client: &Arc<Client>,
         stream: &StreamSnapshot,
         (now, stall_after, memory_is_short): (Instant, Duration, bool),
     ) -> Option<Self> {
         let activity = stream.label.clone().downcast::<Activity>().ok();
-        // Those who look are left out of the picture.
+        // Operators' own requests are left out.
         let activity = activity.filter(|activity| !matches!(activity.kind, Kind::Admin))?;
         let (wait, since, disk) = match activity.waits.oldest() {
             Some((since, node)) => (Wait::Disk, since, Some(node)),
@@ -177,8 +177,8 @@ impl Sighting {
 }
 
 /// Those with the most memory, and of the rest, those with the most stalled streams.
-fn notable<T>(mut all: Vec<(T, Tally)>) -> impl Iterator<Item = (T, Tally)> {
-    let largest = take_top(&mut all, LISTED, |(_, tally)| tally.memory_bytes);
+fn notable<T>(mut all: Vec<(T, Totals)>) -> impl Iterator<Item = (T, Totals)> {
+    let largest = take_top(&mut all, LISTED, |(_, totals)| totals.memory_bytes);
     largest.into_iter().chain(take_top(&mut all, LISTED, |(_, it)| (it.stalled, it.streams)))
 }
 

@@ -48,7 +48,7 @@ impl Collector for Gauges {
             streams.encode_family(&labels)?.encode_gauge(&total.waiting_for(wait))?;
         }
 
-        let mut named: Vec<_> = (tenants.iter().map(|(name, tally)| (tally.stalled, &**name)))
+        let mut named: Vec<_> = (tenants.iter().map(|(name, totals)| (totals.stalled, &**name)))
             .filter(|(stalled, name)| *stalled > 0 && is_plain_label(name))
             .collect();
         named.sort_unstable_by(|a, b| b.cmp(a));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Catalog};
-use keelhaul_chunks::Replicas;
+use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::object::Hello;
@@ -195,22 +195,22 @@ impl Cluster {
     /// The chunks of an object, manifests included.
     pub(crate) async fn chunks(&self, name: &str) -> Vec<Chunk> {
         let account = self.inspector.budget().account(TENANT);
-        self.replicas().await.chunks(&self.layout(name).await, &account).await.unwrap()
+        self.storage().await.chunks(&self.layout(name).await, &account).await.unwrap()
     }
 
     /// Whether storage node `id` has sealed `chunk`, whatever state its relay is in.
     pub(crate) async fn has(&self, id: u32, chunk: &Chunk) -> bool {
         let lease = self.inspector.budget().account(TENANT).child().lease(1).await;
-        self.replicas().await.read_from(NodeId(id), chunk, 0, lease).await.is_ok()
+        self.storage().await.read_from(NodeId(id), chunk, 0, lease).await.is_ok()
     }
 
-    async fn replicas(&self) -> Replicas {
+    async fn storage(&self) -> StorageClient {
         let (tls, budget) = (self.inspector.client_tls(), self.inspector.budget().clone());
         let mut map = (*self.catalog.map().await).clone();
         for (node, relay) in map.storage_nodes.iter_mut().zip(&self.relays) {
             node.address = relay.target.to_string();
         }
-        Replicas::new(tls, budget, watch::channel(Arc::new(map)).1, Default::default())
+        StorageClient::new(tls, budget, watch::channel(Arc::new(map)).1, Default::default())
     }
 
     /// Flips a bit wherever storage node `id` has written `bytes`.
@@ -248,14 +248,14 @@ impl Cluster {
 
     /// Waits until every storage node has read the map of `epoch`.
     pub(crate) async fn await_storage_map(&self, epoch: Epoch) {
-        let replicas = self.replicas().await;
+        let storage = self.storage().await;
         let operation = Some(chunk::request::Operation::Status(chunk::Status::default()));
         let request = chunk::Request { operation, ..Default::default() }.encode_to_vec();
         for node in (0..self.relays.len() as u32).map(NodeId) {
             let has_read = async || {
                 let (end, credit) = (Some(Default::default()), Credit::Window);
                 let open = Open { end, credit, ..Open::new(request.clone()) };
-                let stream = replicas.open(node, Priority::Small, open).await.unwrap();
+                let stream = storage.open(node, Priority::Small, open).await.unwrap();
                 let status = keelhaul_node::document::receive(&stream, 1 << 20).await.unwrap();
                 chunk::NodeStatus::decode(&*status).unwrap().map_epoch >= epoch
             };

@@ -1,14 +1,14 @@
 //! The leader's work, as jobs that each make a pass, rest, and make another.
 
 mod audit;
+mod bloom_filter;
 mod collect;
 mod expiry;
-mod marks;
+mod group_repair;
 mod multipart;
 mod place;
 mod repair;
 mod reshard;
-mod restore;
 mod sweep;
 mod watch;
 

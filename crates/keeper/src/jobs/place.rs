@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Job;
 use super::watch::{Observation, Observations};
-use crate::placement::{self, Standing};
+use crate::placement::{self, NodeState};
 use crate::timers::ROUND;
 use crate::{Config, Error, Keeper, roster};
 
@@ -34,30 +34,30 @@ impl Placement {
         if config.roster.check(map).is_ok() {
             config.roster.enrol(map);
         }
-        roster::see_off(map);
-        let mut standings = HashMap::new();
+        roster::remove_departed(map);
+        let mut states = HashMap::new();
         for node in &mut map.storage_nodes {
             // A new leader has heard little silence yet. That is no reason to say a node is up.
             let silence = seen.silences.get(&node.id);
             // A round adds two `ROUND`s of silence at most, so one late answer changes nothing.
             node.down = silence.is_some_and(|&silence| node.down || silence >= ROUND * 5 / 2);
-            standings.insert(node.id, self.standing(node, seen, config));
+            states.insert(node.id, self.state_of(node, seen, config));
         }
-        let standing = |id| *standings.get(&id).unwrap_or(&Standing::Silent);
-        placement::choose_scheme(map, config.erasure_coding, standing);
-        placement::begin_moves(map, standing);
+        let state_of = |id| *states.get(&id).unwrap_or(&NodeState::Silent);
+        placement::choose_scheme(map, config.erasure_coding, state_of);
+        placement::begin_moves(map, state_of);
     }
 
-    fn standing(
+    fn state_of(
         &mut self,
         node: &mut StorageNode,
         seen: &Observation,
         config: &Config,
-    ) -> Standing {
+    ) -> NodeState {
         let dead_after = config.dead_after.0;
         let Some(status) = seen.survey.status(node.id) else {
             let is_dead = node.down && seen.silences.get(&node.id) >= Some(&dead_after);
-            return if is_dead { Standing::Dead } else { Standing::Silent };
+            return if is_dead { NodeState::Dead } else { NodeState::Silent };
         };
         let known = self.failing.remove(&node.id).filter(|(run, _)| *run == status.incarnation);
         let since = known.map_or_else(Instant::now, |(_, since)| since);
@@ -66,11 +66,11 @@ impl Placement {
             self.failing.insert(node.id, (status.incarnation, since));
         }
         if node.broken || node.draining {
-            Standing::Draining
+            NodeState::Draining
         } else if status.map_epoch > Epoch(0) && status.health() == Health::Good {
-            Standing::Fit
+            NodeState::Fit
         } else {
-            Standing::Unfit
+            NodeState::Unfit
         }
     }
 }

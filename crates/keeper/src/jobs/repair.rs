@@ -9,7 +9,7 @@ use tokio::task::{self, JoinSet};
 use tokio::time::Instant;
 
 use super::Job;
-use super::restore::Restore;
+use super::group_repair::GroupRepair;
 use super::watch::{Observation, Observations};
 use crate::survey::{GroupSurvey, agree};
 use crate::timers::RETRY_AFTER;
@@ -44,13 +44,13 @@ impl Repair {
         if self.settled == Some(seen.edition) {
             return;
         }
-        self.waiting = seen.survey.sightings().into_iter().filter(needs_work).collect();
+        self.waiting = seen.survey.group_surveys().into_iter().filter(needs_work).collect();
         self.settled = self.waiting.is_empty().then_some(seen.edition);
         keeper.metrics.groups_to_repair.set(self.waiting.len() as i64);
         self.resting.retain(|_, until| *until > Instant::now());
         let busy: HashSet<_> = self.resting.keys().chain(self.running.values()).collect();
-        self.waiting.retain(|sighting| !busy.contains(&sighting.number));
-        self.waiting.sort_by_key(|sighting| std::cmp::Reverse(spares(sighting)));
+        self.waiting.retain(|group_survey| !busy.contains(&group_survey.number));
+        self.waiting.sort_by_key(|group_survey| std::cmp::Reverse(spares(group_survey)));
     }
 }
 
@@ -68,12 +68,12 @@ impl Job for Repair {
             }
         }
         while self.running.len() < keeper.map().storage_nodes.len().max(MIN_PARALLEL)
-            && let Some(sighting) = self.waiting.pop()
+            && let Some(group_survey) = self.waiting.pop()
         {
-            let group = sighting.number;
-            let restore = Restore { keeper: keeper.clone(), sighting };
+            let group = group_survey.number;
+            let repair = GroupRepair { keeper: keeper.clone(), group_survey };
             let task = self.tasks.spawn(async move {
-                let whole = restore.run().await;
+                let whole = repair.run().await;
                 whole
                     .inspect_err(|error| tracing::warn!(%group, %error, "repair failed"))
                     .unwrap_or(false)
@@ -84,16 +84,16 @@ impl Job for Repair {
     }
 }
 
-fn needs_work(sighting: &GroupSurvey) -> bool {
-    let holders: Vec<_> = sighting.holders().copied().collect();
-    !agree(&holders) || sighting.is_moving() && sighting.can_finish_move()
+fn needs_work(group_survey: &GroupSurvey) -> bool {
+    let holders: Vec<_> = group_survey.holders().copied().collect();
+    !agree(&holders) || group_survey.is_moving() && group_survey.can_finish_move()
 }
 
 /// How many more copies or pieces the group seems to have than it needs to be read. Only nodes that
 /// hold as many chunks as the fullest count.
-fn spares(sighting: &GroupSurvey) -> usize {
-    let full = sighting.holders().filter(|(_, digest)| digest.chunks == sighting.chunks());
-    distinct(full.map(|(holder, _)| *holder)).saturating_sub(sighting.group.scheme().data())
+fn spares(group_survey: &GroupSurvey) -> usize {
+    let full = group_survey.holders().filter(|(_, digest)| digest.chunks == group_survey.chunks());
+    distinct(full.map(|(holder, _)| *holder)).saturating_sub(group_survey.group.scheme().data())
 }
 
 #[cfg(test)]
@@ -106,7 +106,7 @@ mod tests {
     use crate::walk::tests::copies_on;
 
     /// Members 1 to 3 and then leavers, each with its count of chunks, or `None` if it is silent.
-    fn sighting(nodes: &[Option<u64>]) -> GroupSurvey {
+    fn group_survey(nodes: &[Option<u64>]) -> GroupSurvey {
         let ids: Vec<_> = (1..).map(NodeId).take(nodes.len()).collect();
         let digest = |chunks| GroupDigest { chunks, digest: chunks, ..GroupDigest::default() };
         let seen = ids
@@ -125,18 +125,18 @@ mod tests {
 
     #[test]
     fn a_group_with_one_copy_left_is_worse_than_one_with_two() {
-        let worse = sighting(&[Some(9), Some(0), None]);
-        assert!(spares(&worse) < spares(&sighting(&[Some(9), Some(9), Some(0)])));
+        let worse = group_survey(&[Some(9), Some(0), None]);
+        assert!(spares(&worse) < spares(&group_survey(&[Some(9), Some(9), Some(0)])));
         assert!(needs_work(&worse));
-        assert!(!needs_work(&sighting(&[Some(9), Some(9), None])));
+        assert!(!needs_work(&group_survey(&[Some(9), Some(9), None])));
     }
 
     #[test]
     fn p1_c_a_move_cannot_finish_while_two_holders_are_unheard() {
         let full = Some(9);
-        assert!(needs_work(&sighting(&[full, full, full, None])));
+        assert!(needs_work(&group_survey(&[full, full, full, None])));
         // A write may have been saved on just those two.
-        assert!(!sighting(&[full, full, full, None, None]).can_finish_move());
-        assert!(!sighting(&[full, None, full, full]).can_finish_move());
+        assert!(!group_survey(&[full, full, full, None, None]).can_finish_move());
+        assert!(!group_survey(&[full, None, full, full]).can_finish_move());
     }
 }

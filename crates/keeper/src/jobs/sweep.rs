@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use keelhaul_model::chunk::{Layout, Status};
 
-use super::marks::BloomFilter;
+use super::bloom_filter::BloomFilter;
 use super::{Job, Scan, rest_after_scan, rest_for};
 use crate::survey::{GroupSurvey, Survey, ids};
 use crate::walk::{Copies, Detail, Key, Walk};
@@ -40,8 +40,9 @@ impl Job for Sweep {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let digests = Status { digests: true, ..Status::default() };
-        let sightings = Survey::take(&keeper.fleet, keeper.map(), &digests).await.sightings();
-        let chunks = sightings.iter().map(GroupSurvey::chunks).sum();
+        let group_surveys =
+            Survey::take(&keeper.storage, keeper.map(), &digests).await.group_surveys();
+        let chunks = group_surveys.iter().map(GroupSurvey::chunks).sum();
 
         // A busy cluster has many chunks that are unmarked just because they are new. If a clock
         // is wrong, that hides an orphan for a while or makes a needless suspect, and no more.
@@ -53,12 +54,13 @@ impl Job for Sweep {
                 && !marks.may_contain(Mark::Upload(upload_of(*key)))
         };
         let mut room = MAX_NOTES;
-        for sighting in sightings.iter().filter(|sighting| sighting.chunks() > 0) {
-            if let Err(error) = sweep_group(keeper, sighting, is_suspect, &mut room).await {
-                tracing::warn!(group = %sighting.number, %error, "a group was not swept");
+        for group_survey in group_surveys.iter().filter(|group_survey| group_survey.chunks() > 0) {
+            if let Err(error) = sweep_group(keeper, group_survey, is_suspect, &mut room).await {
+                tracing::warn!(group = %group_survey.number, %error, "a group was not swept");
             }
         }
-        let groups = sightings.iter().filter(|sighting| sighting.chunks() > 0).count() as u64;
+        let groups =
+            group_surveys.iter().filter(|group_survey| group_survey.chunks() > 0).count() as u64;
         let work = chunks + groups.saturating_sub(FREE_GROUPS) * CHUNKS_PER_GROUP;
         Ok(rest_for(keeper.config.abandon_after.0).max(rest_after_scan(work)))
     }
@@ -67,17 +69,17 @@ impl Job for Sweep {
 /// `room` is how many more notes may be made.
 async fn sweep_group(
     keeper: &Keeper,
-    sighting: &GroupSurvey,
+    group_survey: &GroupSurvey,
     is_suspect: impl Fn(&Copies) -> bool,
     room: &mut usize,
 ) -> Result<(), Error> {
-    let holders = ids(sighting.holders());
-    let mut walk = Walk::new(&keeper.fleet, &holders, 0);
+    let holders = ids(group_survey.holders());
+    let mut walk = Walk::new(&keeper.storage, &holders, 0);
     while let Some(mut chunks) = walk.next().await? {
         chunks.retain(&is_suspect);
         let chunks = walk.revisit(&chunks, Detail::Full).await?;
         let mut unproven =
-            keeper.reclaimer().delete_orphans(sighting.number, chunks, |_| false).await;
+            keeper.reclaimer().delete_orphans(group_survey.number, chunks, |_| false).await;
         unproven.truncate(*room);
         *room -= unproven.len();
         keeper.reclaimer().note_suspects(&unproven).await?;
@@ -128,7 +130,7 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<BloomFilter, Error> {
 
 /// What an unreadable manifest hides goes unmarked, but the same failure spares it from deletion.
 async fn keys(keeper: &Keeper, layout: &Layout) -> impl Iterator<Item = Key> + use<> {
-    keeper.fleet.known_chunks(layout).await.into_iter().map(|chunk| Key::of(&chunk))
+    keeper.storage.known_chunks(layout).await.into_iter().map(|chunk| Key::of(&chunk))
 }
 
 fn upload_of(key: Key) -> (u64, u64) {

@@ -69,7 +69,7 @@ impl Job for Watch {
             skip_to_ms: now_ms + UNSETTLED_MS,
             ..Status::default()
         };
-        let survey = Survey::take(&keeper.fleet, keeper.map(), &settled).await;
+        let survey = Survey::take(&keeper.storage, keeper.map(), &settled).await;
         // If the keeper itself was paused, it was not listening, so a round adds this much at most.
         let step = self.last_round.elapsed().min(2 * ROUND);
         self.last_round = Instant::now();

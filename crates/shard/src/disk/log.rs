@@ -12,9 +12,9 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::Folder;
 use super::log_files::LogFiles;
-use super::tally::SyncCount;
+use super::sync_count::SyncCount;
 use crate::engine::Log;
-use crate::replica::{DiskError, LogReader, LogState, LogWrite, Position, StoredLog};
+use crate::replica::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
 const GROUP: u64 = 1;
@@ -37,7 +37,7 @@ pub(crate) struct DiskLog(Arc<Shared>);
 struct Shared {
     engine: Engine<LogFiles>,
     files: Arc<LogFiles>,
-    tally: Mutex<SyncCount>,
+    sync_count: Mutex<SyncCount>,
     /// Held while files are recycled.
     recycling: Mutex<()>,
     /// Last, so that the folder counts as in use until the engine has closed.
@@ -75,9 +75,14 @@ impl DiskLog {
         let open = || Engine::open_with_file_system(config, files.clone());
         let engine = guarded(DiskError::Damaged, open)?;
         let count = engine.get(GROUP, COUNT_KEY).and_then(|count| count.try_into().ok());
-        let tally = SyncCount::open(path, count.map_or(0, u64::from_be_bytes))?.into();
-        let shared =
-            Shared { engine, files, tally, recycling: Mutex::new(()), _folder: folder.clone() };
+        let sync_count = SyncCount::open(path, count.map_or(0, u64::from_be_bytes))?.into();
+        let shared = Shared {
+            engine,
+            files,
+            sync_count,
+            recycling: Mutex::new(()),
+            _folder: folder.clone(),
+        };
         let log = Self(Arc::new(shared));
         // raft-engine syncs the folder when it moves on to a new file, but not for its first one.
         File::open(path)?.sync_all()?;
@@ -108,13 +113,13 @@ impl DiskLog {
         &self,
         fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>,
     ) -> Result<(), DiskError> {
-        let (mut tally, mut batch) = (self.0.tally.lock(), LogBatch::default());
+        let (mut sync_count, mut batch) = (self.0.sync_count.lock(), LogBatch::default());
         guarded(DiskError::Failed, || {
             fill(&mut batch)?;
-            batch.put(GROUP, COUNT_KEY.to_vec(), tally.next().to_be_bytes().to_vec())?;
+            batch.put(GROUP, COUNT_KEY.to_vec(), sync_count.next().to_be_bytes().to_vec())?;
             self.0.engine.write(&mut batch, true)
         })?;
-        Ok(tally.advance()?)
+        Ok(sync_count.advance()?)
     }
 }
 
@@ -143,7 +148,7 @@ impl Log for DiskLog {
                 if let Some(state) = state {
                     // The last trimmed entry stays. raft-engine recovers several files at once, and
                     // forgets that entries were replaced if their replacements are all trimmed.
-                    let Position { term, index } = state.trimmed;
+                    let LogPosition { term, index } = state.trimmed;
                     batch.add_command(GROUP, Command::Compact { index });
                     if *clear {
                         // raft-engine removes later entries only when an earlier one is replaced.

@@ -4,7 +4,7 @@ mod folder;
 mod log;
 mod log_files;
 mod store;
-mod tally;
+mod sync_count;
 #[cfg(test)]
 mod tests;
 mod transfer;

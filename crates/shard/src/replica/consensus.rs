@@ -12,7 +12,7 @@ use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 use super::log::Log;
 use super::rejoin::Rejoin;
 use super::writes::Writes;
-use super::{Action, DiskError, LogReader, MemberId, Message, Position, Settings, Waiting};
+use super::{Action, DiskError, LogPosition, LogReader, MemberId, Message, Settings, Waiting};
 use super::{Applied, RejoinReply, RejoinRequest};
 
 /// The election timeout, and the time between heartbeats, in calls of [`Consensus::tick`].
@@ -98,9 +98,9 @@ impl<L: LogReader> Consensus<L> {
         self.rejoin.as_ref().map(|rejoin| rejoin.waiting(self.leader().is_some()))
     }
 
-    pub(super) fn last(&self) -> Position {
+    pub(super) fn last(&self) -> LogPosition {
         let log = &self.node.raft.raft_log;
-        Position { term: log.last_term(), index: log.last_index() }
+        LogPosition { term: log.last_term(), index: log.last_index() }
     }
 
     pub(super) fn log(&mut self) -> &mut Log<L> {
@@ -220,7 +220,7 @@ impl<L: LogReader> Consensus<L> {
             }
             MessageType::MsgSnapshot => {
                 let metadata = message.get_snapshot().get_metadata();
-                let start = Position { term: metadata.term, index: metadata.index };
+                let start = LogPosition { term: metadata.term, index: metadata.index };
                 if self.lacks(start) {
                     if message.term >= self.node.raft.term {
                         actions.push(Action::FetchStore { leader: from, at_least: start.index });
@@ -235,7 +235,7 @@ impl<L: LogReader> Consensus<L> {
     }
 
     /// Whether a committed entry is neither in the log nor in the store.
-    pub(super) fn lacks(&self, position: Position) -> bool {
+    pub(super) fn lacks(&self, position: LogPosition) -> bool {
         let log = &self.node.raft.raft_log;
         position.index > log.committed && !log.match_term(position.index, position.term)
     }
@@ -305,7 +305,7 @@ impl<L: LogReader> Consensus<L> {
         }
         if !ready.snapshot().is_empty() {
             let metadata = ready.snapshot().get_metadata();
-            log.restart_at(Position { term: metadata.term, index: metadata.index });
+            log.restart_at(LogPosition { term: metadata.term, index: metadata.index });
         }
         if let Some(write) = log.append(ready.number(), ready.take_entries()) {
             self.writes.begin(write.number, now);

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use super::{DiskError, LogReader, LogState, LogWrite, Position, StoredLog};
+use super::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 
 /// More lets a follower that paused for longer catch up without the leader reading its disk.
 const CACHE_BYTES: u64 = 16 << 20;
@@ -38,7 +38,7 @@ impl<L> Log<L> {
         disk: L,
         stored: StoredLog,
         size: usize,
-        applied: Position,
+        applied: LogPosition,
     ) -> Result<Self, DiskError> {
         let StoredLog { state, last_index, bytes } = stored;
         if applied.index < state.trimmed.index {
@@ -81,7 +81,7 @@ impl<L> Log<L> {
     }
 
     /// Discards every entry, since the store now holds all up to `position`.
-    pub(super) fn restart_at(&mut self, position: Position) {
+    pub(super) fn restart_at(&mut self, position: LogPosition) {
         (self.state.trimmed, self.last_index, self.must_clear) = (position, position.index, true);
         self.state.term_starts.clear();
         self.cache.clear();
@@ -116,7 +116,7 @@ impl<L> Log<L> {
     fn push(&mut self, entry: Entry) {
         let Entry { term, index, .. } = entry;
         if term != self.state.term_starts.last().unwrap_or(&self.state.trimmed).term {
-            self.state.term_starts.push(Position { term, index });
+            self.state.term_starts.push(LogPosition { term, index });
         }
         let bytes = size_of_entry(&entry);
         let open = self.runs.pop_back_if(|(_, size)| *size < RUN_BYTES);
@@ -143,7 +143,7 @@ impl<L> Log<L> {
     /// Removes the entries up to `index`, which the store must have flushed.
     pub(super) fn trim(&mut self, index: u64) {
         if let Some(term) = self.term_at(index) {
-            self.state.trimmed = Position { term, index };
+            self.state.trimmed = LogPosition { term, index };
             self.state.term_starts.retain(|start| start.index > index);
             self.runs.retain(|(last, _)| *last > index);
         }
@@ -231,7 +231,7 @@ impl<L: LogReader> raft::Storage for Log<L> {
 }
 
 impl<L> Log<L> {
-    pub(super) fn snapshot_at(&self, position: Position) -> Snapshot {
+    pub(super) fn snapshot_at(&self, position: LogPosition) -> Snapshot {
         let mut snapshot = Snapshot::default();
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (position.term, position.index);

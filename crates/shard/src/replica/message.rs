@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use prost::Message as _;
 
-use super::{DiskError, Position};
+use super::{DiskError, LogPosition};
 
 /// A message from one member of a shard to another.
 #[derive(Clone, Debug, PartialEq)]
@@ -49,7 +49,7 @@ pub struct RejoinReply {
     pub term: u64,
     /// The end of its log.
     #[prost(message, required, tag = "4")]
-    pub log: Position,
+    pub log: LogPosition,
     /// False if it knows that it has lost its disk.
     #[prost(bool, tag = "5")]
     pub is_intact: bool,

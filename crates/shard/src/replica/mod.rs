@@ -282,7 +282,7 @@ impl<S: Store, L: LogReader, C> Replica<S, L, C> {
             assert_eq!(index, applied.position.index + 1, "entries are applied once, in order");
             applied.include(&data);
             let payload = Payload::parse(data)?;
-            applied.position = Position { term, index };
+            applied.position = LogPosition { term, index };
             applied.clock_ms = payload.clock_ms.unwrap_or(applied.clock_ms);
             trim = payload.trim.or(trim);
             for effect in payload.into_effects() {

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 
 use raft::eraftpb::{Message, MessageType};
 
-use super::{MemberId, Position, RejoinReply, RejoinRequest, Waiting};
+use super::{LogPosition, MemberId, RejoinReply, RejoinRequest, Waiting};
 
 /// One member's progress through the steps above.
 #[derive(Debug)]
@@ -39,7 +39,7 @@ pub(super) struct Rejoin {
     /// T, once enough members have replied.
     bound: Option<u64>,
     /// The ends of the witnesses' logs, once enough of them have reached the fence.
-    logs: Option<Vec<Position>>,
+    logs: Option<Vec<LogPosition>>,
     /// An operator has said to go on with whichever members have replied.
     is_overridden: bool,
 }
@@ -85,8 +85,8 @@ impl Rejoin {
 
     fn advance(&mut self, own_term: u64) {
         if self.bound.is_none() {
-            let terms = self.witnesses(0).map(|all| all.into_iter().map(|reply| reply.term));
-            self.bound = terms.map(|terms| terms.fold(own_term, u64::max));
+            let attempt = self.witnesses(0).map(|all| all.into_iter().map(|reply| reply.term));
+            self.bound = attempt.map(|attempt| attempt.fold(own_term, u64::max));
         }
         let Some(bound) = self.bound else { return };
         let fence = bound + 1;
@@ -131,11 +131,11 @@ impl Rejoin {
     }
 
     /// Whether Raft may see `message`, when this member's log ends at `own`.
-    pub(super) fn admits(&self, message: &Message, own: Position) -> bool {
+    pub(super) fn admits(&self, message: &Message, own: LogPosition) -> bool {
         let (Some(fence), Some(logs)) = (self.fence(), &self.logs) else { return false };
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-                let candidate = Position { term: message.log_term, index: message.index };
+                let candidate = LogPosition { term: message.log_term, index: message.index };
                 // After a power cut nobody can catch up until somebody who is behind has voted. But
                 // a member that is behind a whole majority is not needed, and so catches up first.
                 let is_needed = logs.iter().filter(|log| **log > own).count() < self.majority;

@@ -47,7 +47,7 @@ impl Settings {
 
 /// A place in the Raft log. Of two logs, the one whose end is greater is the more up to date.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
-pub struct Position {
+pub struct LogPosition {
     /// The term of the entry there.
     #[prost(uint64, tag = "1")]
     pub term: u64,
@@ -61,7 +61,7 @@ pub struct Position {
 pub struct Applied {
     /// The last entry whose effects the store holds.
     #[prost(message, required, tag = "1")]
-    pub position: Position,
+    pub position: LogPosition,
     /// The shard's logical clock as of that entry.
     #[prost(uint64, tag = "2")]
     pub clock_ms: u64,
@@ -115,10 +115,10 @@ pub struct LogState {
     pub is_intact: bool,
     /// The last entry that has been removed from the front of the log.
     #[prost(message, required, tag = "4")]
-    pub trimmed: Position,
+    pub trimmed: LogPosition,
     /// The first entry of each later term in the log, so that a term can be found without a read.
     #[prost(message, repeated, tag = "5")]
-    pub term_starts: Vec<Position>,
+    pub term_starts: Vec<LogPosition>,
 }
 
 /// A log as it was found at a start. The default is an empty disk.

@@ -21,7 +21,7 @@ use prost::Message;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::pace::FetchLimits;
+use super::rate_limiter::FetchLimits;
 use super::{StorageService, from_peer};
 use crate::store::{self, Draft, Label, Store, block_count};
 use crate::timers::HUNG_AFTER;
@@ -64,15 +64,15 @@ impl StorageService {
     pub(super) async fn fetch(&self, mut fetch: Fetch) -> Fetched {
         let holdings = std::mem::take(&mut fetch.holdings);
         let sources: Vec<_> = fetch.sources.iter().copied().map(Source::new).collect();
-        let terms = FetchLimits { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
+        let limits = FetchLimits { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
         let fetch_one = async |holding: Holding| {
             let chunk = holding.chunk;
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
             let _permit = self.fetches.acquire(CONTEXT, step).await;
             let copying = async {
                 match chunk.and_then(CodedChunk::new) {
-                    Some(coded) => self.rebuild(coded, holding, &fetch, &sources, terms).await,
-                    None => self.copy(chunk, holding.owner, fetch.epoch, &sources, terms).await,
+                    Some(coded) => self.rebuild(coded, holding, &fetch, &sources, limits).await,
+                    None => self.copy(chunk, holding.owner, fetch.epoch, &sources, limits).await,
                 }
             };
             let Error { kind, reason, .. } = Box::pin(copying).await.err()?;
@@ -89,7 +89,7 @@ impl StorageService {
         owner: Option<Owner>,
         epoch: Epoch,
         sources: &[Source],
-        terms: FetchLimits,
+        limits: FetchLimits,
     ) -> Result<(), Error> {
         let (label, chunk) = (Label::new(chunk, owner, None)?, chunk.unwrap_or_default());
         let draft = Draft::by_repair(label.key);
@@ -103,7 +103,7 @@ impl StorageService {
         let mut next = 0;
         while next < block_count(label.size) {
             let step = (label.size - next * BLOCK_BYTES).min(STEP_BLOCKS * BLOCK_BYTES);
-            self.pace.admit(u64::from(step) + STEP_OVERHEAD_BYTES, terms).await;
+            self.rate_limiter.admit(u64::from(step) + STEP_OVERHEAD_BYTES, limits).await;
             let blocks = self.read_from_any(sources, &chunk, next, &account).await?;
             let count = blocks.len() as u32;
             match &mut staged {
@@ -173,7 +173,7 @@ impl StorageService {
         let dial = || self.dial(source.node);
         let link = source.link.get_or_init(dial).await.clone()?;
         let count = lease.pages();
-        let read = Read { id: chunk.id, group: chunk.column_id(), first_block, blocks: count };
+        let read = Read { id: chunk.id, column: chunk.column_id(), first_block, blocks: count };
         let request = Request { operation: Some(Operation::Read(read)), ..Request::default() };
         let (end, credit) = (Some(Bytes::new()), Credit::Exactly(lease));
         let open = Open { end, credit, ..Open::new(request.encode_to_vec()) };

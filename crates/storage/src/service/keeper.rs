@@ -23,13 +23,13 @@ impl StorageService {
     ) -> Result<(), Error> {
         match operation {
             Operation::Status(status) => send_result(stream, self.status(status).await?).await,
-            Operation::Inventory(Inventory { group, after, limit, brief }) => {
+            Operation::Inventory(Inventory { column, after, limit, brief }) => {
                 let after = after.is_some().then(|| Key::try_from(after)).transpose()?;
                 let limit =
                     if limit == 0 { MAX_PAGE_HOLDINGS } else { limit.min(MAX_PAGE_HOLDINGS) };
                 let page = match brief {
-                    true => self.store.upkeep().brief_inventory(group, after, limit as usize),
-                    false => self.store.upkeep().inventory(group, after, limit as usize).await?,
+                    true => self.store.upkeep().brief_inventory(column, after, limit as usize),
+                    false => self.store.upkeep().inventory(column, after, limit as usize).await?,
                 };
                 send_result(stream, page).await
             }
@@ -40,12 +40,12 @@ impl StorageService {
                 let fences = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
                 Ok(self.store.upkeep().fence(fences).await?)
             }
-            Operation::Remove(Remove { group, ids }) => {
+            Operation::Remove(Remove { column, ids }) => {
                 let keys = ids.into_iter().map(|id| Key::try_from(Some(id)));
-                Ok(self.store.upkeep().remove(group, keys.collect::<Result<_, _>>()?).await?)
+                Ok(self.store.upkeep().remove(column, keys.collect::<Result<_, _>>()?).await?)
             }
             Operation::DropGroup(order) => {
-                Ok(self.store.upkeep().drop_group(order.group, order.epoch).await?)
+                Ok(self.store.upkeep().drop_group(order.column, order.epoch).await?)
             }
             Operation::Fetch(fetch) => {
                 let fetched = tokio::select! {
@@ -67,7 +67,7 @@ impl StorageService {
             digests = self
                 .store
                 .upkeep()
-                .digests(request.groups.into_iter().collect(), skipped_ms)
+                .digests(request.columns.into_iter().collect(), skipped_ms)
                 .await?;
         }
         let (incarnation, load) = (self.incarnation, self.metrics.load());

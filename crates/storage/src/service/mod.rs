@@ -3,7 +3,7 @@
 mod fetch;
 mod keeper;
 mod metrics;
-mod pace;
+mod rate_limiter;
 mod rebuild;
 mod threads;
 mod transfer;
@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use tracing::{Instrument, Span};
 
 use self::metrics::Metrics;
-use self::pace::RateLimiter;
+use self::rate_limiter::RateLimiter;
 use self::threads::{ThreadHandle, Threads};
 use crate::store::{Blocks, Buffer, Draft, Store};
 
@@ -72,7 +72,7 @@ pub(crate) struct StorageService {
     map: Mutex<Arc<ClusterMap>>,
     dialer: Dialer,
     fetches: FairQueue,
-    pace: RateLimiter,
+    rate_limiter: RateLimiter,
     metrics: Metrics,
 }
 
@@ -88,7 +88,7 @@ impl StorageService {
             map: Mutex::default(),
             dialer: node.dialer(link_config()),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
-            pace: RateLimiter::default(),
+            rate_limiter: RateLimiter::default(),
         }
     }
 

@@ -13,7 +13,7 @@ use keelhaul_mux::{Account, Block, Lease};
 
 use super::StorageService;
 use super::fetch::{CONTEXT, STEP_OVERHEAD_BYTES, Source, Unfinished};
-use super::pace::FetchLimits;
+use super::rate_limiter::FetchLimits;
 use crate::store::{Draft, Error as StoreError, Label};
 use crate::timers::HUNG_AFTER;
 
@@ -36,7 +36,7 @@ impl StorageService {
         Holding { owner, damaged, .. }: Holding,
         fetch: &Fetch,
         sources: &[Source],
-        terms: FetchLimits,
+        limits: FetchLimits,
     ) -> Result<(), Error> {
         let (geometry, index) = (coded.geometry(), index_at(&coded, fetch.position)?);
         let label = |checksum, row_sums| {
@@ -61,7 +61,7 @@ impl StorageService {
         let (mut next, mut sum, mut row_sums) = (0, ChunkSum::default(), Vec::new());
         while next < geometry.piece_blocks(index) {
             let rows = next..geometry.piece_blocks(index).min(next + CELL_BLOCKS);
-            let Rows { blocks, sums } = rebuild.step(rows, terms).await?;
+            let Rows { blocks, sums } = rebuild.step(rows, limits).await?;
             blocks.iter().for_each(|block| sum.update(block.checksum()));
             row_sums.extend(sums);
             let count = blocks.len() as u32;
@@ -111,9 +111,9 @@ impl<'a> Rebuild<'a> {
     }
 
     /// At least the first of `rows`. It is paced by the bytes that it reads.
-    async fn step(&mut self, rows: Range<u32>, terms: FetchLimits) -> Result<Rows, Error> {
+    async fn step(&mut self, rows: Range<u32>, limits: FetchLimits) -> Result<Rows, Error> {
         let cost = (rows.len() * BLOCK_SIZE) as u64 + STEP_OVERHEAD_BYTES;
-        let pace = &self.service.pace;
+        let rate_limiter = &self.service.rate_limiter;
         if Defect::AnyPosition.is_planted()
             && let Some(rows) = self.old_rows(rows.clone()).await
         {
@@ -121,7 +121,7 @@ impl<'a> Rebuild<'a> {
         }
         let mut is_damaged = false;
         while !is_damaged && let Some(&original) = self.originals.last() {
-            pace.admit(cost, terms).await;
+            rate_limiter.admit(cost, limits).await;
             let lease = self.account.lease(rows.len() as u32).await;
             match self.read(self.index, original, rows.start, lease).await {
                 Ok(rows) => return Ok(rows),
@@ -130,13 +130,13 @@ impl<'a> Rebuild<'a> {
                 Err(_) => _ = self.originals.pop(),
             }
         }
-        pace.admit(cost * self.coded.geometry().scheme.data() as u64, terms).await;
+        rate_limiter.admit(cost * self.coded.geometry().scheme.data() as u64, limits).await;
         match self.recover(rows.clone()).await {
             // Many pieces may be damaged within a cell, and yet each row have enough that are good.
             Err(error)
                 if (is_damaged || error.kind == ErrorKind::ChunkDamaged) && rows.len() > 1 =>
             {
-                Box::pin(self.step(rows.start..rows.start + 1, terms)).await
+                Box::pin(self.step(rows.start..rows.start + 1, limits)).await
             }
             recovered => recovered.inspect(|rows| {
                 self.service.metrics.rebuilt_blocks.inc_by(rows.blocks.len() as u64);

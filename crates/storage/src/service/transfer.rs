@@ -78,7 +78,7 @@ impl StorageService {
         stream.recv_many(&mut blocks, MAX_TRANSFER_BLOCKS as usize).await.map_err(cancelled)?;
         let bytes = blocks.iter().map(|block| block.len() as u64).sum();
         self.metrics.received_bytes.inc_by(bytes);
-        self.pace.note_served(bytes);
+        self.rate_limiter.note_served(bytes);
         Ok(blocks)
     }
 
@@ -92,7 +92,7 @@ impl StorageService {
         if read.blocks > MAX_TRANSFER_BLOCKS {
             return Err(Error::new(ErrorKind::Invalid, "too many blocks in one read"));
         }
-        let size = self.store.size_of(read.group, key)?;
+        let size = self.store.size_of(read.column, key)?;
         let end = read.first_block.saturating_add(read.blocks).min(block_count(size));
         if read.blocks > 0 && read.first_block >= end {
             return Err(ErrorKind::BadRange.into());
@@ -100,14 +100,14 @@ impl StorageService {
 
         if context.priority != Priority::Background {
             let blocks = end.saturating_sub(read.first_block);
-            self.pace.note_served(size.min(blocks * BLOCK_SIZE as u32).into());
+            self.rate_limiter.note_served(size.min(blocks * BLOCK_SIZE as u32).into());
         }
         let account = match context.priority {
             Priority::Small => &stream.small_account(),
             Priority::Bulk | Priority::Background => stream.account(),
         };
         if let Some(sums) =
-            self.store.row_sums(read.group, key, read.first_block..end, context).await?
+            self.store.row_sums(read.column, key, read.first_block..end, context).await?
         {
             stream.send_head(RowSums { sums }.encode_to_vec().into());
         }
@@ -116,7 +116,8 @@ impl StorageService {
             let pages = pages_to_send(stream, account, end - next).await?;
             check_deadline(context)?;
             let count = pages.len() as u32;
-            for (mut page, filled) in self.store.read(read.group, key, next, pages, context).await?
+            for (mut page, filled) in
+                self.store.read(read.column, key, next, pages, context).await?
             {
                 page.set_len(filled.length);
                 stream.send(page.into_block(filled.checksum)).map_err(cancelled)?;

@@ -12,7 +12,7 @@ use keelhaul_model::{BLOCK_SIZE, ColumnId};
 
 use super::Error;
 use super::index::Sealed;
-use super::piece::Role;
+use super::piece::PieceRole;
 
 /// A chunk of up to this size is stored whole in its record. The blocks of a larger one, and
 /// of any piece, stay in the heap. So the format on disk depends on this size.
@@ -87,7 +87,7 @@ impl fmt::Debug for Key {
 pub(crate) struct Label {
     pub(crate) key: Key,
     /// The number of its column.
-    pub(crate) group: ColumnId,
+    pub(crate) column: ColumnId,
     /// These three are of the blocks that are kept here.
     pub(crate) size: u32,
     pub(crate) checksum: u64,
@@ -99,7 +99,7 @@ pub(crate) struct Label {
 /// What a seal says besides, if its chunk is coded.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct PieceLabel {
-    role: Role,
+    role: PieceRole,
     chunk_size: u32,
     chunk_checksum: u64,
     pub(super) row_sums: Vec<u32>,
@@ -120,10 +120,10 @@ impl Label {
         if owner.name.len() > MAX_NAME_BYTES {
             return Err(Error::Invalid("the owner's name is too long"));
         }
-        if chunk.column_id().column().position.is_some() {
+        if chunk.column_id().is_coded() {
             return Err(Error::Invalid("there is no such group"));
         }
-        let role = Role::new(chunk.scheme, piece.as_ref().map_or(0, |piece| piece.index));
+        let role = PieceRole::new(chunk.scheme, piece.as_ref().map_or(0, |piece| piece.index));
         let role = role.ok_or(Error::Invalid("there is no such scheme or piece"))?;
         let (kept, piece) = match (CodedChunk::new(chunk), piece) {
             (None, None) => (chunk, None),
@@ -138,7 +138,7 @@ impl Label {
         };
         Ok(Self {
             key: kept.id.try_into()?,
-            group: kept.column_id(),
+            column: kept.column_id(),
             size: kept.size,
             checksum: kept.checksum,
             position: Position { salt: kept.salt, offset: kept.origin },
@@ -151,7 +151,7 @@ impl Label {
     pub(super) fn sealed(&self) -> Sealed {
         let (size, checksum, role) = match &self.piece {
             Some(piece) => (piece.chunk_size, piece.chunk_checksum, piece.role),
-            None => (self.size, self.checksum, Role::default()),
+            None => (self.size, self.checksum, PieceRole::default()),
         };
         Sealed { key: self.key, size, checksum, role, ..Sealed::default() }
     }

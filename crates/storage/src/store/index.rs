@@ -8,7 +8,7 @@ use keelhaul_model::{ColumnId, Epoch};
 
 use super::chunk::{Key, SMALL_BYTES};
 use super::files::{FileId, Kind};
-use super::piece::Role;
+use super::piece::PieceRole;
 use super::record;
 use super::segment::ENTRY_BYTES;
 use super::sorted_index::SortedIndex;
@@ -20,7 +20,7 @@ pub(super) struct Sealed {
     /// These two are of the whole chunk, even if only a piece of it is here.
     pub(super) size: u32,
     pub(super) checksum: u64,
-    pub(super) role: Role,
+    pub(super) role: PieceRole,
     pub(super) segment: u32,
     /// Its place in the segment's table.
     pub(super) entry: u32,
@@ -40,10 +40,10 @@ impl Sealed {
         self.role.stored_size(self.size)
     }
 
-    /// What the index knows of the chunk, given that it is in column `group`.
-    pub(super) fn chunk(&self, group: ColumnId) -> Chunk {
+    /// What the index knows of the chunk, given that it is in column `column`.
+    pub(super) fn chunk(&self, column: ColumnId) -> Chunk {
         let Self { key, size, checksum, role, .. } = *self;
-        let (group, scheme) = (group.column().group, role.scheme().into());
+        let (group, scheme) = (column.group(), role.scheme().into());
         Chunk { id: Some(key.into()), group, size, checksum, scheme, salt: 0, origin: 0 }
     }
 
@@ -89,12 +89,12 @@ impl SegmentUse {
 
 #[derive(Default)]
 pub(super) struct Index {
-    groups: BTreeMap<ColumnId, Group>,
+    columns: BTreeMap<ColumnId, ColumnIndex>,
     pub(super) segments: BTreeMap<FileId, SegmentUse>,
 }
 
 #[derive(Default)]
-struct Group {
+struct ColumnIndex {
     chunks: SortedIndex,
     damaged: BTreeSet<Key>,
     /// Of the chunks that are not damaged.
@@ -126,33 +126,34 @@ impl Totals {
 }
 
 impl Index {
-    pub(super) fn get(&self, group: ColumnId, key: Key) -> Option<Sealed> {
-        self.groups.get(&group)?.chunks.get(key).copied()
+    pub(super) fn get(&self, column: ColumnId, key: Key) -> Option<Sealed> {
+        self.columns.get(&column)?.chunks.get(key).copied()
     }
 
-    /// The chunk must be new to the group.
-    pub(super) fn insert(&mut self, group: ColumnId, sealed: Sealed) {
+    /// The chunk must be new to the column.
+    pub(super) fn insert(&mut self, column: ColumnId, sealed: Sealed) {
         self.segments.entry(sealed.file()).or_default().live += sealed.footprint();
-        let group = self.groups.entry(group).or_default();
-        group.good.add(&sealed);
-        group.chunks.insert(sealed);
+        let column = self.columns.entry(column).or_default();
+        column.good.add(&sealed);
+        column.chunks.insert(sealed);
     }
 
-    pub(super) fn remove(&mut self, number: ColumnId, key: Key) {
-        let Some(group) = self.groups.get_mut(&number) else { return };
-        let Some(sealed) = group.chunks.remove(key) else { return };
-        if !group.damaged.remove(&key) {
-            group.good.subtract(&sealed);
+    pub(super) fn remove(&mut self, id: ColumnId, key: Key) {
+        let Some(column) = self.columns.get_mut(&id) else { return };
+        let Some(sealed) = column.chunks.remove(key) else { return };
+        if !column.damaged.remove(&key) {
+            column.good.subtract(&sealed);
         }
-        if group.chunks.is_empty() {
-            self.groups.remove(&number);
+        if column.chunks.is_empty() {
+            self.columns.remove(&id);
         }
         self.segments.entry(sealed.file()).or_default().forget(&sealed);
     }
 
     /// Points a chunk at a copy of its record.
-    pub(super) fn relocate(&mut self, group: ColumnId, moved: Sealed) {
-        let found = self.groups.get_mut(&group).and_then(|group| group.chunks.get_mut(moved.key));
+    pub(super) fn relocate(&mut self, column: ColumnId, moved: Sealed) {
+        let found =
+            self.columns.get_mut(&column).and_then(|column| column.chunks.get_mut(moved.key));
         let Some(sealed) = found else { return };
         let content = |it: &Sealed| (it.size, it.checksum, it.role);
         assert_eq!(content(sealed), content(&moved), "a chunk has become another by being moved");
@@ -163,63 +164,63 @@ impl Index {
 
     /// Stops counting a chunk as a copy. Returns false if it has been moved or removed since
     /// `sealed` was looked up, for then the damage says nothing about it.
-    pub(super) fn mark_damaged(&mut self, group: ColumnId, sealed: &Sealed) -> bool {
-        let Some(group) = self.groups.get_mut(&group) else { return false };
-        let is_current = group.chunks.get(sealed.key) == Some(sealed);
-        if is_current && group.damaged.insert(sealed.key) {
-            group.good.subtract(sealed);
+    pub(super) fn mark_damaged(&mut self, column: ColumnId, sealed: &Sealed) -> bool {
+        let Some(column) = self.columns.get_mut(&column) else { return false };
+        let is_current = column.chunks.get(sealed.key) == Some(sealed);
+        if is_current && column.damaged.insert(sealed.key) {
+            column.good.subtract(sealed);
         }
         is_current
     }
 
-    pub(super) fn is_damaged(&self, group: ColumnId, key: Key) -> bool {
-        self.groups.get(&group).is_some_and(|group| group.damaged.contains(&key))
+    pub(super) fn is_damaged(&self, column: ColumnId, key: Key) -> bool {
+        self.columns.get(&column).is_some_and(|column| column.damaged.contains(&key))
     }
 
     pub(super) fn damaged(&self) -> impl Iterator<Item = (ColumnId, Key)> {
-        self.groups
+        self.columns
             .iter()
-            .flat_map(|(&number, group)| group.damaged.iter().map(move |&key| (number, key)))
+            .flat_map(|(&id, column)| column.damaged.iter().map(move |&key| (id, key)))
     }
 
-    /// Up to `limit` of a group's chunks, in order.
-    pub(super) fn page(&self, group: ColumnId, after: Option<Key>, limit: usize) -> Vec<Sealed> {
-        let chunks = self.groups.get(&group).into_iter().flat_map(|g| g.chunks.after(after));
+    /// Up to `limit` of a column's chunks, in order.
+    pub(super) fn page(&self, column: ColumnId, after: Option<Key>, limit: usize) -> Vec<Sealed> {
+        let chunks = self.columns.get(&column).into_iter().flat_map(|g| g.chunks.after(after));
         chunks.take(limit).copied().collect()
     }
 
-    /// The groups that have any chunk.
-    pub(super) fn groups(&self) -> Vec<ColumnId> {
-        self.groups.keys().copied().collect()
+    /// The columns that have any chunk.
+    pub(super) fn columns(&self) -> Vec<ColumnId> {
+        self.columns.keys().copied().collect()
     }
 
     /// The sizes of the good copies and pieces, added up.
     pub(super) fn live_bytes(&self) -> u64 {
-        self.groups.values().map(|group| group.good.stored_bytes).sum()
+        self.columns.values().map(|column| column.good.stored_bytes).sum()
     }
 
-    /// When the uploads of a group's first and last chunks began.
-    pub(super) fn times(&self, group: ColumnId) -> Option<(u64, u64)> {
-        let chunks = &self.groups.get(&group)?.chunks;
+    /// When the uploads of a column's first and last chunks began.
+    pub(super) fn times(&self, column: ColumnId) -> Option<(u64, u64)> {
+        let chunks = &self.columns.get(&column)?.chunks;
         Some((chunks.after(None).next()?.key.started_ms(), chunks.last()?.key.started_ms()))
     }
 
-    /// Sums up a group, leaving out the chunks whose uploads began within `skipped_ms`.
-    pub(super) fn digest(&self, number: ColumnId, skipped_ms: Range<u64>) -> GroupDigest {
-        let Some(group) = self.groups.get(&number) else {
-            return GroupDigest { group: number, ..GroupDigest::default() };
+    /// Sums up a column, leaving out the chunks whose uploads began within `skipped_ms`.
+    pub(super) fn digest(&self, id: ColumnId, skipped_ms: Range<u64>) -> GroupDigest {
+        let Some(column) = self.columns.get(&id) else {
+            return GroupDigest { column: id, ..GroupDigest::default() };
         };
-        let mut tally = group.good;
-        let from = group.chunks.after(skipped_ms.start.checked_sub(1).map(Key::last_at));
+        let mut totals = column.good;
+        let from = column.chunks.after(skipped_ms.start.checked_sub(1).map(Key::last_at));
         from.take_while(|sealed| skipped_ms.contains(&sealed.key.started_ms()))
-            .filter(|sealed| !group.damaged.contains(&sealed.key))
-            .for_each(|sealed| tally.subtract(sealed));
+            .filter(|sealed| !column.damaged.contains(&sealed.key))
+            .for_each(|sealed| totals.subtract(sealed));
         GroupDigest {
-            group: number,
-            chunks: tally.chunks,
-            bytes: tally.bytes,
-            digest: tally.fingerprints,
-            damaged_chunks: group.damaged.len() as u64,
+            column: id,
+            chunks: totals.chunks,
+            bytes: totals.bytes,
+            digest: totals.fingerprints,
+            damaged_chunks: column.damaged.len() as u64,
             fence: Epoch(0),
         }
     }

@@ -4,8 +4,8 @@
 //!
 //! | | holds | written by | space comes back by |
 //! |---|---|---|---|
-//! | `.small` | [`record`]s with the chunk inside, up to 256 KiB | its own [`lane`] | compaction |
-//! | `.large` | records that list heap slots | its own lane | compaction |
+//! | `.small` | [`record`]s with the chunk inside, up to 256 KiB | its own [`commit_queue`] | compaction |
+//! | `.large` | records that list heap slots | its own commit queue | compaction |
 //! | `.heap` | bare blocks of open and large chunks | the [`appender`] | punching holes |
 //!
 //! The first two are [`segment`]s, whose tables are all that a restart needs to rebuild the
@@ -15,18 +15,18 @@
 //!
 //! The store's memory is bounded term by term: staged and gathered small chunks (32 + 8 MiB), the
 //! heap's write-behind buffer (12 MiB and a few part-filled runs), 16 bytes for each block of an
-//! open chunk, 48 for each sealed chunk, and a bit for each heap slot. One batch of each lane is
+//! open chunk, 48 for each sealed chunk, and a bit for each heap slot. One batch of each commit queue is
 //! dirty in the page cache.
 
 mod appender;
 mod blocking_pool;
 mod chunk;
+mod commit_queue;
 mod epochs;
 mod error;
 mod files;
 mod heap;
 mod index;
-mod lane;
 mod metrics;
 mod open;
 mod piece;
@@ -63,13 +63,13 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use self::appender::Appender;
 use self::blocking_pool::BlockingPool;
 pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
+use self::commit_queue::CommitQueue;
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;
 use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
 use self::index::Index;
-use self::lane::Lane;
 use self::metrics::Metrics;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
@@ -102,7 +102,7 @@ pub(crate) struct Options<'a> {
 pub struct Tuning {
     /// How many blocks a heap file takes.
     pub heap_file_slots: u32,
-    /// The size of a lane's first segment. Each next one is twice as large.
+    /// The size of a commit queue's first segment. Each next one is twice as large.
     pub first_segment_bytes: u64,
     /// The size at which they stop growing.
     pub max_segment_bytes: u64,
@@ -124,8 +124,8 @@ impl Default for Tuning {
 /// One node's chunks.
 pub(crate) struct Store {
     core: Arc<Core>,
-    small_lane: Arc<Lane>,
-    large_lane: Arc<Lane>,
+    small_commits: Arc<CommitQueue>,
+    large_commits: Arc<CommitQueue>,
     appender: Arc<Appender>,
     readers: Readers,
     /// Bytes of small chunks that are arriving with their seals.
@@ -183,14 +183,14 @@ impl Store {
         });
         recover::recover(&core, &files)?;
 
-        let (small_lane, small_thread) = Lane::start(&core, Kind::Small)?;
-        let (large_lane, large_thread) = Lane::start(&core, Kind::Large)?;
+        let (small_commits, small_thread) = CommitQueue::start(&core, Kind::Small)?;
+        let (large_commits, large_thread) = CommitQueue::start(&core, Kind::Large)?;
         let (appender, heap_thread) = Appender::start(&core)?;
         Ok(Self {
             readers: Readers::new(core.metrics.cache_misses.clone(), core.small_traffic.clone()),
             core,
-            small_lane,
-            large_lane,
+            small_commits,
+            large_commits,
             appender,
             staging: FairQueue::new([STAGING_BYTES]),
             gathering: FairQueue::new([GATHERING_BYTES]),
@@ -220,11 +220,11 @@ impl Store {
     /// Blocks until nothing is writing to the folder, and nothing will.
     pub(crate) fn close(&self) {
         self.appender.close();
-        self.small_lane.close();
-        self.large_lane.close();
+        self.small_commits.close();
+        self.large_commits.close();
         *self.core.upkeep.lock() = false;
         for thread in std::mem::take(&mut *self.threads.lock()) {
-            // A lane's thread also runs requests, and one of those may drop the store.
+            // A commit queue's thread also runs requests, and one of those may drop the store.
             if thread.thread().id() != std::thread::current().id() {
                 let _ = thread.join();
             }

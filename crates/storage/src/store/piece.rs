@@ -25,12 +25,12 @@ const SAMPLE_RUN: usize = 64;
 
 /// Which piece a record has, in two bytes. The default is a whole copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Role {
+pub(crate) struct PieceRole {
     scheme: u8,
     index: u8,
 }
 
-impl Role {
+impl PieceRole {
     /// `None` unless this program knows the scheme, and that has such a piece.
     pub(super) fn new(scheme: i32, index: u32) -> Option<Self> {
         let pieces = Scheme::try_from(scheme).ok()?.pieces();
@@ -76,20 +76,18 @@ impl Store {
     /// The sums of some rows, if what is kept under `key` is a piece of parity.
     pub(crate) async fn row_sums(
         &self,
-        group: ColumnId,
+        column: ColumnId,
         key: Key,
         rows: Range<u32>,
         context: &RequestContext,
     ) -> Result<Option<Vec<u32>>, Error> {
         let has_sums = |sealed: Sealed| sealed.role.row_sums(sealed.size) > 0;
-        if group.column().position.is_none()
-            || !self.core.index.read().get(group, key).is_some_and(has_sums)
-        {
+        if !column.is_coded() || !self.core.index.read().get(column, key).is_some_and(has_sums) {
             return Ok(None);
         }
         let core = Arc::clone(&self.core);
         let read = move |(): &mut (), reach| {
-            core.with_chunk(group, key, |sealed| core.row_sums(sealed, rows.clone(), reach))
+            core.with_chunk(column, key, |sealed| core.row_sums(sealed, rows.clone(), reach))
         };
         self.readers.run(context, 1, (), read).await?.1.map(Some)
     }
@@ -98,8 +96,8 @@ impl Store {
     /// evenly, and there may be none even if there are some.
     pub(crate) async fn sample_parity(&self) -> Result<Option<(CodedChunk, usize)>, Error> {
         self.blocking(|core| {
-            let Some((group, sealed)) = core.draw_parity() else { return Ok(None) };
-            let holding = core.holding(group, &sealed)?.filter(|holding| !holding.damaged);
+            let Some((column, sealed)) = core.draw_parity() else { return Ok(None) };
+            let holding = core.holding(column, &sealed)?.filter(|holding| !holding.damaged);
             let coded = holding.and_then(|holding| CodedChunk::new(holding.chunk?));
             Ok(coded.map(|coded| (coded, sealed.role.index())))
         })
@@ -113,9 +111,9 @@ impl Store {
         row: u32,
         expected: (u32, u32),
     ) -> Result<(), Error> {
-        let (group, key) = (piece.column_id(), Key::try_from(piece.id)?);
+        let (column, key) = (piece.column_id(), Key::try_from(piece.id)?);
         self.blocking(move |core| {
-            core.with_chunk(group, key, |sealed| {
+            core.with_chunk(column, key, |sealed| {
                 let filled =
                     core.read(sealed, row, &mut [Box::new([0; BLOCK_SIZE])], Reach::Once)?;
                 let sums = core.row_sums(sealed, row..row + 1, Reach::Device)?;
@@ -143,12 +141,12 @@ impl Core {
 
     fn draw_parity(&self) -> Option<(ColumnId, Sealed)> {
         let (index, rng) = (self.index.read(), &mut rand::rng());
-        let is_coded = |group: &ColumnId| group.column().position.is_some();
-        let group = index.groups().into_iter().filter(is_coded).choose(rng)?;
-        let (oldest, newest) = index.times(group)?;
+        let is_coded = |column: &ColumnId| column.is_coded();
+        let column = index.columns().into_iter().filter(is_coded).choose(rng)?;
+        let (oldest, newest) = index.times(column)?;
         let from_ms = rand::random_range(oldest..=newest);
-        let run = index.page(group, from_ms.checked_sub(1).map(Key::last_at), SAMPLE_RUN);
+        let run = index.page(column, from_ms.checked_sub(1).map(Key::last_at), SAMPLE_RUN);
         let sealed = run.into_iter().filter(|it| it.role.row_sums(it.size) > 0).choose(rng)?;
-        Some((group, sealed))
+        Some((column, sealed))
     }
 }

@@ -40,15 +40,15 @@ pub(crate) struct Filled {
 }
 
 impl Store {
-    pub(crate) fn size_of(&self, group: ColumnId, key: Key) -> Result<u32, Error> {
-        Ok(self.core.index.read().get(group, key).ok_or(Error::Missing)?.stored_size())
+    pub(crate) fn size_of(&self, column: ColumnId, key: Key) -> Result<u32, Error> {
+        Ok(self.core.index.read().get(column, key).ok_or(Error::Missing)?.stored_size())
     }
 
     /// Reads a block into each buffer. The good blocks of a damaged chunk can still be read, as
     /// its other copies may be damaged elsewhere.
     pub(crate) async fn read<B: Buffer>(
         &self,
-        group: ColumnId,
+        column: ColumnId,
         key: Key,
         first_block: u32,
         buffers: Vec<B>,
@@ -57,7 +57,7 @@ impl Store {
         let core = Arc::clone(&self.core);
         let count = buffers.len() as u32;
         let read = move |buffers: &mut Vec<B>, reach| {
-            core.with_chunk(group, key, |sealed| core.read(sealed, first_block, buffers, reach))
+            core.with_chunk(column, key, |sealed| core.read(sealed, first_block, buffers, reach))
         };
         let (buffers, filled) = self.readers.run(context, count, buffers, read).await?;
         Ok(buffers.into_iter().zip(filled?))
@@ -72,18 +72,18 @@ impl Core {
     /// index then shows that, and it is tried again.
     pub(super) fn with_chunk<T>(
         &self,
-        group: ColumnId,
+        column: ColumnId,
         key: Key,
         mut read: impl FnMut(&Sealed) -> io::Result<T>,
     ) -> io::Result<Result<T, Error>> {
         loop {
-            let Some(sealed) = self.index.read().get(group, key) else {
+            let Some(sealed) = self.index.read().get(column, key) else {
                 return Ok(Err(Error::Missing));
             };
             match read(&sealed) {
                 Err(error) if is_damage(&error) => {
-                    if self.index.write().mark_damaged(group, &sealed) {
-                        tracing::warn!(chunk = ?key, %group, %error, "a chunk is damaged");
+                    if self.index.write().mark_damaged(column, &sealed) {
+                        tracing::warn!(chunk = ?key, %column, %error, "a chunk is damaged");
                         self.metrics.damage_found.inc();
                         return Ok(Err(Error::Damaged));
                     }

@@ -155,15 +155,15 @@ impl Reclaimer<'_> {
     /// Asks the index rather than the segments' tables, which may have been damaged since the start.
     fn chunks_in(&self, segments: &BTreeSet<FileId>) -> Vec<(ColumnId, Sealed)> {
         let mut found = Vec::new();
-        let groups = self.0.index.read().groups();
-        for group in groups {
+        let columns = self.0.index.read().columns();
+        for column in columns {
             let mut after = None;
             loop {
-                let page = self.0.index.read().page(group, after, INDEX_BATCH);
+                let page = self.0.index.read().page(column, after, INDEX_BATCH);
                 let Some(last) = page.last() else { break };
                 after = Some(last.key);
                 let inside = page.into_iter().filter(|sealed| segments.contains(&sealed.file()));
-                found.extend(inside.map(|sealed| (group, sealed)));
+                found.extend(inside.map(|sealed| (column, sealed)));
             }
         }
         found
@@ -180,23 +180,23 @@ impl Reclaimer<'_> {
         );
         let mut moved = Vec::with_capacity(chunks.len());
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        for (&(group, sealed), count) in chunks.iter().zip(1..) {
+        for (&(column, sealed), count) in chunks.iter().zip(1..) {
             let bytes = self.0.read_record(&sealed, record::length(&sealed)).inspect_err(|_| {
                 self.0.index.write().segments.entry(sealed.file()).or_default().pinned = true;
             })?;
-            batch.push(Record { group, sealed, parts: [bytes, Vec::new()] });
+            batch.push(Record { column, sealed, parts: [bytes, Vec::new()] });
             batch_bytes += sealed.footprint();
             let is_full = batch_bytes >= COPY_BATCH_BYTES || batch.len() == COPY_BATCH_RECORDS;
             if is_full || count == chunks.len() {
                 segment.commit(&mut batch)?;
-                moved.extend(batch.drain(..).map(|record| (record.group, record.sealed)));
+                moved.extend(batch.drain(..).map(|record| (record.column, record.sealed)));
                 batch_bytes = 0;
             }
         }
         assert_eq!(moved.len(), chunks.len(), "a record was left out of its new segment");
         for batch in moved.chunks(INDEX_BATCH) {
             let mut index = self.0.index.write();
-            batch.iter().for_each(|&(group, sealed)| index.relocate(group, sealed));
+            batch.iter().for_each(|&(column, sealed)| index.relocate(column, sealed));
         }
         self.0.metrics.compacted_bytes.inc_by(size);
         Ok(())

@@ -34,7 +34,7 @@ pub(super) struct Row {
 
 /// A record that has no place yet.
 pub(super) struct Record {
-    pub(super) group: ColumnId,
+    pub(super) column: ColumnId,
     pub(super) sealed: Sealed,
     /// The record is these, end to end. Having two saves copying a small chunk's data.
     pub(super) parts: [Vec<u8>; 2],
@@ -42,7 +42,7 @@ pub(super) struct Record {
 
 impl Record {
     pub(super) fn new(label: &Label, rows: impl Iterator<Item = Row>, data: Vec<u8>) -> Self {
-        let Label { key, group, position, ref owner, .. } = *label;
+        let Label { key, column, position, ref owner, .. } = *label;
         let row_sums = label.piece.as_ref().map_or(&[][..], |piece| &piece.row_sums);
         let head_length = FIXED_HEAD_BYTES + size_of_val(row_sums) + owner.name.len();
         let sealed = Sealed { head_length: head_length as u16, ..label.sealed() };
@@ -66,7 +66,7 @@ impl Record {
         head[..4].copy_from_slice(&crc.to_be_bytes());
 
         assert_eq!(bytes.len() + data.len(), length(&sealed));
-        Self { group, sealed, parts: [bytes, data] }
+        Self { column, sealed, parts: [bytes, data] }
     }
 }
 

@@ -22,7 +22,7 @@ const THREADS: usize = 8;
 /// What the segments hold. A chunk may be here twice.
 #[derive(Default)]
 struct Findings {
-    groups: BTreeMap<ColumnId, Vec<Sealed>>,
+    columns: BTreeMap<ColumnId, Vec<Sealed>>,
     damaged: Vec<(ColumnId, Sealed)>,
     /// The segments that could not be read in full.
     unreadable: Vec<FileId>,
@@ -117,7 +117,7 @@ fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
     let records = Records::read(reader, chunks.iter().map(|(_, s)| s).filter(|s| to_read(s)))?;
 
     let (mut found, mut damaged) = (Vec::with_capacity(chunks.len()), Vec::new());
-    for (group, sealed) in chunks {
+    for (column, sealed) in chunks {
         if to_read(&sealed) {
             let bytes = records.get(&sealed);
             let is_intact = bytes.is_some_and(|bytes| record::is_intact(&sealed, bytes));
@@ -127,15 +127,15 @@ fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
             }
             let has_blocks = bytes.is_some_and(|bytes| revive(core, &sealed, bytes, is_intact));
             if !(is_intact && has_blocks) {
-                damaged.push((group, sealed));
+                damaged.push((column, sealed));
             }
         }
-        found.push((group, sealed));
+        found.push((column, sealed));
     }
     let mut findings = findings.lock();
     findings.damaged.append(&mut damaged);
     findings.unreadable.extend(reader.has_gaps().then_some(id));
-    found.into_iter().for_each(|(group, s)| findings.groups.entry(group).or_default().push(s));
+    found.into_iter().for_each(|(column, s)| findings.columns.entry(column).or_default().push(s));
     Ok(())
 }
 
@@ -158,22 +158,22 @@ fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
     let damaged: BTreeSet<_> = findings.damaged.iter().map(|(_, sealed)| place(sealed)).collect();
     let mut index = core.index.write();
     let mut duplicates: BTreeMap<FileId, Vec<u32>> = BTreeMap::new();
-    for (group, mut chunks) in findings.groups {
+    for (column, mut chunks) in findings.columns {
         chunks.sort_unstable_by_key(|sealed| (sealed.key, sealed.segment));
         for records in chunks.chunk_by(|a, b| a.key == b.key) {
             // Any good record will do. Keeping the earliest undoes an unfinished compaction.
             let good = records.iter().find(|sealed| !damaged.contains(&place(sealed)));
             let kept = good.unwrap_or(&records[0]);
-            index.insert(group, *kept);
+            index.insert(column, *kept);
             for duplicate in records.iter().filter(|&sealed| sealed != kept) {
                 duplicates.entry(duplicate.file()).or_default().push(duplicate.entry);
                 free_unshared_slots(core, duplicate, kept);
             }
         }
     }
-    for (group, sealed) in findings.damaged {
-        tracing::warn!(chunk = ?sealed.key, %group, "a chunk is damaged");
-        core.metrics.damage_found.inc_by(index.mark_damaged(group, &sealed).into());
+    for (column, sealed) in findings.damaged {
+        tracing::warn!(chunk = ?sealed.key, %column, "a chunk is damaged");
+        core.metrics.damage_found.inc_by(index.mark_damaged(column, &sealed).into());
     }
     // Left alone, a second record would bring its chunk back after it had been deleted.
     for (id, entries) in duplicates {

@@ -21,19 +21,19 @@ const BATCH_CHUNKS: usize = 8192;
 pub(super) type Removals = Mutex<VecDeque<Removal>>;
 
 pub(super) struct Removal {
-    group: ColumnId,
+    column: ColumnId,
     keys: Vec<Key>,
     done: oneshot::Sender<Result<(), Error>>,
 }
 
 impl Upkeep<'_> {
     /// Durably deletes those of the chunks that are here.
-    pub(crate) async fn remove(self, group: ColumnId, keys: Vec<Key>) -> Result<(), Error> {
+    pub(crate) async fn remove(self, column: ColumnId, keys: Vec<Key>) -> Result<(), Error> {
         let (done, mut result) = oneshot::channel();
         {
             let mut waiting = self.0.core.removals.lock();
             waiting.retain(|removal| !removal.done.is_closed());
-            waiting.push_back(Removal { group, keys, done });
+            waiting.push_back(Removal { column, keys, done });
         }
         // Each caller offers to work for them all, until one has done its request.
         loop {
@@ -51,9 +51,9 @@ impl Core {
         let _alone = self.alone()?;
         let (mut chunks, mut callers) = (BTreeSet::new(), Vec::new());
         while chunks.len() < BATCH_CHUNKS
-            && let Some(Removal { group, keys, done }) = { self.removals.lock().pop_front() }
+            && let Some(Removal { column, keys, done }) = { self.removals.lock().pop_front() }
         {
-            chunks.extend(keys.into_iter().map(|key| (group, key)));
+            chunks.extend(keys.into_iter().map(|key| (column, key)));
             callers.push(done);
         }
         if callers.is_empty() {

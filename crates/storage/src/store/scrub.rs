@@ -19,8 +19,8 @@ const STEP_BLOCKS: u32 = 64;
 
 /// One pass over the chunks.
 pub(crate) struct Scrub {
-    groups: VecDeque<ColumnId>,
-    /// The last chunk that is done with, in the first of `groups`.
+    columns: VecDeque<ColumnId>,
+    /// The last chunk that is done with, in the first of `columns`.
     after: Option<Key>,
     /// How far the pass has got in the chunk that follows it.
     progress: Option<(Key, u32)>,
@@ -28,10 +28,10 @@ pub(crate) struct Scrub {
 
 impl Store {
     pub(crate) fn begin_scrub(&self) -> Scrub {
-        let mut groups = VecDeque::from(self.core.index.read().groups());
+        let mut columns = VecDeque::from(self.core.index.read().columns());
         // A node that restarts often still gets round to them all.
-        groups.rotate_left(rand::random_range(0..=groups.len()));
-        Scrub { groups, after: None, progress: None }
+        columns.rotate_left(rand::random_range(0..=columns.len()));
+        Scrub { columns, after: None, progress: None }
     }
 
     /// Checks a little more. Unless the pass is over, returns it and the bytes that the step
@@ -60,15 +60,15 @@ impl Scrub {
         core: &Core,
         buffers: &mut [Box<[u8; BLOCK_SIZE]>],
     ) -> io::Result<Option<u32>> {
-        let Some(&group) = self.groups.front() else { return Ok(None) };
-        let Some(next) = core.index.read().page(group, self.after, 1).pop() else {
-            self.groups.pop_front();
+        let Some(&column) = self.columns.front() else { return Ok(None) };
+        let Some(next) = core.index.read().page(column, self.after, 1).pop() else {
+            self.columns.pop_front();
             self.after = None;
             return Ok(Some(0));
         };
         let (key, size) = (next.key, next.stored_size());
         let first = self.progress.take().filter(|&(of, _)| of == key).map_or(0, |(_, next)| next);
-        let checked = core.with_chunk(group, key, |sealed| {
+        let checked = core.with_chunk(column, key, |sealed| {
             let filled = core.read(sealed, first, buffers, Reach::PastCache)?;
             let segment = core.files.reader(sealed.file(), Reach::Device)?;
             if first == 0 && !core.is_listed(&*segment, sealed)? {

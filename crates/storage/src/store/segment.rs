@@ -31,7 +31,7 @@ use keelhaul_model::defect::Defect;
 use super::chunk::Key;
 use super::files::FileId;
 use super::index::{Sealed, SegmentUse};
-use super::piece::Role;
+use super::piece::PieceRole;
 use super::record::{self, Record};
 use super::salvage::Salvage;
 use super::{Core, Error};
@@ -112,12 +112,12 @@ impl SegmentWriter {
         assert!(records.iter().map(|record| record.sealed.footprint()).sum::<u64>() <= self.room());
         let synced = self.entries;
         let mut table = Vec::with_capacity(records.len() * ENTRY_BYTES);
-        for Record { group, sealed, .. } in records.iter_mut() {
+        for Record { column, sealed, .. } in records.iter_mut() {
             self.floor -= record::length(sealed) as u64;
             sealed.segment = self.id.number;
             sealed.entry = self.entries;
             sealed.offset = self.floor as u32;
-            let entry = Entry { kind: TYPE_CHUNK, group: *group, sealed: *sealed, synced };
+            let entry = Entry { kind: TYPE_CHUNK, column: *column, sealed: *sealed, synced };
             table.extend(entry.encode(self.core.disk_id));
             self.entries += 1;
         }
@@ -139,7 +139,7 @@ impl SegmentWriter {
     /// mark is true as soon as it is written, and nothing is lost without it, so it is not synced.
     fn write_closing_entry(&self) -> io::Result<()> {
         let sealed = Sealed { segment: self.id.number, entry: self.entries, ..Sealed::default() };
-        let entry = Entry { kind: TYPE_CLOSING, group: ColumnId(0), sealed, synced: self.entries };
+        let entry = Entry { kind: TYPE_CLOSING, column: ColumnId(0), sealed, synced: self.entries };
         self.file.write_slice(&entry.encode(self.core.disk_id), entry_offset(self.entries))
     }
 }
@@ -199,7 +199,7 @@ impl Table {
                     // A closing entry's offset is 0, which ends the scan.
                     floor = floor.min(entry.sealed.offset.into());
                     if entry.kind == TYPE_CHUNK && !is_dead(bytes) {
-                        table.chunks.push((entry.group, entry.sealed));
+                        table.chunks.push((entry.column, entry.sealed));
                     }
                 }
                 number += 1;
@@ -215,7 +215,7 @@ impl Table {
 
 struct Entry {
     kind: u16,
-    group: ColumnId,
+    column: ColumnId,
     sealed: Sealed,
     synced: u32,
 }
@@ -225,7 +225,7 @@ impl Entry {
         let mut bytes = [0; ENTRY_BYTES];
         let mut rest = &mut bytes[..];
         rest.put_slice(&self.sealed.key.0);
-        rest.put_u32(self.group.0);
+        rest.put_u32(self.column.0);
         rest.put_u32(self.sealed.size);
         rest.put_u64(self.sealed.checksum);
         rest.put_u32(self.sealed.offset);
@@ -242,9 +242,10 @@ impl Entry {
         let mut rest = bytes;
         let mut key = Key::default();
         rest.copy_to_slice(&mut key.0);
-        let (group, size, checksum) = (rest.get_u32(), rest.get_u32(), rest.get_u64());
+        let (column, size, checksum) = (rest.get_u32(), rest.get_u32(), rest.get_u64());
         let (offset, head_length, kind) = (rest.get_u32(), rest.get_u16(), rest.get_u16());
-        let (synced, role) = (rest.get_u32(), Role::from_bytes([rest.get_u8(), rest.get_u8()])?);
+        let (synced, role) =
+            (rest.get_u32(), PieceRole::from_bytes([rest.get_u8(), rest.get_u8()])?);
         let (spare, crc) = (rest.get_uint(6), rest.get_u32());
         // A scan may run into torn records. These checks, on top of the CRC, keep their bytes from
         // passing for an entry by chance.
@@ -252,7 +253,7 @@ impl Entry {
             && (spare == 0 && synced <= entry)
             && crc == entry_crc(bytes, disk_id, segment, entry);
         let sealed = Sealed { key, size, checksum, role, segment, entry, offset, head_length };
-        is_valid.then_some(Self { kind, group: ColumnId(group), sealed, synced })
+        is_valid.then_some(Self { kind, column: ColumnId(column), sealed, synced })
     }
 }
 

@@ -43,9 +43,9 @@ impl Upkeep<'_> {
         let core = &self.0.core;
         let (digests, damage, live_bytes): (Vec<_>, _, _) = {
             let index = core.index.read();
-            let digests = index.groups().into_iter().map(|group| index.digest(group, 0..0));
+            let digests = index.columns().into_iter().map(|column| index.digest(column, 0..0));
             let damaged = index.damaged().take(MAX_DAMAGE_LISTED);
-            let damage = damaged.map(|(group, key)| Damage { group, id: Some(key.into()) });
+            let damage = damaged.map(|(column, key)| Damage { column, id: Some(key.into()) });
             (digests.collect(), damage.collect(), index.live_bytes())
         };
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
@@ -74,22 +74,22 @@ impl Upkeep<'_> {
         }
     }
 
-    /// The digests of `groups`, or of all if it is empty, less the chunks whose uploads began
+    /// The digests of `columns`, or of all if it is empty, less the chunks whose uploads began
     /// within `skipped_ms`.
     pub(crate) async fn digests(
         self,
-        groups: BTreeSet<ColumnId>,
+        columns: BTreeSet<ColumnId>,
         skipped_ms: Range<u64>,
     ) -> Result<Vec<GroupDigest>, Error> {
         let core = Arc::clone(&self.0.core);
         let digests = self.0.status_blocking_pool.run(move || {
             let fences = core.superblock.lock().fences();
-            let mut numbers = BTreeSet::from_iter(core.index.read().groups());
+            let mut numbers = BTreeSet::from_iter(core.index.read().columns());
             numbers.extend(fences.keys().map(|&group| Column { group, position: None }.id()));
-            numbers.retain(|group| groups.is_empty() || groups.contains(group));
-            let digest = |group: ColumnId| GroupDigest {
-                fence: fences.get(&group.column().group).copied().unwrap_or_default(),
-                ..core.index.read().digest(group, skipped_ms.clone())
+            numbers.retain(|column| columns.is_empty() || columns.contains(column));
+            let digest = |column: ColumnId| GroupDigest {
+                fence: fences.get(&column.group()).copied().unwrap_or_default(),
+                ..core.index.read().digest(column, skipped_ms.clone())
             };
             numbers.into_iter().map(digest).collect()
         });
@@ -98,26 +98,26 @@ impl Upkeep<'_> {
 
     pub(crate) async fn inventory(
         self,
-        group: ColumnId,
+        column: ColumnId,
         after: Option<Key>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
-        self.0.blocking(move |core| core.inventory(group, after, limit)).await
+        self.0.blocking(move |core| core.inventory(column, after, limit)).await
     }
 
     /// An inventory of what the index alone knows.
     pub(crate) fn brief_inventory(
         self,
-        group: ColumnId,
+        column: ColumnId,
         after: Option<Key>,
         limit: usize,
     ) -> InventoryPage {
         let index = self.0.core.index.read();
-        let page = index.page(group, after, limit + 1);
+        let page = index.page(column, after, limit + 1);
         let holding = |sealed: &Sealed| Holding {
-            chunk: Some(sealed.chunk(group)),
+            chunk: Some(sealed.chunk(column)),
             owner: None,
-            damaged: index.is_damaged(group, sealed.key),
+            damaged: index.is_damaged(column, sealed.key),
         };
         InventoryPage {
             holdings: page.iter().take(limit).map(holding).collect(),
@@ -161,10 +161,10 @@ impl Upkeep<'_> {
     }
 
     /// Fences a group and deletes its chunks, for as long as `epoch` is its latest.
-    pub(crate) async fn drop_group(self, group: ColumnId, epoch: Epoch) -> Result<(), Error> {
-        self.0.core.epochs.check(group.column().group, epoch)?;
-        self.fence([(group.column().group, epoch)]).await?;
-        while self.0.blocking(move |core| core.drop_some(group, epoch)).await? {}
+    pub(crate) async fn drop_group(self, column: ColumnId, epoch: Epoch) -> Result<(), Error> {
+        self.0.core.epochs.check(column.group(), epoch)?;
+        self.fence([(column.group(), epoch)]).await?;
+        while self.0.blocking(move |core| core.drop_some(column, epoch)).await? {}
         Ok(())
     }
 }
@@ -172,16 +172,16 @@ impl Upkeep<'_> {
 impl Core {
     fn inventory(
         &self,
-        group: ColumnId,
+        column: ColumnId,
         mut after: Option<Key>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
         let mut holdings = Vec::new();
         // If a whole page is removed while it is being read, the caller would have no id to go on from.
         loop {
-            let page = self.index.read().page(group, after, limit + 1);
+            let page = self.index.read().page(column, after, limit + 1);
             for sealed in page.iter().take(limit) {
-                holdings.extend(self.holding(group, sealed)?);
+                holdings.extend(self.holding(column, sealed)?);
                 after = Some(sealed.key);
             }
             let more = page.len() > limit;
@@ -194,11 +194,11 @@ impl Core {
     /// `None` if the chunk has just been removed.
     pub(super) fn holding(
         &self,
-        group: ColumnId,
+        column: ColumnId,
         sealed: &Sealed,
     ) -> Result<Option<Holding>, Error> {
-        let (key, mut chunk) = (sealed.key, sealed.chunk(group));
-        let owner = self.with_chunk(group, key, |sealed| {
+        let (key, mut chunk) = (sealed.key, sealed.chunk(column));
+        let owner = self.with_chunk(column, key, |sealed| {
             let bytes = self.read_record(sealed, sealed.head_length.into())?;
             let head = Head::parse(sealed, &bytes).ok_or_else(mismatch)?;
             (chunk.salt, chunk.origin) = (head.position.salt, head.position.offset);
@@ -210,7 +210,7 @@ impl Core {
         if matches!(owner, Err(Error::Missing)) {
             return Ok(None);
         }
-        let damaged = owner.is_err() || self.index.read().is_damaged(group, key);
+        let damaged = owner.is_err() || self.index.read().is_damaged(column, key);
         Ok(Some(Holding { chunk: Some(chunk), owner: owner.ok(), damaged }))
     }
 
@@ -236,23 +236,23 @@ impl Core {
     }
 
     /// Returns whether there may be more.
-    fn drop_some(&self, group: ColumnId, epoch: Epoch) -> Result<bool, Error> {
+    fn drop_some(&self, column: ColumnId, epoch: Epoch) -> Result<bool, Error> {
         let _alone = self.alone()?;
-        let page = self.index.read().page(group, None, DROP_BATCH);
+        let page = self.index.read().page(column, None, DROP_BATCH);
         // A later seal raises the epoch before its chunk is listed, so none of these is from one.
-        self.epochs.check(group.column().group, epoch)?;
-        self.delete(page.iter().map(|&sealed| (group, sealed)))?;
+        self.epochs.check(column.group(), epoch)?;
+        self.delete(page.iter().map(|&sealed| (column, sealed)))?;
         Ok(!page.is_empty())
     }
 
-    pub(super) fn remove(&self, group: ColumnId, key: Key) -> Result<(), Error> {
+    pub(super) fn remove(&self, column: ColumnId, key: Key) -> Result<(), Error> {
         let _alone = self.alone()?;
-        self.delete_present(BTreeSet::from([(group, key)]))
+        self.delete_present(BTreeSet::from([(column, key)]))
     }
 
     /// Deletes those of the chunks that are here, by group and key. The caller must be [alone](Self::alone).
     pub(super) fn delete_present(&self, chunks: BTreeSet<(ColumnId, Key)>) -> Result<(), Error> {
-        let find = |(group, key)| Some((group, self.index.read().get(group, key)?));
+        let find = |(column, key)| Some((column, self.index.read().get(column, key)?));
         self.delete(chunks.into_iter().filter_map(find))
     }
 
@@ -270,12 +270,12 @@ impl Core {
             if let Err(error) = self.noting_failure(killed) {
                 // They may or may not be there after a restart, so they no longer count as copies.
                 let mut index = self.index.write();
-                chunks.iter().for_each(|(group, sealed)| _ = index.mark_damaged(*group, sealed));
+                chunks.iter().for_each(|(column, sealed)| _ = index.mark_damaged(*column, sealed));
                 return Err(error);
             }
             for batch in chunks.chunks(INDEX_BATCH) {
                 let mut index = self.index.write();
-                batch.iter().for_each(|(group, sealed)| index.remove(*group, sealed.key));
+                batch.iter().for_each(|(column, sealed)| index.remove(*column, sealed.key));
             }
             chunks.iter().for_each(|(_, sealed)| self.heap.free(self.slots_of(sealed)));
             self.metrics.removed_chunks.inc_by(chunks.len() as u64);

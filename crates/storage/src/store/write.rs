@@ -9,9 +9,9 @@ use keelhaul_model::{BLOCK_SIZE, Epoch, Priority};
 use keelhaul_queue::{Permit, RequestContext};
 
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
+use super::commit_queue::HeldResources;
 use super::epochs::Claim;
 use super::heap::{self, HeldSlots, Slot};
-use super::lane::HeldResources;
 use super::open::{self, Draft, HeapBlock};
 use super::record::{Record, Row};
 use super::{Error, Store};
@@ -153,7 +153,7 @@ impl Store {
     /// Whether a good copy of the chunk is sealed here.
     pub(crate) fn holds(&self, label: &Label) -> Result<bool, Error> {
         let (index, ours) = (self.core.index.read(), label.sealed());
-        match index.get(label.group, label.key) {
+        match index.get(label.column, label.key) {
             None => Ok(false),
             Some(sealed)
                 if (sealed.size, sealed.checksum, sealed.role)
@@ -161,7 +161,7 @@ impl Store {
             {
                 Err(Error::Conflict)
             }
-            Some(_) => Ok(!index.is_damaged(label.group, label.key)),
+            Some(_) => Ok(!index.is_damaged(label.column, label.key)),
         }
     }
 
@@ -171,7 +171,7 @@ impl Store {
     }
 
     fn claim(&self, label: &Label, epoch: Epoch) -> Result<Claim, Error> {
-        self.core.epochs.claim(label.key, label.group.column().group, epoch)
+        self.core.epochs.claim(label.key, label.column.group(), epoch)
     }
 
     /// Reads a small chunk back from the heap, or from the buffer in front of it.
@@ -207,17 +207,18 @@ impl Store {
     }
 
     async fn commit(&self, record: Record, held_resources: HeldResources) -> Result<(), Error> {
-        let (group, key) = (record.group, record.sealed.key);
-        let has_damaged_copy = self.core.index.read().get(group, key).is_some();
+        let (column, key) = (record.column, record.sealed.key);
+        let has_damaged_copy = self.core.index.read().get(column, key).is_some();
         let held_resources = if has_damaged_copy {
             // The old copy goes first, so that a restart never has to choose between the two. The
             // claim goes along, so that if this is cancelled it cannot remove a later seal's copy.
-            self.blocking(move |core| core.remove(group, key).map(|()| held_resources)).await?
+            self.blocking(move |core| core.remove(column, key).map(|()| held_resources)).await?
         } else {
             held_resources
         };
-        let lane = if record.sealed.is_small() { &self.small_lane } else { &self.large_lane };
-        lane.commit(record, held_resources).await
+        let commits =
+            if record.sealed.is_small() { &self.small_commits } else { &self.large_commits };
+        commits.commit(record, held_resources).await
     }
 }
 

@@ -158,7 +158,7 @@ async fn callers_may_do_only_what_their_role_allows() {
     assert_eq!(site.try_call(Role::Catalog, &node).await.err(), Some(ErrorKind::Unauthenticated));
     for role in [Role::Gateway, Role::Storage] {
         let caller = site.call(role, &node).await;
-        let order = Operation::DropGroup(DropGroup { group: ColumnId(3), epoch: Epoch(1) });
+        let order = Operation::DropGroup(DropGroup { column: ColumnId(3), epoch: Epoch(1) });
         assert_eq!(caller.ask::<()>(order).await, Err(ErrorKind::Forbidden));
         let status = Operation::Status(Status::default());
         assert_eq!(caller.ask::<()>(status).await, Err(ErrorKind::Forbidden));
@@ -248,7 +248,7 @@ async fn the_keeper_lists_fences_removes_and_drops() {
     try_join_all(samples.iter().map(|sample| keeper.put(sample))).await.unwrap();
     let list = async |after| {
         let inventory =
-            Operation::Inventory(Inventory { group: ColumnId(3), after, limit: 0, brief: false });
+            Operation::Inventory(Inventory { column: ColumnId(3), after, limit: 0, brief: false });
         keeper.ask::<InventoryPage>(inventory).await.unwrap()
     };
     let holdings: Vec<_> = samples.iter().map(Sample::holding).collect();
@@ -262,13 +262,13 @@ async fn the_keeper_lists_fences_removes_and_drops() {
     assert_eq!(fetch(&keeper, &[&samples[0]], &[], Epoch(1)).await, [ErrorKind::StaleEpoch]);
 
     let ids = [0, 0, 7].map(|number| samples[number].chunk.id.unwrap()).to_vec();
-    keeper.ask::<()>(Operation::Remove(Remove { group: ColumnId(3), ids })).await.unwrap();
+    keeper.ask::<()>(Operation::Remove(Remove { column: ColumnId(3), ids })).await.unwrap();
     assert_eq!(keeper.get(&samples[7]).await, Err(ErrorKind::ChunkMissing));
     let digest = keeper.status().await.digests[0];
     assert_eq!((digest.chunks, digest.bytes, digest.fence), (999, 99_900, Epoch(2)));
 
     keeper
-        .ask::<()>(Operation::DropGroup(DropGroup { group: ColumnId(3), epoch: Epoch(2) }))
+        .ask::<()>(Operation::DropGroup(DropGroup { column: ColumnId(3), epoch: Epoch(2) }))
         .await
         .unwrap();
     assert_eq!(list(None).await, InventoryPage::default());
@@ -294,7 +294,7 @@ async fn p1_e_a_full_node_refuses_and_gets_real_space_back_by_deleting() {
 
     let (kept, removed): (Vec<_>, Vec<_>) = samples.iter().partition(|s| s.chunk.salt % 4 == 0);
     let ids = removed.iter().map(|sample| sample.chunk.id.unwrap()).collect();
-    keeper.ask::<()>(Operation::Remove(Remove { group: ColumnId(3), ids })).await.unwrap();
+    keeper.ask::<()>(Operation::Remove(Remove { column: ColumnId(3), ids })).await.unwrap();
     until(&keeper, |status| status.used_bytes < 17 << 20).await;
     assert!(disk_usage(&node) < 17 << 20);
     try_join_all(kept.iter().map(|sample| keeper.get(sample))).await.unwrap();

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use keelhaul_lab::faults::{Deck, Kind, Plan, Suite, Trend};
+use keelhaul_lab::faults::{Kind, Plan, Schedule, Suite, Trend};
 
 /// The disks are pages on the heap, and each mount has a new thread. The C library's allocator keeps
 /// what every one of them has freed, which came to 26 GiB in twenty minutes.
@@ -104,11 +104,12 @@ fn main() -> ExitCode {
     };
 
     let mut trends = Vec::new();
-    let tally = Suite::run(&plan, |suite| {
-        let (start, mut deck) = (Instant::now(), Deck::new(suite.lab(), &kinds, seed));
+    let summary = Suite::run(&plan, |suite| {
+        let (start, mut schedule) = (Instant::now(), Schedule::new(suite.lab(), &kinds, seed));
         let (mut hands, mut parts, mut extras) = (0, parts.iter().cycle(), Extras::default());
-        while start.elapsed() < duration && suite.tally().faults.values().sum::<usize>() < faults {
-            suite.endure(&deck.draw_hand(args.together));
+        while start.elapsed() < duration && suite.summary().faults.values().sum::<usize>() < faults
+        {
+            suite.endure(&schedule.draw_together(args.together));
             if args.settle {
                 suite.lab().wait_healthy();
             }
@@ -121,8 +122,8 @@ fn main() -> ExitCode {
         }
         trends = suite.trends().judge();
     });
-    let Some(tally) = tally else { return ExitCode::FAILURE };
-    println!("{:?}\nno violation: {tally}", tally.faults);
+    let Some(summary) = summary else { return ExitCode::FAILURE };
+    println!("{:?}\nno violation: {summary}", summary.faults);
     trends.iter().for_each(|trend| println!("{trend}"));
     // Other loads may have keys of their own, whose results are rightly kept for a day.
     let creeps = args.load.is_empty() && trends.iter().any(Trend::creeps);

@@ -62,7 +62,7 @@ impl Kind {
         match self {
             Self::SlowDisk | Self::FullDisk | Self::FailedSync => has_disk(role),
             Self::FlippedBits | Self::LostDisk | Self::OldDisk => has_disk(role),
-            // Another card would change what every seed deals. Catalog members have their own test.
+            // Another choice would change what every seed draws. Catalog members have their own test.
             Self::ClockSkew => role != "catalog",
             _ => true,
         }
@@ -95,8 +95,8 @@ impl Fault {
     /// `old_disk` is what the node's disk held some time ago, if it has one.
     pub(crate) fn begin(&self, lab: &Lab, old_disk: Option<&Image>) {
         let (node, network) = (self.node.as_str(), lab.network());
-        let mut dice = StdRng::seed_from_u64(self.seed);
-        let loss = if dice.random() { Loss::All } else { Loss::Torn(self.seed) };
+        let mut rng = StdRng::seed_from_u64(self.seed);
+        let loss = if rng.random() { Loss::All } else { Loss::Torn(self.seed) };
         let others = network.others(node);
         match self.kind {
             Kind::Kill => lab.kill(node),
@@ -110,20 +110,20 @@ impl Fault {
             Kind::Mute => network.cut(&[node], &others),
             Kind::Deaf => network.cut(&others, &[node]),
             Kind::Partition => {
-                let half = others.choose_multiple(&mut dice, others.len() / 2);
+                let half = others.choose_multiple(&mut rng, others.len() / 2);
                 network.partition(&[node], &half.copied().collect::<Vec<_>>());
             }
-            Kind::SlowLink => network.throttle(node, dice.random_range(100_000..4_000_000)),
-            Kind::LossyLink => network.lose(node, dice.random_range(2..=30)),
-            Kind::ClockSkew => lab.skew_clock(node, SKEWS_MS[dice.random_range(0..SKEWS_MS.len())]),
+            Kind::SlowLink => network.throttle(node, rng.random_range(100_000..4_000_000)),
+            Kind::LossyLink => network.lose(node, rng.random_range(2..=30)),
+            Kind::ClockSkew => lab.skew_clock(node, SKEWS_MS[rng.random_range(0..SKEWS_MS.len())]),
             Kind::SlowDisk => {
-                lab.disk(node).set_delay(Duration::from_millis(dice.random_range(50..2000)));
+                lab.disk(node).set_delay(Duration::from_millis(rng.random_range(50..2000)));
             }
             Kind::FullDisk => lab.disk(node).set_full(true),
             Kind::FailedSync => lab.disk(node).fail_syncs(true),
             Kind::FlippedBits => {
                 // From one page in a thousand to one in ten.
-                let pages = lab.disk(node).used() / 4096 / 10u64.pow(dice.random_range(1..=3));
+                let pages = lab.disk(node).used() / 4096 / 10u64.pow(rng.random_range(1..=3));
                 lab.disk(node).flip_bits(self.seed, pages.clamp(1, 200) as usize);
             }
             Kind::LostDisk => lab.lose_disk(node),

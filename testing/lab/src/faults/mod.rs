@@ -2,24 +2,24 @@
 //! verdict on all that the clients saw. `docs/testing/fault-suite.md` describes it.
 //!
 //! ```no_run
-//! use keelhaul_lab::faults::{Deck, Kind, Plan, Suite};
+//! use keelhaul_lab::faults::{Schedule, Kind, Plan, Suite};
 //!
 //! Suite::run(&Plan::default(), |suite| {
-//!     let mut deck = Deck::new(suite.lab(), Kind::all(), 7);
+//!     let mut schedule = Schedule::new(suite.lab(), Kind::all(), 7);
 //!     for _ in 0..20 {
-//!         suite.endure(&[deck.draw()]);
+//!         suite.endure(&[schedule.draw()]);
 //!     }
 //! });
 //! ```
 
 mod creep;
-mod deck;
 mod fault;
 mod load;
+mod schedule;
 mod suite;
 mod watch;
 
 pub use creep::{Trend, Trends};
-pub use deck::Deck;
 pub use fault::{Fault, Kind};
-pub use suite::{Plan, Suite, Tally};
+pub use schedule::Schedule;
+pub use suite::{Plan, Suite, Summary};

@@ -61,7 +61,7 @@ impl Default for Plan {
 
 /// What a run has come through.
 #[derive(Clone, Debug, Default)]
-pub struct Tally {
+pub struct Summary {
     /// How many of each kind.
     pub faults: BTreeMap<Kind, usize>,
     /// What applications asked for, and did not themselves give up.
@@ -72,7 +72,7 @@ pub struct Tally {
     pub attempts: u64,
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { faults, calls, answered, attempts } = self;
         let faults: usize = faults.values().sum();
@@ -87,7 +87,7 @@ pub struct Suite<'a> {
     out: PathBuf,
     diary: File,
     watch: Watch,
-    tally: Tally,
+    summary: Summary,
     rounds: u64,
     round: Option<Round>,
     kept: Vec<Load>,
@@ -103,7 +103,7 @@ struct Round {
 impl<'a> Suite<'a> {
     /// Runs `faults` under load. Then reads every key back, as it is and again after a power cut
     /// of the whole cluster. Gives `None` if there can be no [`Lab`] here.
-    pub fn run(plan: &Plan, faults: impl FnOnce(&mut Suite) + Send) -> Option<Tally> {
+    pub fn run(plan: &Plan, faults: impl FnOnce(&mut Suite) + Send) -> Option<Summary> {
         Lab::run(plan.cluster.clone().busy(), |lab| {
             let mut suite = Suite::new(lab, plan);
             faults(&mut suite);
@@ -115,8 +115,8 @@ impl<'a> Suite<'a> {
         let out = plan.out.clone().unwrap_or_else(|| lab.dir().join("suite"));
         fs::create_dir_all(&out).expect("a folder for the records");
         let (diary, watch) = (File::create(out.join("diary")).expect("a diary"), Watch::new(&out));
-        let tally = Tally::default();
-        Self { lab, plan, out, diary, watch, tally, rounds: 0, round: None, kept: Vec::new() }
+        let summary = Summary::default();
+        Self { lab, plan, out, diary, watch, summary, rounds: 0, round: None, kept: Vec::new() }
     }
 
     /// The cluster.
@@ -125,8 +125,8 @@ impl<'a> Suite<'a> {
     }
 
     /// What it has come through so far. Calls are counted at the end of their round.
-    pub fn tally(&self) -> &Tally {
-        &self.tally
+    pub fn summary(&self) -> &Summary {
+        &self.summary
     }
 
     /// What the nodes have used so far, and how fast they have answered.
@@ -148,7 +148,7 @@ impl<'a> Suite<'a> {
             self.note(fault);
             let old_disks = &self.round.as_ref().expect("a round").old_disks;
             fault.begin(self.lab, old_disks.get(&fault.node));
-            *self.tally.faults.entry(fault.kind).or_default() += 1;
+            *self.summary.faults.entry(fault.kind).or_default() += 1;
             thread::sleep(lasts / faults.len() as u32);
         }
         if faults.is_empty() {
@@ -248,17 +248,17 @@ impl<'a> Suite<'a> {
             self.watch.record(&report);
             failures += &reasons(&report);
             let verdict = load.read_back_and_judge(self.lab);
-            self.tally.calls += verdict.calls;
-            self.tally.answered += verdict.answered;
-            self.tally.attempts += verdict.attempts;
+            self.summary.calls += verdict.calls;
+            self.summary.answered += verdict.answered;
+            self.summary.attempts += verdict.attempts;
         }
         let usage = self.watch.sample(self.lab);
-        let news = format!("round {} passed. {}. {usage}\n{failures}", self.rounds, self.tally);
+        let news = format!("round {} passed. {}. {usage}\n{failures}", self.rounds, self.summary);
         self.note(news.trim_end());
         loads
     }
 
-    fn finish(mut self) -> Tally {
+    fn finish(mut self) -> Summary {
         let mut last = self.end_round();
         for load in &mut self.kept {
             load.read_back_and_judge(self.lab);
@@ -271,9 +271,9 @@ impl<'a> Suite<'a> {
         }
         self.lab.wait_healthy();
         self.wait_until_members_agree();
-        let Tally { calls, answered, .. } = self.tally;
-        assert!(answered as f64 >= self.plan.min_success * calls as f64, "only {}", self.tally);
-        self.tally.clone()
+        let Summary { calls, answered, .. } = self.summary;
+        assert!(answered as f64 >= self.plan.min_success * calls as f64, "only {}", self.summary);
+        self.summary.clone()
     }
 
     /// Clients read from one member of a shard at a time, so they could miss a wrong one.

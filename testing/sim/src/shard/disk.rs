@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Effect, Keys};
 use keelhaul_shard::replica::{
-    Applied, DiskError, LogReader, LogState, LogWrite, Position, Store, StoredLog,
+    Applied, DiskError, LogPosition, LogReader, LogState, LogWrite, Store, StoredLog,
 };
 use raft::eraftpb::Entry;
 
@@ -108,8 +108,8 @@ impl Log {
         }
     }
 
-    pub(super) fn end(&self) -> Position {
-        let position = |entry: &Entry| Position { term: entry.term, index: entry.index };
+    pub(super) fn end(&self) -> LogPosition {
+        let position = |entry: &Entry| LogPosition { term: entry.term, index: entry.index };
         self.entries.back().map_or(self.state.trimmed, position)
     }
 

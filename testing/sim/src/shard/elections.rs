@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelhaul_shard::replica::{MemberId, Message, Position, Status};
+use keelhaul_shard::replica::{LogPosition, MemberId, Message, Status};
 use raft::eraftpb::MessageType;
 
 use super::disk::Loss;
@@ -13,7 +13,7 @@ pub(super) struct Elections {
     /// The seat and the run id of each term's leader.
     leaders: BTreeMap<u64, (Seat, u64)>,
     /// By term and candidate, the end of the log that it stood with.
-    candidates: BTreeMap<(u64, Seat), Position>,
+    candidates: BTreeMap<(u64, Seat), LogPosition>,
     /// By term and voter, the candidate.
     votes: BTreeMap<(u64, Seat), Seat>,
     voters: Vec<Voter>,
@@ -30,15 +30,15 @@ struct Voter {
     forgotten_term: u64,
     /// Since its start: who has replied to it, and the worst that each member's log has been.
     witnesses: BTreeSet<Seat>,
-    worst_logs: Vec<Position>,
+    worst_logs: Vec<LogPosition>,
     /// The end of its log when it said that it had caught up.
-    caught_up_at: Option<Position>,
+    caught_up_at: Option<LogPosition>,
 }
 
 impl Elections {
     pub(super) fn new(size: usize) -> Self {
         let (leaders, candidates, votes) = Default::default();
-        let voter = Voter { worst_logs: vec![Position::default(); size], ..Voter::default() };
+        let voter = Voter { worst_logs: vec![LogPosition::default(); size], ..Voter::default() };
         Self { leaders, candidates, votes, voters: vec![voter; size], is_overridden: false }
     }
 
@@ -64,9 +64,9 @@ impl World {
     }
 
     /// The log that a member could show as a witness.
-    fn testimony(&self, seat: Seat) -> Position {
+    fn testimony(&self, seat: Seat) -> LogPosition {
         let log = &self.members[seat].disk.borrow().log;
-        if log.state.is_intact { log.end() } else { Position::default() }
+        if log.state.is_intact { log.end() } else { LogPosition::default() }
     }
 
     pub(super) fn on_synced(&mut self, seat: Seat) {
@@ -150,7 +150,7 @@ impl World {
         let Message::Raft(message) = message else { return Ok(()) };
         let candidate = match message.msg_type {
             MessageType::MsgRequestVote => {
-                let end = Position { term: message.log_term, index: message.index };
+                let end = LogPosition { term: message.log_term, index: message.index };
                 self.elections.candidates.insert((message.term, seat), end);
                 seat
             }

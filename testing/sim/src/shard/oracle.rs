@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_shard::replica::{LogWrite, Position};
+use keelhaul_shard::replica::{LogPosition, LogWrite};
 
 use super::clients::CallId;
 use super::disk::{Contents, Log, MemoryStore};
@@ -18,9 +18,9 @@ use super::{Count, Counts, Verdict};
 
 pub(super) struct Oracle {
     /// For every entry that a leader has made, the term of the entry before it.
-    previous_terms: BTreeMap<Position, u64>,
+    previous_terms: BTreeMap<LogPosition, u64>,
     /// The commands in each entry that is not known to be committed, and when they were evaluated.
-    proposed: BTreeMap<Position, (Duration, Vec<Evaluation>)>,
+    proposed: BTreeMap<LogPosition, (Duration, Vec<Evaluation>)>,
     /// By index. The first stands for the empty log.
     committed: Vec<Committed>,
     outcomes: HashMap<CallId, Outcome>,
@@ -32,7 +32,7 @@ pub(super) struct Oracle {
 
 #[derive(Clone, Default)]
 pub(super) struct Committed {
-    pub(super) position: Position,
+    pub(super) position: LogPosition,
     /// The earliest term in which a member has applied it.
     pub(super) in_term: u64,
     pub(super) contents: Contents,
@@ -70,9 +70,9 @@ impl Oracle {
     }
 
     /// The last entry that was committed before `term`.
-    pub(super) fn last_before(&self, term: u64) -> Position {
+    pub(super) fn last_before(&self, term: u64) -> LogPosition {
         let found = self.committed.iter().rfind(|entry| entry.in_term < term);
-        found.map_or_else(Position::default, |entry| entry.position)
+        found.map_or_else(LogPosition::default, |entry| entry.position)
     }
 
     pub(super) fn outcome(&self, call: CallId) -> Option<&Outcome> {
@@ -90,7 +90,7 @@ impl Oracle {
         for Evaluation { command, answer, .. } in evaluations.iter() {
             self.outcomes.entry(command.call).or_default().answers.push(answer.clone());
         }
-        let position = Position { term: entry.term, index: entry.index };
+        let position = LogPosition { term: entry.term, index: entry.index };
         self.proposed.insert(position, (now, std::mem::take(evaluations)));
     }
 
@@ -98,7 +98,7 @@ impl Oracle {
     pub(super) fn on_write(&mut self, write: &LogWrite, log: &Log) {
         for entry in &write.entries {
             let previous = log.term_at(entry.index - 1).expect("the log has no gap");
-            let position = Position { term: entry.term, index: entry.index };
+            let position = LogPosition { term: entry.term, index: entry.index };
             self.previous_terms.entry(position).or_insert(previous);
         }
     }
@@ -114,7 +114,8 @@ impl Oracle {
         let mut new = Vec::new();
         while position.index > self.last().position.index {
             new.push(position);
-            position = Position { term: self.previous_terms[&position], index: position.index - 1 };
+            position =
+                LogPosition { term: self.previous_terms[&position], index: position.index - 1 };
         }
         let known = self.at(position.index).position;
         require!(position == known, CommittedEntry, "{position:?} has replaced {known:?}");
@@ -131,7 +132,7 @@ impl Oracle {
 
     fn commit(
         &mut self,
-        position: Position,
+        position: LogPosition,
         in_term: u64,
         now: Duration,
         counts: &mut Counts,

@@ -1,4 +1,4 @@
-// Draws /picture.json, which is what `keelhaul top --json` prints. Clients choose many of the
+// Draws /overview.json, which is what `keelhaul top --json` prints. Clients choose many of the
 // names in it, so everything goes into the page as text, and nothing as markup.
 "use strict";
 
@@ -48,10 +48,10 @@ function bar(full, parts) {
   return html("span", { class: "bar" }, parts.filter(([, amount]) => amount > 0).map(piece));
 }
 
-function waits(tally) {
-  const counts = WAITS.filter((wait) => tally.waiting[wait]).map((wait) => [wait, tally.waiting[wait]]);
+function waits(totals) {
+  const counts = WAITS.filter((wait) => totals.waiting[wait]).map((wait) => [wait, totals.waiting[wait]]);
   const words = counts.map(([wait, count]) => `${wait} ${whole(count)}`).join(", ");
-  return [bar(tally.streams, counts), html("small", {}, words)];
+  return [bar(totals.streams, counts), html("small", {}, words)];
 }
 
 // `columns` maps each title to what its cells hold. A title that begins with ">" is set flush right.
@@ -64,9 +64,9 @@ function table(rows, isBad, columns) {
 }
 
 // `series` are [colour, name, field]. A second in which a field is null leaves a gap.
-function chart(picture, format, series) {
+function chart(overview, format, series) {
   const [left, right, top, bottom] = [62, 415, 8, 98];
-  const { history, now } = picture;
+  const { history, now } = overview;
   const seconds = Math.max(history.length - 1, 30);
   const highest = Math.max(2, ...series.flatMap(([, , field]) => history.map((second) => second[field])));
   const x = (index) => right - ((history.length - 1 - index) / seconds) * (right - left);
@@ -117,10 +117,10 @@ function drawSummary({ cluster, total, now, hot_names, findings }) {
   show("findings", findings.map(tell));
 }
 
-function drawCharts(picture) {
-  show("throughput", chart(picture, rate, [["first", "down", "downloaded_bytes"], ["second", "up", "uploaded_bytes"]]));
-  show("latency", chart(picture, time, [["first", "get p99", "get_p99_ms"], ["second", "put p99", "put_p99_ms"]]));
-  show("requests", chart(picture, whole, [["first", "all", "requests"], ["failing", "failed", "failures"]]));
+function drawCharts(overview) {
+  show("throughput", chart(overview, rate, [["first", "down", "downloaded_bytes"], ["second", "up", "uploaded_bytes"]]));
+  show("latency", chart(overview, time, [["first", "get p99", "get_p99_ms"], ["second", "put p99", "put_p99_ms"]]));
+  show("requests", chart(overview, whole, [["first", "all", "requests"], ["failing", "failed", "failures"]]));
 }
 
 function drawGateways({ gateways }) {
@@ -211,10 +211,10 @@ function setVerdict(tone, words) {
 async function refresh() {
   try {
     // The key is in the link's fragment, which browsers keep out of requests and referrers.
-    const response = await fetch("picture.json", { headers: { Authorization: `Bearer ${location.hash.slice(1)}` } });
+    const response = await fetch("overview.json", { headers: { Authorization: `Bearer ${location.hash.slice(1)}` } });
     if (!response.ok) throw new Error(await response.text());
-    const picture = await response.json();
-    for (const draw of [drawSummary, drawCharts, drawGateways, drawDisks, drawClients, drawShards, drawNodes]) draw(picture);
+    const overview = await response.json();
+    for (const draw of [drawSummary, drawCharts, drawGateways, drawDisks, drawClients, drawShards, drawNodes]) draw(overview);
     document.body.classList.remove("stale");
   } catch (error) {
     document.body.classList.add("stale");

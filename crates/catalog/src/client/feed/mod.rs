@@ -25,7 +25,7 @@ use super::retry::Retry;
 use super::router::Destination;
 use super::routes::Range;
 use crate::engine::{Query, Span};
-use crate::format::keys::{self, Position};
+use crate::format::keys::{self, NamePosition};
 use crate::format::records::{BucketState, FeedEntry};
 use crate::{BucketName, Catalog, Error, Result, Waiter, format};
 
@@ -155,7 +155,7 @@ impl FeedReader {
 
     fn selects(&self, name: &str, range: &Range) -> bool {
         name.starts_with(&self.prefix)
-            && range.contains(Position::new(self.stripes, self.bucket.id, name).as_bytes())
+            && range.contains(NamePosition::new(self.stripes, self.bucket.id, name).as_bytes())
     }
 
     fn cursor_text(&self) -> Result<String> {
@@ -190,7 +190,7 @@ impl FeedReader {
                 Vec::from_iter((0..self.logs.len()).filter(|&it| self.logs[it].may_have_more));
             let limit = entries.div_ceil(due.len().max(1)) as u32;
             let reads =
-                due.into_iter().map(|it| self.fetch_log(it, limit, Retry::new(retry.terms())));
+                due.into_iter().map(|it| self.fetch_log(it, limit, Retry::new(retry.attempt())));
             match try_join_all(reads).await?.into_iter().collect::<Option<Vec<_>>>() {
                 Some(fetched) => break fetched,
                 None => self.follow_map(retry).await?,

@@ -23,7 +23,7 @@ use super::Options;
 use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::shard::Shard;
-use crate::engine::{Cluster, MemberStatus, Query, Terms};
+use crate::engine::{AttemptContext, Cluster, MemberStatus, Query};
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::format::records::Counter;
 use crate::timers::SILENT_AFTER;
@@ -119,7 +119,7 @@ impl Maps {
         let _fetching = self.fetching.lock().await;
         let known = self.latest.borrow().clone();
         if known.epoch < epoch {
-            let map = match self.catch_up(&known, epoch, retry.terms()).await {
+            let map = match self.catch_up(&known, epoch, retry.attempt()).await {
                 Some(map) => map,
                 None => self.read(MAP, retry).await?,
             };
@@ -129,12 +129,17 @@ impl Maps {
     }
 
     /// The map of `epoch`, if the deltas lead to it from `known`.
-    async fn catch_up(&self, known: &ClusterMap, epoch: Epoch, terms: Terms) -> Option<ClusterMap> {
+    async fn catch_up(
+        &self,
+        known: &ClusterMap,
+        epoch: Epoch,
+        attempt: AttemptContext,
+    ) -> Option<ClusterMap> {
         if known.epoch == Epoch(0) || epoch.0 - known.epoch.0 > DELTAS {
             return None;
         }
         let query = Query::keys((known.epoch.0 + 1..=epoch.0).map(Epoch).map(delta_key));
-        let deltas = self.root.shard.0.read(query, terms).await.ok()?.values;
+        let deltas = self.root.shard.0.read(query, attempt).await.ok()?.values;
         let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
             format::decode::<Delta>(&delta?).ok()?.apply(&map)
         })?;

@@ -15,7 +15,7 @@ use super::router::{Bounds, Destination, Router};
 use super::routes::Range;
 use crate::engine::Query;
 use crate::format::commands::{self, AbortMultipart, Action, PartNumber};
-use crate::format::keys::{self, Position, Space};
+use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{BucketState, Counter, Multipart, StoredPart};
 use crate::format::replies::Reply;
 use crate::{BucketName, Catalog, Error, Result, Write, WriteKey, WriteRequest, format};
@@ -52,7 +52,7 @@ impl Part {
 #[derive(Debug)]
 pub struct Assembly {
     catalog: Catalog,
-    position: Position,
+    position: NamePosition,
     pub(super) upload: Multipart,
     after: u32,
 }
@@ -172,7 +172,7 @@ impl Multiparts<'_> {
         self,
         bucket: BucketName<'_>,
         name: &str,
-        action: impl Fn(Position) -> Action,
+        action: impl Fn(NamePosition) -> Action,
     ) -> Result<Reply> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
@@ -181,7 +181,7 @@ impl Multiparts<'_> {
     }
 
     /// The upload's record, unless it has ended.
-    async fn open(self, upload: MultipartName<'_>) -> Result<(Position, Multipart)> {
+    async fn open(self, upload: MultipartName<'_>) -> Result<(NamePosition, Multipart)> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, at) = buckets.locate(upload.bucket, upload.name, retry).await?;
@@ -213,7 +213,7 @@ fn parse_id(id: &[u8]) -> Result<UploadId> {
 /// The first `limit` parts whose numbers are above `after`, or all of them if there are fewer.
 pub(super) async fn parts_after(
     router: &Router,
-    position: &Position,
+    position: &NamePosition,
     id: UploadId,
     after: u32,
     limit: u32,

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::members::{Members, Route};
 use super::protocol::Request;
-use crate::engine::{Fault, Terms};
+use crate::engine::{AttemptContext, Fault};
 
 /// A batch is closed once it has this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
@@ -76,7 +76,7 @@ impl<K: Kind> Batcher<K> {
     pub(super) async fn call(
         self: &Arc<Self>,
         input: K::Input,
-        Terms { tenant, deadline }: Terms,
+        AttemptContext { tenant, deadline }: AttemptContext,
     ) -> Result<K::Output, Fault> {
         let unsent = || self.members.unavailable("a shard did not take the request in time");
         let request = RequestContext { tenant, ..RequestContext::default() };

@@ -27,7 +27,7 @@ pub use self::read::is_confirmed;
 pub use self::subscriptions::Subscription;
 use self::subscriptions::Subscriptions;
 use self::timings::Timings;
-use super::{Answer, Cluster, Engine, Fault, MemberStatus, Query, Role, Terms, Work};
+use super::{Answer, AttemptContext, Cluster, Engine, Fault, MemberStatus, Query, Role, Work};
 use crate::evaluate::Clock;
 use crate::timers::{POLL, SILENT_AFTER};
 
@@ -106,12 +106,16 @@ impl Root {
 }
 
 impl Engine for Root {
-    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
-        Box::pin(async move { self.current().read(query, terms).await })
+    fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
+        Box::pin(async move { self.current().read(query, attempt).await })
     }
 
-    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
-        Box::pin(async move { self.current().execute(command, terms).await })
+    fn execute(
+        &self,
+        command: Bytes,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(async move { self.current().execute(command, attempt).await })
     }
 
     fn subscribe(&self, key: &[u8]) -> Subscription {
@@ -173,11 +177,12 @@ impl Drop for Shard {
 }
 
 impl Engine for Shard {
-    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
+    fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
         let (batcher, keys) =
             (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());
         Box::pin(async move {
-            let found = self.timings.time(&self.timings.reads, batcher.call(query, terms)).await?;
+            let found =
+                self.timings.time(&self.timings.reads, batcher.call(query, attempt)).await?;
             if found.values.len() != keys {
                 return Err(Fault::Unknown("a member's response is malformed".into()));
             }
@@ -191,8 +196,12 @@ impl Engine for Shard {
         })
     }
 
-    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
-        Box::pin(self.timings.time(&self.timings.commits, self.commands.call(command, terms)))
+    fn execute(
+        &self,
+        command: Bytes,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        Box::pin(self.timings.time(&self.timings.commits, self.commands.call(command, attempt)))
     }
 
     fn subscribe(&self, key: &[u8]) -> Subscription {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Answer, Cluster, Query, Terms};
+use keelhaul_catalog::engine::{Answer, AttemptContext, Cluster, Query};
 use keelhaul_catalog::evaluate::Clock;
 use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
@@ -107,14 +107,14 @@ impl World {
     /// An engine makes one attempt, which a busy machine can spoil.
     async fn read(&self, shard: usize, query: Query) -> Answer {
         let engine = self.shards.connect().shard(&self.shards.map()[shard]);
-        let read = async || engine.read(query.clone(), terms()).await.ok();
+        let read = async || engine.read(query.clone(), attempt()).await.ok();
         eventually("the shard answers", read).await
     }
 }
 
 /// For one attempt on an engine.
-pub(crate) fn terms() -> Terms {
-    Terms { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
+pub(crate) fn attempt() -> AttemptContext {
+    AttemptContext { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
 }
 
 /// Asks until `attempt` gives something.

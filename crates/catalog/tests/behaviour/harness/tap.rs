@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
 use keelhaul_catalog::engine::{
-    Answer, Cluster, Engine, Fault, MemberStatus, Query, Subscription, Terms, Work,
+    Answer, AttemptContext, Cluster, Engine, Fault, MemberStatus, Query, Subscription, Work,
 };
 use keelhaul_model::cluster::Shard;
 use keelhaul_queue::RequestContext;
@@ -111,9 +111,9 @@ impl Cluster for Tapped<dyn Cluster> {
 }
 
 impl Engine for Tapped<dyn Engine> {
-    fn read(&self, query: Query, terms: Terms) -> BoxFuture<'_, Result<Answer, Fault>> {
+    fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
         Box::pin(async move {
-            let answer = self.inner.read(query, terms).await?;
+            let answer = self.inner.read(query, attempt).await?;
             let bytes = answer.values.iter().flatten().map(Bytes::len).sum();
             self.tap.bytes_read.fetch_add(bytes, Relaxed);
             let mut counts = self.tap.counts.lock();
@@ -123,7 +123,11 @@ impl Engine for Tapped<dyn Engine> {
         })
     }
 
-    fn execute(&self, command: Bytes, terms: Terms) -> BoxFuture<'_, Result<Bytes, Fault>> {
+    fn execute(
+        &self,
+        command: Bytes,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Bytes, Fault>> {
         let lost = |what| Fault::Unknown(format!("the {what} was lost"));
         let fate = self.tap.script.lock().pop_front().unwrap_or(Fate::Pass);
         *self.tap.last_command.lock() = command.clone();
@@ -132,15 +136,16 @@ impl Engine for Tapped<dyn Engine> {
                 Fate::Pass => {}
                 Fate::Lose => return Err(lost("command")),
                 Fate::LoseAnswer => {
-                    return self.inner.execute(command, terms).await.and(Err(lost("answer")));
+                    return self.inner.execute(command, attempt).await.and(Err(lost("answer")));
                 }
                 Fate::Hold(arrive, released) => {
                     let _ = arrive.send(());
                     let wait = released.or_else(|_| std::future::pending::<Result<(), ()>>());
-                    let _ = timeout_at(terms.deadline, wait).await.map_err(|_| lost("command"))?;
+                    let _ =
+                        timeout_at(attempt.deadline, wait).await.map_err(|_| lost("command"))?;
                 }
             }
-            let answer = self.inner.execute(command, terms).await?;
+            let answer = self.inner.execute(command, attempt).await?;
             self.tap.counts.lock().commits += 1;
             Ok(answer)
         })

@@ -15,8 +15,8 @@ use super::findings::Findings;
 use super::persist;
 use super::search::{self, Presence};
 use super::usage::Usage;
-use crate::fleet::CHUNKS_PER_FIND;
 use crate::reclaim::PARALLEL_PROOFS;
+use crate::storage_admin::CHUNKS_PER_FIND;
 use crate::walk::Key;
 use crate::{Error, Keeper};
 
@@ -124,7 +124,7 @@ impl<'a> Pass<'a> {
     /// The chunks that a manifest lists; none if it is lost, or has been collected.
     async fn listed_by(&self, manifest: &Reference) -> Result<Vec<Reference>, Error> {
         let Reference { owner, root, extent } = manifest;
-        match self.keeper.fleet.manifest(extent).await {
+        match self.keeper.storage.manifest(extent).await {
             Ok(extents) => {
                 let reference = |extent| Reference { owner: owner.clone(), root: *root, extent };
                 Ok(extents.into_iter().map(reference).collect())

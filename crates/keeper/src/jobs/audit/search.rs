@@ -12,7 +12,7 @@ use keelhaul_model::chunk::{Chunk, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
 
-use crate::fleet::{CHUNKS_PER_FIND, Fleet};
+use crate::storage_admin::{CHUNKS_PER_FIND, StorageAdmin};
 use crate::survey::{Survey, ids};
 use crate::{Error, Keeper};
 
@@ -40,7 +40,7 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
         nodes.rotate_left(first as usize);
         nodes
     };
-    let mut presences = ask_in_turn(&keeper.fleet, chunks, members).await;
+    let mut presences = ask_in_turn(&keeper.storage, chunks, members).await;
 
     let doubtful: Vec<_> =
         (0..chunks.len()).filter(|&at| presences[at] != Presence::Held).collect();
@@ -48,7 +48,7 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
         let chunks: Vec<_> = doubtful.iter().map(|&at| chunks[at]).collect();
         let holders = all_holders(keeper, keeper.catalog.refresh_map().await?).await;
         let holders = |it: &Chunk| holders.get(it.group.index()).cloned().unwrap_or_default();
-        let second_look = ask_in_turn(&keeper.fleet, &chunks, holders).await;
+        let second_look = ask_in_turn(&keeper.storage, &chunks, holders).await;
         doubtful.into_iter().zip(second_look).for_each(|(at, presence)| presences[at] = presence);
     }
     Ok(presences)
@@ -58,8 +58,9 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
 /// others only when the members have it, so one that moves while they are asked is not missed.
 async fn all_holders(keeper: &Keeper, map: Arc<ClusterMap>) -> Vec<Vec<Holder>> {
     let digests = Status { digests: true, ..Status::default() };
-    let sightings = Survey::take(&keeper.fleet, map, &digests).await.sightings().into_iter();
-    sightings
+    let group_surveys =
+        Survey::take(&keeper.storage, map, &digests).await.group_surveys().into_iter();
+    group_surveys
         .map(|it| {
             let listed = it.group.leavers_of(it.number).chain(it.group.members_of(it.number));
             ids(&it.strays).into_iter().chain(listed).collect()
@@ -70,7 +71,7 @@ async fn all_holders(keeper: &Keeper, map: Arc<ClusterMap>) -> Vec<Vec<Holder>> 
 /// Asks each chunk's `nodes` one after another until they have enough. In each round, the chunks that are
 /// for the same node share requests.
 async fn ask_in_turn(
-    fleet: &Fleet,
+    storage: &StorageAdmin,
     chunks: &[Chunk],
     nodes: impl Fn(&Chunk) -> Vec<Holder>,
 ) -> Vec<Presence> {
@@ -96,7 +97,9 @@ async fn ask_in_turn(
             requests.extend(places.chunks(CHUNKS_PER_FIND).map(|places| async move {
                 (
                     places,
-                    fleet.find(node, places.iter().map(|&(at, column)| (column, chunks[at]))).await,
+                    storage
+                        .find(node, places.iter().map(|&(at, column)| (column, chunks[at])))
+                        .await,
                 )
             }));
         }

@@ -83,11 +83,11 @@ async fn until(condition: impl Fn() -> bool) {
     panic!("it never came to pass");
 }
 
-async fn list(store: &Store, group: ColumnId) -> Vec<Holding> {
+async fn list(store: &Store, column: ColumnId) -> Vec<Holding> {
     let mut holdings: Vec<Holding> = Vec::new();
     loop {
         let after = holdings.last().map(key_of);
-        let page = store.upkeep().inventory(group, after, 7).await.unwrap();
+        let page = store.upkeep().inventory(column, after, 7).await.unwrap();
         holdings.extend(page.holdings);
         if !page.more {
             return holdings;
@@ -134,7 +134,7 @@ impl Sample {
         Self {
             label: Label {
                 key,
-                group: ColumnId(0),
+                column: ColumnId(0),
                 size: size as u32,
                 checksum: sum.0,
                 position,
@@ -181,10 +181,10 @@ impl Sample {
 
     /// Reads some blocks. An error is passed on, and a wrong byte panics.
     async fn read(&self, store: &Store, blocks: std::ops::Range<usize>) -> Result<(), Error> {
-        let Label { group, key, .. } = self.label;
+        let Label { column, key, .. } = self.label;
         let buffers = vec![Box::new([0; BLOCK_SIZE]); blocks.len()];
         let read =
-            store.read(group, key, blocks.start as u32, buffers, &context(Priority::Bulk)).await?;
+            store.read(column, key, blocks.start as u32, buffers, &context(Priority::Bulk)).await?;
         let read: Vec<_> =
             read.map(|(bytes, f)| (bytes[..f.length].to_vec(), f.checksum)).collect();
         assert!(read == self.blocks[blocks], "wrong bytes in {key:?}");
@@ -196,7 +196,7 @@ impl Sample {
     }
 
     async fn remove(&self, store: &Store) -> Result<(), Error> {
-        store.upkeep().remove(self.label.group, vec![self.label.key]).await
+        store.upkeep().remove(self.label.column, vec![self.label.key]).await
     }
 }
 

@@ -145,7 +145,7 @@ async fn a_fence_waits_for_seals_under_way_and_outlives_a_power_cut() {
 async fn a_late_order_to_drop_a_group_spares_it() {
     let (disk, store) = fresh();
     let [first, mut elsewhere] = [1, 2].map(|number| Sample::new(number, KIB));
-    elsewhere.label.group = ColumnId(1);
+    elsewhere.label.column = ColumnId(1);
     elsewhere.put(&store, Epoch(1)).await.unwrap();
     first.put(&store, Epoch(3)).await.unwrap();
     assert!(matches!(
@@ -255,7 +255,7 @@ async fn p5_e_a_status_passes_removals_and_tells_when_they_are_stuck() {
 async fn removals_that_wait_together_share_a_sync_and_are_all_durable() {
     let (disk, store) = fresh();
     let mut samples = Vec::from_iter((0..40).map(|n| Sample::new(n, KIB)));
-    samples.iter_mut().zip(0..).for_each(|(sample, n)| sample.label.group = ColumnId(n % 2));
+    samples.iter_mut().zip(0..).for_each(|(sample, n)| sample.label.column = ColumnId(n % 2));
     try_join_all(samples.iter().map(|sample| sample.put(&store, Epoch(1)))).await.unwrap();
     let before = disk.syncs();
     disk.stall_syncs(Some(""));

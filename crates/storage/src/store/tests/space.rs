@@ -7,7 +7,7 @@ use keelhaul_model::chunk::Health;
 
 use super::*;
 
-/// Two spare or open segments for each lane, and the garbage that is let lie.
+/// Two spare or open segments for each commit queue, and the garbage that is let lie.
 const FIXED_OVERHEAD: u64 = 2 * (512 + 32 + 16) * 1024 + (64 << 10);
 
 /// Stores chunks until one is refused.

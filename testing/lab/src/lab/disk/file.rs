@@ -135,10 +135,10 @@ impl File {
 
     /// The offset of a random byte in each page that holds anything. It avoids a page's trailing
     /// zeros, which are mostly padding.
-    pub(super) fn targets(&self, dice: &mut impl Rng) -> Vec<u64> {
+    pub(super) fn targets(&self, rng: &mut impl Rng) -> Vec<u64> {
         let target = |(number, page): (&u64, &Page)| {
             let last = page.iter().rposition(|&byte| byte != 0)?;
-            Some(number * PAGE + dice.random_range(0..=last as u64))
+            Some(number * PAGE + rng.random_range(0..=last as u64))
         };
         self.visible.pages.iter().filter_map(target).collect()
     }

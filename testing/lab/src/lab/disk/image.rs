@@ -54,11 +54,11 @@ impl Image {
     /// What would be left of it. An image of a running node should go through this before use.
     #[must_use]
     pub fn after_power_cut(mut self, loss: Loss) -> Self {
-        let mut dice = match loss {
+        let mut rng = match loss {
             Loss::All => None,
             Loss::Torn(seed) => Some(StdRng::seed_from_u64(seed)),
         };
-        let mut survives = || dice.as_mut().is_some_and(|dice| dice.random());
+        let mut survives = || rng.as_mut().is_some_and(|rng| rng.random());
         for inode in self.inodes.values_mut() {
             match inode {
                 Inode::File(file) => file.lose_power(&mut survives),

@@ -94,10 +94,10 @@ impl Disk {
 
     /// Flips a bit in each of so many 4 KiB pages, or in every one if there are fewer.
     pub fn flip_bits(&self, seed: u64, count: usize) -> usize {
-        let mut dice = StdRng::seed_from_u64(seed);
-        self.flip(dice.random_range(0..8), |image| {
-            let all = places(image, |file| file.targets(&mut dice));
-            all.choose_multiple(&mut dice, count).copied().collect()
+        let mut rng = StdRng::seed_from_u64(seed);
+        self.flip(rng.random_range(0..8), |image| {
+            let all = places(image, |file| file.targets(&mut rng));
+            all.choose_multiple(&mut rng, count).copied().collect()
         })
     }
 

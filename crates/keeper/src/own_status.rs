@@ -15,12 +15,12 @@ use crate::Keeper;
 use crate::timers::REQUEST_TIMEOUT;
 
 #[derive(Default, Deserialize, Serialize)]
-pub(crate) struct Duty {
+pub(crate) struct OwnStatus {
     pub(crate) leads: bool,
     pub(crate) problem: Option<String>,
 }
 
-impl Duty {
+impl OwnStatus {
     pub(crate) fn of(keeper: &Keeper) -> Self {
         let expected = *keeper.audit_progress.0.lock();
         let (roster, map) = (&keeper.config.roster, keeper.map());
@@ -47,9 +47,9 @@ impl Duty {
 
 /// When the audit should next get something done. It has no value while this keeper stands by.
 #[derive(Default)]
-pub(crate) struct Progress(Mutex<Option<Instant>>);
+pub(crate) struct AuditProgress(Mutex<Option<Instant>>);
 
-impl Progress {
+impl AuditProgress {
     /// The audit has got something done, and goes on after `rest`.
     pub(crate) fn expect_after(&self, rest: Duration) {
         *self.0.lock() = Some(Instant::now() + rest);

@@ -26,17 +26,18 @@ use crate::{Error, Keeper, millis, now_ms};
 const MAX_FETCH_ENCODED: usize = 7 << 10;
 const MAX_FETCH_BYTES: u64 = 16 << 20;
 
-pub(super) struct Restore {
+pub(super) struct GroupRepair {
     pub(super) keeper: Arc<Keeper>,
-    pub(super) sighting: GroupSurvey,
+    pub(super) group_survey: GroupSurvey,
 }
 
-impl Restore {
+impl GroupRepair {
     /// Says whether it left nothing to do.
     pub(super) async fn run(&self) -> Result<bool, Error> {
-        let fleet = &self.keeper.fleet;
-        let (members, holders) = (ids(&self.sighting.members), ids(self.sighting.holders()));
-        let fenced = if self.sighting.is_moving() { Some(self.fence().await) } else { None };
+        let storage = &self.keeper.storage;
+        let (members, holders) =
+            (ids(&self.group_survey.members), ids(self.group_survey.holders()));
+        let fenced = if self.group_survey.is_moving() { Some(self.fence().await) } else { None };
         if fenced.is_some() {
             crash_point("GroupFenced");
         }
@@ -45,7 +46,7 @@ impl Restore {
             members.iter().any(|&member| !copies.is_intact_on(member))
                 && !self.keeper.deleting.contains(copies.key)
         };
-        let mut comparison = Comparison::start(fleet, &holders).await?;
+        let mut comparison = Comparison::start(storage, &holders).await?;
         let mut whole = true;
         while let Some(short) = comparison.next(is_short, [SETTLE]).await? {
             whole &= self.copy(comparison.describe(&short).await?, &members).await?;
@@ -62,23 +63,24 @@ impl Restore {
         let outsiders = ids(fenced.leavers.iter().chain(&fenced.strays));
         assert!(!members.iter().any(|it| outsiders.contains(it)), "a member would lose its chunks");
         let outsiders = outsiders.into_iter();
-        try_join_all(outsiders.map(|holder| fleet.drop_group(holder, fenced.group.epoch))).await?;
+        try_join_all(outsiders.map(|holder| storage.drop_group(holder, fenced.group.epoch)))
+            .await?;
         Ok(true)
     }
 
-    /// Gives the sighting of just the nodes that are now fenced. A node whose disk is too sick to
+    /// Gives the survey of just the nodes that are now fenced. A node whose disk is too sick to
     /// record a fence is still worth copying from, but proves nothing.
     async fn fence(&self) -> GroupSurvey {
-        let GroupSurvey { number, group, .. } = &self.sighting;
+        let GroupSurvey { number, group, .. } = &self.group_survey;
         let fence = async |holder: Holder| {
-            let fenced = self.keeper.fleet.fence(holder.node, *number, group.epoch).await;
+            let fenced = self.keeper.storage.fence(holder.node, *number, group.epoch).await;
             fenced
                 .inspect_err(|error| tracing::warn!(group = %number, %error, "cannot fence"))
                 .ok()?;
             Some(holder)
         };
-        let done = join_all(ids(self.sighting.holders()).into_iter().map(fence)).await;
-        let mut fenced = self.sighting.clone();
+        let done = join_all(ids(self.group_survey.holders()).into_iter().map(fence)).await;
+        let mut fenced = self.group_survey.clone();
         for holders in [&mut fenced.members, &mut fenced.leavers, &mut fenced.strays] {
             holders.retain(|(holder, _)| done.contains(&Some(*holder)));
         }
@@ -94,7 +96,7 @@ impl Restore {
         let old_ms = now_ms().saturating_sub(millis(self.keeper.config.grace.0));
         let is_old = |key: Key| key.started_ms <= old_ms;
         let mut short =
-            self.keeper.reclaimer().delete_orphans(self.sighting.number, lone, is_old).await;
+            self.keeper.reclaimer().delete_orphans(self.group_survey.number, lone, is_old).await;
         short.extend::<Vec<_>>(rest);
 
         // One member's trouble must not cut short another's copying.
@@ -111,7 +113,7 @@ impl Restore {
                 whole = false;
                 continue;
             };
-            if copies.scheme() != self.sighting.group.scheme() {
+            if copies.scheme() != self.group_survey.group.scheme() {
                 // The catalog was restored, and the group's number has since been given to another.
                 whole = false;
                 continue;
@@ -129,7 +131,7 @@ impl Restore {
     }
 
     async fn fetch(&self, member: Holder, batch: Batch) -> Result<bool, Error> {
-        let Keeper { fleet, metrics, config, .. } = &*self.keeper;
+        let Keeper { storage, metrics, config, .. } = &*self.keeper;
         let count = batch.holdings.len() as u64;
         if count == 0 {
             return Ok(true);
@@ -137,7 +139,7 @@ impl Restore {
         // Damaged copies are sources too: between them they may have every block.
         let mut sources = Vec::from_iter(batch.sources);
         // A different first source for each group spreads the reads.
-        let first = self.sighting.number.index() % sources.len().max(1);
+        let first = self.group_survey.number.index() % sources.len().max(1);
         sources.rotate_left(first);
         let position = |holder: &Holder| holder.column.position.map(u32::from);
         let fetch = Fetch {
@@ -145,17 +147,17 @@ impl Restore {
             sources: sources.iter().map(|source| source.node).collect(),
             source_positions: sources.iter().filter_map(position).collect(),
             position: position(&member).unwrap_or(0),
-            epoch: self.sighting.group.epoch,
+            epoch: self.group_survey.group.epoch,
             bytes_a_second: config.repair_rate.0.max(1),
             urgent: batch.lacks_spare,
         };
-        let failures = fleet.fetch(member.node, fetch).await?.failures;
+        let failures = storage.fetch(member.node, fetch).await?.failures;
         metrics.repaired_chunks.inc_by(count.saturating_sub(failures.len() as u64));
-        let written = batch.bytes / self.sighting.group.scheme().data() as u64;
+        let written = batch.bytes / self.group_survey.group.scheme().data() as u64;
         match failures.first() {
             None => drop(metrics.repaired_bytes.inc_by(written)),
             Some(first) => {
-                let (group, count) = (self.sighting.number, failures.len());
+                let (group, count) = (self.group_survey.number, failures.len());
                 tracing::warn!(
                     %group, %member.node, count,
                     first.reason,
@@ -166,11 +168,11 @@ impl Restore {
         Ok(failures.is_empty())
     }
 
-    /// Takes the leavers off the map, unless the group has moved again since it was sighted.
+    /// Takes the leavers off the map, unless the group has moved again since it was surveyed.
     async fn retire_leavers(&self) -> Result<(), Error> {
-        let GroupSurvey { number, group: sighted, .. } = &self.sighting;
-        self.keeper.moved.lock().insert(*number, sighted.epoch);
-        // Whoever has the turn retires all that wait, so many moves end in few changes of the map.
+        let GroupSurvey { number, group: surveyed, .. } = &self.group_survey;
+        self.keeper.moved.lock().insert(*number, surveyed.epoch);
+        // Whoever next edits the map retires all that wait, so many moves end in few changes of the map.
         let retire = self.keeper.edit_map(|map| {
             for (&number, &epoch) in &*self.keeper.moved.lock() {
                 if let Some(group) =
@@ -181,7 +183,7 @@ impl Restore {
                 }
             }
             let now = map.groups.get(number.index());
-            now.filter(|group| group.epoch == sighted.epoch).map(drop).ok_or(Error::Moved)
+            now.filter(|group| group.epoch == surveyed.epoch).map(drop).ok_or(Error::Moved)
         });
         retire.await
     }

@@ -1,6 +1,6 @@
 //! Group commit: one thread that turns a queue of records into batches, with one sync for each.
 //!
-//! Small and large chunks have a lane each, with their own files, so a small chunk's sync has
+//! Small and large chunks have a commit queue each, with their own files, so a small chunk's sync has
 //! nothing to write but small chunks.
 
 use std::collections::VecDeque;
@@ -44,7 +44,7 @@ struct Commit {
 }
 
 #[derive(Default)]
-pub(super) struct Lane {
+pub(super) struct CommitQueue {
     queue: Mutex<Queue>,
     arrived: Condvar,
 }
@@ -56,16 +56,16 @@ struct Queue {
     closed: bool,
 }
 
-impl Lane {
+impl CommitQueue {
     pub(super) fn start(core: &Arc<Core>, kind: Kind) -> io::Result<(Arc<Self>, JoinHandle<()>)> {
-        let lane = Arc::new(Self::default());
+        let commits = Arc::new(Self::default());
         let committer = Committer { core: Arc::clone(core), kind, segment: None, spare: None };
         let name = if kind == Kind::Small { "commit-small" } else { "commit-large" };
         let thread = thread::Builder::new().name(name.into()).spawn({
-            let lane = Arc::clone(&lane);
-            move || committer.run(&lane)
+            let commits = Arc::clone(&commits);
+            move || committer.run(&commits)
         })?;
-        Ok((lane, thread))
+        Ok((commits, thread))
     }
 
     /// Makes a record durable, and then adds it to the index.
@@ -124,20 +124,20 @@ struct Committer {
 }
 
 impl Committer {
-    fn run(mut self, lane: &Lane) {
-        while let Some(footprint) = lane.wait() {
+    fn run(mut self, commits: &CommitQueue) {
+        while let Some(footprint) = commits.wait() {
             match self.segment_for(footprint) {
                 Ok(mut segment) => {
-                    let batch = lane.take(segment.room().min(MAX_BATCH_BYTES));
+                    let batch = commits.take(segment.room().min(MAX_BATCH_BYTES));
                     let answer = self.commit(&mut segment, batch);
                     self.order_spare(&segment);
                     self.segment = Some(segment);
                     // With nothing more to sync, this thread writes the replies, and wakes no other.
-                    if lane.is_empty() { task::run_woken(answer) } else { answer() }
+                    if commits.is_empty() { task::run_woken(answer) } else { answer() }
                 }
                 Err(error) => {
                     self.core.note_failure(&error);
-                    for Commit { held_resources, done, .. } in lane.take(MAX_BATCH_BYTES) {
+                    for Commit { held_resources, done, .. } in commits.take(MAX_BATCH_BYTES) {
                         drop(held_resources);
                         let _ = done.send(Err(error.clone()));
                     }
@@ -162,7 +162,7 @@ impl Committer {
         match &outcome {
             Ok(()) => {
                 let mut index = self.core.index.write();
-                records.iter().for_each(|record| index.insert(record.group, record.sealed));
+                records.iter().for_each(|record| index.insert(record.column, record.sealed));
                 self.core.metrics.sealed_chunks.inc_by(records.len() as u64);
             }
             Err(error) => self.core.note_failure(error),
@@ -210,7 +210,7 @@ impl Committer {
         self.spare = thread.ok();
     }
 
-    /// If there is none, whatever went wrong shows again when the lane makes its own.
+    /// If there is none, whatever went wrong shows again when the commit queue makes its own.
     fn take_spare(&mut self) -> Option<SegmentWriter> {
         self.spare.take()?.join().ok()?.ok()
     }

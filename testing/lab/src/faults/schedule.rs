@@ -1,4 +1,4 @@
-//! Deals faults in a seeded order.
+//! Draws faults in a seeded order.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,52 +16,52 @@ const ROLES: [&str; 4] = ["gateway", "storage", "catalog", "keeper"];
 /// which the suite's keepers give a storage node up.
 const LASTS_MS: Range<u64> = 300..5000;
 
-/// Has a card for each kind of fault on each role, and is shuffled again only when it is used up.
-/// So a short run covers them all, where dice would leave gaps.
-pub struct Deck {
-    cards: Vec<Card>,
-    dealt: usize,
-    dice: StdRng,
+/// Has a choice for each kind of fault on each role, and is shuffled again only when it is used up.
+/// So a short run covers them all, where independent draws would leave gaps.
+pub struct Schedule {
+    choices: Vec<Choice>,
+    drawn: usize,
+    rng: StdRng,
 }
 
-struct Card {
+struct Choice {
     kind: Kind,
     /// Of one role.
     nodes: Vec<String>,
 }
 
-impl Deck {
-    /// A deck of these kinds.
+impl Schedule {
+    /// A schedule of these kinds.
     pub fn new(lab: &Lab, kinds: &[Kind], seed: u64) -> Self {
-        let mut cards = Vec::new();
+        let mut choices = Vec::new();
         for role in ROLES {
             let nodes = lab.names(role);
             let kinds = kinds.iter().filter(|kind| kind.applies_to(role));
-            cards.extend(kinds.map(|&kind| Card { kind, nodes: nodes.clone() }));
+            choices.extend(kinds.map(|&kind| Choice { kind, nodes: nodes.clone() }));
         }
-        Self { dealt: cards.len(), cards, dice: StdRng::seed_from_u64(seed) }
+        Self { drawn: choices.len(), choices, rng: StdRng::seed_from_u64(seed) }
     }
 
     /// The next fault.
     pub fn draw(&mut self) -> Fault {
-        if self.dealt == self.cards.len() {
-            self.cards.shuffle(&mut self.dice);
-            self.dealt = 0;
+        if self.drawn == self.choices.len() {
+            self.choices.shuffle(&mut self.rng);
+            self.drawn = 0;
         }
-        let Card { kind, nodes } = &self.cards[self.dealt];
-        self.dealt += 1;
+        let Choice { kind, nodes } = &self.choices[self.drawn];
+        self.drawn += 1;
         Fault {
             kind: *kind,
-            node: nodes.choose(&mut self.dice).expect("a node of each role").clone(),
-            lasts: Duration::from_millis(self.dice.random_range(LASTS_MS)),
-            seed: self.dice.random::<u32>().into(),
+            node: nodes.choose(&mut self.rng).expect("a node of each role").clone(),
+            lasts: Duration::from_millis(self.rng.random_range(LASTS_MS)),
+            seed: self.rng.random::<u32>().into(),
         }
     }
 
     /// Up to `count` faults that three copies should survive together: they strike different
     /// nodes, and only one destroys data. A blackout comes last, to catch the others in the act.
-    pub fn draw_hand(&mut self, count: usize) -> Vec<Fault> {
-        let mut hand: Vec<Fault> = Vec::new();
+    pub fn draw_together(&mut self, count: usize) -> Vec<Fault> {
+        let mut faults: Vec<Fault> = Vec::new();
         for _ in 0..count {
             let next = self.draw();
             let clashes = |held: &Fault| {
@@ -69,10 +69,10 @@ impl Deck {
                     || held.kind == Kind::Blackout
                     || held.kind.destroys() && next.kind.destroys()
             };
-            if !hand.iter().any(clashes) {
-                hand.push(next);
+            if !faults.iter().any(clashes) {
+                faults.push(next);
             }
         }
-        hand
+        faults
     }
 }

@@ -12,27 +12,27 @@ use crate::timers::POLL;
 /// Enough for any one request, whatever the budget.
 const LEAST: u64 = 16;
 
-pub(crate) struct Room {
-    places: Semaphore,
+pub(crate) struct LinkLimit {
+    permits: Semaphore,
     wanted: Notify,
 }
 
-impl Room {
+impl LinkLimit {
     pub(crate) fn new(budget: &Budget) -> Self {
-        let places = (budget.usage().limit / 2 / CONNECTION_BYTES).clamp(LEAST, u32::MAX.into());
-        Self { places: Semaphore::new(places as usize), wanted: Notify::new() }
+        let permits = (budget.usage().limit / 2 / CONNECTION_BYTES).clamp(LEAST, u32::MAX.into());
+        Self { permits: Semaphore::new(permits as usize), wanted: Notify::new() }
     }
 
     /// The right to have one link open. It is always `Some`, since the semaphore is never closed.
-    pub(crate) async fn enter(&self) -> Option<SemaphorePermit<'_>> {
-        if let Ok(place) = self.places.try_acquire() {
-            return Some(place);
+    pub(crate) async fn acquire(&self) -> Option<SemaphorePermit<'_>> {
+        if let Ok(permit) = self.permits.try_acquire() {
+            return Some(permit);
         }
-        let mut place = std::pin::pin!(self.places.acquire());
+        let mut permit = std::pin::pin!(self.permits.acquire());
         loop {
             self.wanted.notify_one();
-            if let Ok(place) = timeout(POLL, &mut place).await {
-                return place.ok();
+            if let Ok(permit) = timeout(POLL, &mut permit).await {
+                return permit.ok();
             }
         }
     }

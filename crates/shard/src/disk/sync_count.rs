@@ -25,7 +25,7 @@ impl SyncCount {
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         file.read_to_end(&mut bytes)?;
-        // A tally that is itself torn or damaged shows nothing.
+        // A count that is itself torn or damaged shows nothing.
         let synced = bytes.first_chunk().copied().map(u64::from_be_bytes);
         match synced.filter(|synced| bytes == encode(*synced) && *synced > count) {
             Some(synced) => Err(DiskError::Damaged(format!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use keelhaul_chunks::Replicas;
+use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, DropGroup, Extent, Fence, Fetch, Fetched, Find, Found, GroupEpoch, Inventory,
@@ -38,19 +38,19 @@ pub(crate) const IDS_PER_REMOVE: usize = 200;
 pub(crate) const CHUNKS_PER_FIND: usize = 128;
 
 /// The storage nodes, by id.
-pub(crate) struct Fleet {
-    replicas: Replicas,
+pub(crate) struct StorageAdmin {
+    client: StorageClient,
     account: Account,
 }
 
-impl Fleet {
+impl StorageAdmin {
     pub(crate) fn new(node: &Node, maps: watch::Receiver<Arc<ClusterMap>>) -> Self {
         let (tls, budget) = (node.client_tls(), node.budget());
         // Even a quiet link costs something. This keeps those that each pass of the collector uses.
         let config =
             keelhaul_chunks::Config { link_idle: 2 * REQUEST_TIMEOUT, ..Default::default() };
-        let replicas = Replicas::new(tls, budget.clone(), maps, config);
-        Self { replicas, account: budget.account("keeper") }
+        let client = StorageClient::new(tls, budget.clone(), maps, config);
+        Self { client, account: budget.account("keeper") }
     }
 
     pub(crate) async fn status(&self, node: NodeId, status: Status) -> Result<NodeStatus, Error> {
@@ -101,23 +101,23 @@ impl Fleet {
         Holder { node, column }: Holder,
         ids: Vec<ChunkId>,
     ) -> Result<(), Error> {
-        let group = column.id();
-        self.ask(node, Operation::Remove(Remove { group, ids }), REQUEST_TIMEOUT).await
+        let column = column.id();
+        self.ask(node, Operation::Remove(Remove { column, ids }), REQUEST_TIMEOUT).await
     }
 
     pub(crate) async fn drop_group(&self, holder: Holder, epoch: Epoch) -> Result<(), Error> {
-        let (node, group) = (holder.node, holder.column.id());
-        self.ask(node, Operation::DropGroup(DropGroup { group, epoch }), FETCH_TIMEOUT).await
+        let (node, column) = (holder.node, holder.column.id());
+        self.ask(node, Operation::DropGroup(DropGroup { column, epoch }), FETCH_TIMEOUT).await
     }
 
     /// Every chunk that `layout` names. It reads the layout's manifests, if there are any.
     pub(crate) async fn chunks(&self, layout: &Layout) -> Result<Vec<Chunk>, Error> {
-        self.replicas.chunks(layout, &self.account).await
+        self.client.chunks(layout, &self.account).await
     }
 
     /// The extents that a manifest lists.
     pub(crate) async fn manifest(&self, of: &Extent) -> Result<Vec<Extent>, Error> {
-        self.replicas.read_manifest(of, &self.account).await
+        self.client.read_manifest(of, &self.account).await
     }
 
     /// Like [`chunks`](Self::chunks), but if a manifest cannot be read, only the layout's own.
@@ -146,7 +146,7 @@ impl Fleet {
             Request { id: rand::random(), tenant: 0, time_left_ms: 0, operation: Some(operation) };
         let request = Bytes::from(request.encode_to_vec());
         let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
-        let stream = self.replicas.open(node, priority, open).await?;
+        let stream = self.client.open(node, priority, open).await?;
         let body = document::receive(&stream, MAX_RESULT_BYTES).await?;
         stream.answer().await.map_err(stream_error)?;
         Ok(body)

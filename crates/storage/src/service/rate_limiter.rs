@@ -39,8 +39,8 @@ impl RateLimiter {
     }
 
     /// Waits until repair may copy so many bytes. Time in which it asks for none is not saved up.
-    pub(super) async fn admit(&self, bytes: u64, terms: FetchLimits) {
-        if terms.bytes_a_second == 0 {
+    pub(super) async fn admit(&self, bytes: u64, limits: FetchLimits) {
+        if limits.bytes_a_second == 0 {
             return;
         }
         let mut debt = self.debt.lock().await;
@@ -48,8 +48,8 @@ impl RateLimiter {
             self.served.store(0, Relaxed);
             let started = Instant::now();
             sleep(BEAT).await;
-            let due = terms.bytes_a_second as f64 * started.elapsed().min(4 * BEAT).as_secs_f64();
-            let served = if terms.gives_way { self.served.load(Relaxed) as f64 } else { 0.0 };
+            let due = limits.bytes_a_second as f64 * started.elapsed().min(4 * BEAT).as_secs_f64();
+            let served = if limits.gives_way { self.served.load(Relaxed) as f64 } else { 0.0 };
             *debt -= (due - served).max(due * LEAST_SHARE);
         }
         *debt += bytes as f64;
@@ -65,20 +65,20 @@ mod tests {
     /// Copies a second's worth while clients move `load` bytes a second. Returns when each
     /// hundredth of it was admitted, in ms.
     async fn admissions(load: u64, gives_way: bool) -> Vec<u128> {
-        let (pace, terms) =
+        let (rate_limiter, limits) =
             (RateLimiter::default(), FetchLimits { bytes_a_second: RATE, gives_way });
-        pace.admit(1, terms).await;
+        rate_limiter.admit(1, limits).await;
         sleep(Duration::from_secs(60)).await;
         let (started, mut times) = (Instant::now(), Vec::new());
         let clients = async {
             loop {
-                pace.note_served(load / 1000);
+                rate_limiter.note_served(load / 1000);
                 sleep(Duration::from_millis(1)).await;
             }
         };
         let repair = async {
             for _ in 0..100 {
-                pace.admit(RATE / 100, terms).await;
+                rate_limiter.admit(RATE / 100, limits).await;
                 times.push(started.elapsed().as_millis());
             }
         };

@@ -1,4 +1,4 @@
-//! A lane is one class on one connection: its streams, and what makes them start operations.
+//! A driver is one class on one connection: its streams, and what makes them start operations.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ use crate::workload::{Class, MAX_STREAMS, Op};
 /// real ones do not; longer needs a longer warm-up.
 const SPREAD: Duration = Duration::from_secs(5);
 
-/// What the lanes of a class share.
+/// What the drivers of a class share.
 pub(crate) struct Traffic {
     session: Arc<Session>,
     class: Class,
@@ -69,13 +69,13 @@ impl Traffic {
         }
     }
 
-    pub(crate) fn lanes(self: &Arc<Self>) -> impl Iterator<Item = Lane> {
+    pub(crate) fn drivers(self: &Arc<Self>) -> impl Iterator<Item = Driver> {
         let workload = &self.session.workload;
         let first_slot: u32 = workload.classes[..self.position].iter().map(|c| c.streams).sum();
         let clients = self.session.clients_picked(self.class.on_clients);
         clients.flat_map(|client| &client.connections).map(move |connection| {
             let number = connection.client * workload.connections_per_client + connection.place;
-            Lane {
+            Driver {
                 traffic: self.clone(),
                 connection: connection.clone(),
                 first_stream: number * MAX_STREAMS + first_slot,
@@ -97,21 +97,21 @@ impl Traffic {
     }
 }
 
-pub(crate) struct Lane {
+pub(crate) struct Driver {
     traffic: Arc<Traffic>,
     connection: Connection,
     /// Every stream of a workload has a number, whichever part or classes are run.
     first_stream: u32,
 }
 
-impl Lane {
+impl Driver {
     /// Starts a closed loop. An open loop is returned, and needs to be told of its arrivals.
     pub(crate) fn start(self) -> Option<(Arc<OpenLoop>, Arrivals)> {
         let traffic = self.traffic.clone();
         let Some(rate) = traffic.class.rate else {
-            let lane = Arc::new(self);
+            let driver = Arc::new(self);
             for stream in 0..traffic.class.streams {
-                traffic.tasks.spawn_on(lane.clone().closed_loop(stream), &traffic.runtime);
+                traffic.tasks.spawn_on(driver.clone().closed_loop(stream), &traffic.runtime);
             }
             return None;
         };
@@ -119,7 +119,7 @@ impl Lane {
         let arrivals = Arrivals { rng: self.rng().named("arrivals"), rate, last, end };
         let idle_streams = traffic.class.streams;
         let queue = Queue { idle_streams, waiting: 0, started: 0, arrivals: arrivals.clone() };
-        Some((Arc::new(OpenLoop { lane: self, queue: Mutex::new(queue) }), arrivals))
+        Some((Arc::new(OpenLoop { driver: self, queue: Mutex::new(queue) }), arrivals))
     }
 
     async fn closed_loop(self: Arc<Self>, stream: u32) {
@@ -216,9 +216,9 @@ impl Iterator for Arrivals {
     }
 }
 
-/// A lane whose operations arrive whether or not the earlier ones are done.
+/// A driver whose operations arrive whether or not the earlier ones are done.
 pub(crate) struct OpenLoop {
-    lane: Lane,
+    driver: Driver,
     queue: Mutex<Queue>,
 }
 
@@ -249,18 +249,18 @@ impl OpenLoop {
         {
             queue.idle_streams -= 1;
             drop(queue);
-            let Traffic { tasks, runtime, .. } = &*self.lane.traffic;
+            let Traffic { tasks, runtime, .. } = &*self.driver.traffic;
             tasks.spawn_on(self.clone().stream(first), runtime);
         }
     }
 
     /// Serves one arrival, and then any that are waiting.
     async fn stream(self: Arc<Self>, first: (u32, Instant)) {
-        let meter = &self.lane.traffic.meter;
+        let meter = &self.driver.traffic.meter;
         meter.started(first.1);
         let mut next = Some(first);
         while let Some((sequence, intended)) = next {
-            match self.lane.plan(0, sequence, intended) {
+            match self.driver.plan(0, sequence, intended) {
                 None => meter.skipped(intended),
                 // An object that is rightly not there has no bytes to deliver.
                 Some(operation) if operation.perform().await == Err(Failure::NotFound) => {}

@@ -1,10 +1,10 @@
-//! The keeper's report and every gateway's view, as one picture of the cluster.
+//! The keeper's report and every gateway's view, as one overview of the cluster.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use keelhaul_gateway::view::{
-    Connection, Disk, HotName, Memory, Second, Stream, Tally, Tenant, View, Wait,
+    Connection, Disk, HotName, Memory, Second, Stream, Tenant, Totals, View, Wait,
 };
 use keelhaul_keeper::status::Report;
 use serde::Serialize;
@@ -25,14 +25,14 @@ const LISTED_NAMES: usize = 3;
 
 /// What `keelhaul top --json` prints, and the page draws. Lists have the most telling first.
 #[derive(Default, Serialize)]
-pub struct Picture {
+pub struct Overview {
     pub(super) findings: Vec<Finding>,
     pub(super) cluster: LatestReport,
     pub(super) now: Rates,
     /// One for each second, oldest first.
     pub(super) history: Vec<Rates>,
     pub(super) hot_names: Vec<HotName>,
-    pub(super) total: Tally,
+    pub(super) total: Totals,
     pub(super) gateways: Vec<Gateway>,
     pub(super) tenants: Vec<Tenant>,
     pub(super) connections: Vec<On<Connection>>,
@@ -58,7 +58,7 @@ pub(super) struct Gateway {
     pub(super) memory: Memory,
     pub(super) now: Rates,
     #[serde(flatten)]
-    pub(super) tally: Tally,
+    pub(super) totals: Totals,
     /// Where its own memory has gone.
     pub(super) tenants: Vec<Tenant>,
 }
@@ -127,33 +127,33 @@ impl Rates {
     }
 }
 
-impl Picture {
+impl Overview {
     /// From the answers of the gateways at these addresses.
     pub(super) fn new(cluster: LatestReport, answers: Vec<(String, anyhow::Result<View>)>) -> Self {
-        let (mut picture, mut views) = (Self { cluster, ..Self::default() }, Vec::new());
+        let (mut overview, mut views) = (Self { cluster, ..Self::default() }, Vec::new());
         for (address, answer) in answers {
             match answer {
                 Ok(view) => views.push(view),
                 Err(error) => {
                     let node =
-                        picture.cluster.report.nodes.iter().find(|node| node.address == address);
+                        overview.cluster.report.nodes.iter().find(|node| node.address == address);
                     let name = node.map_or(address, |node| node.name.clone());
                     let problem = Some(format!("{error:#}"));
-                    picture.gateways.push(Gateway { name, problem, ..Gateway::default() });
+                    overview.gateways.push(Gateway { name, problem, ..Gateway::default() });
                 }
             }
         }
-        picture.add_history(&views);
-        picture.add_hot_names(&views);
-        picture.add_disks(&views);
-        picture.add_tenants(&views);
-        views.into_iter().for_each(|view| picture.add_gateway(view));
-        picture.sort();
-        picture.findings = findings::draw(&picture);
-        picture.connections.truncate(LISTED);
-        picture.tenants.truncate(LISTED);
-        picture.disks.truncate(LISTED);
-        picture
+        overview.add_history(&views);
+        overview.add_hot_names(&views);
+        overview.add_disks(&views);
+        overview.add_tenants(&views);
+        views.into_iter().for_each(|view| overview.add_gateway(view));
+        overview.sort();
+        overview.findings = findings::draw(&overview);
+        overview.connections.truncate(LISTED);
+        overview.tenants.truncate(LISTED);
+        overview.disks.truncate(LISTED);
+        overview
     }
 
     /// Seconds are matched by their age, so no clocks need agree.
@@ -198,11 +198,11 @@ impl Picture {
     }
 
     fn add_tenants(&mut self, views: &[View]) {
-        let mut tenants = BTreeMap::<_, Tally>::new();
+        let mut tenants = BTreeMap::<_, Totals>::new();
         for tenant in views.iter().flat_map(|view| &view.tenants) {
-            tenants.entry(tenant.name.clone()).or_default().add(&tenant.tally);
+            tenants.entry(tenant.name.clone()).or_default().add(&tenant.totals);
         }
-        self.tenants.extend(tenants.into_iter().map(|(name, tally)| Tenant { name, tally }));
+        self.tenants.extend(tenants.into_iter().map(|(name, totals)| Tenant { name, totals }));
     }
 
     fn add_gateway(&mut self, view: View) {
@@ -211,10 +211,10 @@ impl Picture {
         self.connections.extend(connections.into_iter().map(|it| On { gateway: gateway(), it }));
         self.streams.extend(streams.into_iter().map(|it| On { gateway: gateway(), it }));
         self.total.add(&total);
-        tenants.sort_by_key(|tenant| Reverse(tenant.tally.memory_bytes));
+        tenants.sort_by_key(|tenant| Reverse(tenant.totals.memory_bytes));
         tenants.truncate(4);
         let now = Rates::lately(&view.history);
-        self.gateways.push(Gateway { name, problem: None, memory, now, tally: total, tenants });
+        self.gateways.push(Gateway { name, problem: None, memory, now, totals: total, tenants });
     }
 
     fn sort(&mut self) {
@@ -223,17 +223,17 @@ impl Picture {
             (node.problem.is_none(), node.role.to_string(), by_name(&node.name))
         });
         self.gateways.sort_by_cached_key(|it| (it.problem.is_none(), by_name(&it.name)));
-        self.tenants.sort_by_key(|tenant| Reverse(tenant.tally.memory_bytes));
+        self.tenants.sort_by_key(|tenant| Reverse(tenant.totals.memory_bytes));
         self.disks.sort_by(|a, b| b.latency_ms().total_cmp(&a.latency_ms()));
         // A stalled connection holds little, so the worst are put ahead of those that hold the most.
-        self.connections.sort_by_key(|on| Reverse(on.it.tally.stalled));
-        let worst = self.connections.iter().take(4).filter(|on| on.it.tally.stalled > 0).count();
-        self.connections[worst..].sort_by_key(|on| Reverse(on.it.tally.memory_bytes));
+        self.connections.sort_by_key(|on| Reverse(on.it.totals.stalled));
+        let worst = self.connections.iter().take(4).filter(|on| on.it.totals.stalled > 0).count();
+        self.connections[worst..].sort_by_key(|on| Reverse(on.it.totals.memory_bytes));
 
         // The largest holders of memory are one kind, and each kind of wait is another.
         self.streams.sort_by_key(|on| Reverse(on.it.memory_bytes));
         let largest = self.streams.get(LISTED_STREAMS).map_or(0, |on| on.it.memory_bytes);
-        deal(&mut self.streams, |On { it, .. }| match it.memory_bytes {
+        interleave(&mut self.streams, |On { it, .. }| match it.memory_bytes {
             bytes if bytes > largest && it.waiting_for == Wait::Client => (None, Reverse(bytes)),
             _ => (Some(it.waiting_for), Reverse(it.waited_ms)),
         });
@@ -243,10 +243,10 @@ impl Picture {
 
 /// Orders items by turns, the first of each kind and then the second, so that however few lines a
 /// screen has, every kind gets some. `key` gives an item's kind, and its rank within that.
-fn deal<T, Kind: Ord, Rank: Ord>(items: &mut Vec<T>, key: impl Fn(&T) -> (Kind, Rank)) {
+fn interleave<T, Kind: Ord, Rank: Ord>(items: &mut Vec<T>, key: impl Fn(&T) -> (Kind, Rank)) {
     items.sort_by_key(&key);
-    let mut dealt = BTreeMap::<Kind, usize>::new();
-    let mut turn = |item: &T| *dealt.entry(key(item).0).and_modify(|n| *n += 1).or_default();
+    let mut next_gateway = BTreeMap::<Kind, usize>::new();
+    let mut turn = |item: &T| *next_gateway.entry(key(item).0).and_modify(|n| *n += 1).or_default();
     let mut turns: Vec<_> = items.drain(..).map(|item| (turn(&item), item)).collect();
     turns.sort_by_key(|(turn, _)| *turn);
     items.extend(turns.into_iter().map(|(_, item)| item));
