@@ -105,3 +105,11 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Requests that pass for others](edges.md) | A library that ignores what it does not know turns a narrow request into a wide one. Writes now take only what is listed. |
 | [What one client stores, another must be able to read](stored-values.md) | The S3 front escapes ETags and reads `+` as S3 does. Downloads are synced before their rename. |
 | [The Go client](go-client.md) | Written from the specification, and about as fast as the Rust command line. |
+
+## The servers' code
+
+| | |
+|---|---|
+| [Ids that are not integers](typed-ids.md) | The protobuf messages hold the typed ids themselves, with the same bytes. |
+| [Half as many timers](fewer-timers.md) | A few named times in each crate, and multiples of them. |
+| [What became a library's job](libraries-in-the-servers.md) | The signer, the histogram and request ids did. Sizes and times did not. |

@@ -35,6 +35,7 @@ const RESERVED_SLOTS: u32 = 4;
 /// The most that a copy holds of its source: its metadata, its layout and one manifest.
 const COPY_SOURCE_BYTES: u64 = 48 << 10;
 
+/// Shorter logs more of an outage's failures, and fills the log sooner.
 const WARNING_SPACING_MS: u64 = 100;
 
 impl Call<'_> {

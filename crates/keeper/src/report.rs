@@ -30,6 +30,7 @@ use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::Copies;
 use crate::{Keeper, roster};
 
+/// More makes a report on a damaged cluster sooner, and asks more of its nodes at once.
 const PARALLEL_GROUPS: usize = 64;
 
 /// Under load some third copy is always on its way, from a gateway or from repair. A chunk that is

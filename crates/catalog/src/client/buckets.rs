@@ -17,6 +17,7 @@ use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
 use crate::{Error, Result, WriteKey, format};
 
+/// More spares the root shard reads when many buckets are in use, and costs each process memory.
 const MAX_CACHED: usize = 16_384;
 const PAGE_BUCKETS: usize = 1000;
 

@@ -16,6 +16,7 @@ use crate::format::replies::Reply;
 use crate::rules::purge::Purgeable;
 use crate::{Result, format};
 
+/// More ends a pass sooner, and loads more shards at once.
 const PARALLEL_RANGES: usize = 16;
 /// Each range is scanned while this many of its pages are being purged. Clients have many commands
 /// in flight when a shard is slow, so with only one the purge would fall behind them.

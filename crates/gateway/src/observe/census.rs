@@ -51,7 +51,8 @@ impl Census {
             let names = [&client.tenant, &client.subject, &client.label, &client.address];
             let is_wanted = text.is_some_and(|text| names.iter().any(|name| name.contains(text)));
             let moment = (Instant::now(), gateway.observer.stall_after, memory_is_short);
-            for stream in snapshot.streams.iter().filter_map(|it| StreamState::of(&client, it, moment))
+            for stream in
+                snapshot.streams.iter().filter_map(|it| StreamState::of(&client, it, moment))
             {
                 totals.streams += 1;
                 totals.stalled += u64::from(stream.is_stalled);

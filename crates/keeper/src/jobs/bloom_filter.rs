@@ -3,6 +3,7 @@
 
 use std::hash::{BuildHasher, Hash, RandomState};
 
+/// More bits take more memory, and let fewer orphans pass for named chunks until the next sweep.
 const BITS_PER_MEMBER: u64 = 16;
 const BITS_SET: u32 = 6;
 

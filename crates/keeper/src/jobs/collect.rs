@@ -11,6 +11,7 @@ use super::{Job, Scan, rest_for, rest_for_waiting, time_to_read};
 use crate::reclaim::{Condemned, NOTES_PER_COMMAND, PARALLEL_PROOFS};
 use crate::{Error, Keeper};
 
+/// More ends a pass sooner, and loads more shards at once.
 const PARALLEL_RANGES: usize = 16;
 /// Each range is scanned while this many of its batches are being condemned. Clients have many
 /// commands in flight when a shard is slow, so with only one the collector would fall behind them.

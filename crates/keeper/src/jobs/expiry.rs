@@ -22,6 +22,7 @@ use super::{Job, pause_point, rest_after_scan, rest_for};
 use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Error, Keeper};
 
+/// More expires objects sooner, and clients' commands wait behind more of them.
 const PARALLEL_DELETES: usize = 64;
 
 #[derive(Default)]

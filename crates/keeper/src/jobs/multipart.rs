@@ -9,6 +9,7 @@ use keelhaul_catalog::MultipartState;
 use super::{Job, Scan, rest_for};
 use crate::{Config, Error, Keeper};
 
+/// More frees parts sooner, and clients' commands wait behind more of them.
 const PARALLEL_CLEARS: usize = 16;
 
 pub(super) struct Multiparts;

@@ -10,6 +10,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::disk::{Disk, File, Mode, Reach};
 
+/// More spares reads the opening of a file, and leaves fewer descriptors for links.
 const MAX_HANDLES: u64 = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

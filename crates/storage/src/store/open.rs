@@ -12,6 +12,7 @@ use super::Error;
 use super::chunk::{Key, Label, block_count, block_length};
 use super::heap::{Heap, Slot};
 
+/// More lets more slow uploads go on at once, and each open chunk takes memory.
 const MAX_OPEN_CHUNKS: usize = 1 << 18;
 
 /// Names an open chunk.

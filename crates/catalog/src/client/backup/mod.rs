@@ -18,6 +18,8 @@ use crate::format::keys::{MAP, Space};
 use crate::format::records::{Bucket, Record};
 use crate::{Error, format};
 
+/// For each read or write. More makes a backup quicker, and clients' commands wait longer behind
+/// it.
 const BATCH_ROWS: usize = 1024;
 
 /// Why a backup or a restore failed.

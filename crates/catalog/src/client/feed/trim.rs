@@ -13,6 +13,7 @@ use crate::format::records::FeedEntry;
 use crate::format::{self, keys};
 use crate::{Error, Result};
 
+/// More ends a pass sooner, and loads more shards at once.
 const PARALLEL_RANGES: usize = 16;
 const PAGE_ROWS: u32 = 1024;
 

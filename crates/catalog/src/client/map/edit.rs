@@ -16,6 +16,7 @@ use crate::format::keys::{DRAFT_MAP, MAP, MAP_EPOCH, RESTORING};
 use crate::format::records::Counter;
 use crate::{Error, Result, format};
 
+/// More stripes spread consecutive names over more shards, and a list must read every one of them.
 const DEFAULT_STRIPES: u32 = 16;
 
 /// The first map is stored as a draft, then each of its ranges gets a guard, and then it is

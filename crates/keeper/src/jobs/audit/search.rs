@@ -16,6 +16,7 @@ use crate::storage_admin::{CHUNKS_PER_FIND, StorageAdmin};
 use crate::survey::{Survey, ids};
 use crate::{Error, Keeper};
 
+/// More ends an audit sooner, and takes more of the storage nodes' CPU at once.
 const PARALLEL_FINDS: usize = 32;
 
 #[derive(Clone, PartialEq)]
