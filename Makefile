@@ -10,7 +10,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 # With one setting everywhere, Go compiles each package once.
 export CGO_ENABLED := 0
 
-.PHONY: bench build checker crates debug demo dist sim sim-mutants soak fuzz licences lint format setup clean
+.PHONY: bench build checker crates debug demo dist sim sim-shard sim-mutants soak fuzz licences lint format setup clean
 .PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
 
 ## Leaves target/release/keelhaul. It needs no Go.
@@ -111,14 +111,21 @@ soak: debug
 	$(CARGO) run --locked --package keelhaul-lab --bin soak -- --out=$(TARGET)/soak \
 		$(SEED:%=--seed=%) $(DURATION:%=--duration=%) $(FAULTS:%=--faults=%) $(SOAK)
 
-## Simulates a catalog shard under faults, once for each seed: make sim SEEDS=100000 SEED=0
+## Simulates a whole cluster under faults, once for each seed: make sim SEEDS=1000 SEED=0
 ## One seed prints its trace. SIM may hold further arguments, such as --threads=8.
+SIMULATE = $(CARGO) run --locked --profile sim --package keelhaul-sim --
 sim: setup
-	$(CARGO) run --locked --release --package keelhaul-sim -- \
-		$(SEED:%=--seed=%) $(SEEDS:%=--seeds=%) $(SIM)
+	scripts/setup go
+	scripts/build-checker $(TARGET)/sim
+	$(SIMULATE) cluster $(SEED:%=--seed=%) --seeds=$(or $(SEEDS),200) $(SIM)
+
+## The same for one catalog shard alone, which is far faster, and checked more closely.
+sim-shard: setup
+	$(SIMULATE) shard $(SEED:%=--seed=%) --seeds=$(or $(SEEDS),10000) $(SIM)
 
 ## Takes each safeguard out of a copy of the source, and fails unless the simulator notices.
 sim-mutants: setup
+	scripts/setup go
 	scripts/sim-mutants $(TARGET)/mutants $(SEEDS:%=--seeds=%) $(SIM) $(MUTANTS)
 
 ## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers.

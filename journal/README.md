@@ -44,6 +44,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [A catalog member with an old disk](catalog-rejoin.md) | Replaced by the next entry. It asked both others how far they were, which could stall, and did not extend to five members. |
 | [Rejoining by fencing](rejoin-by-fencing.md) | A member that starts moves a majority to a new term, so its old promises no longer count. Every start costs one quick election. |
 | [The shard's simulator](shard-simulator.md) | The production state machine under seeded faults. Every safeguard is taken out once, and the simulator must notice. |
+| [Simulating a whole cluster](cluster-simulator.md) | The servers' own threads run as coroutines, beneath which the C library is replaced. Only sockets and disks have seams. |
 | [Trusting RocksDB and raft-engine](shard-libraries.md) | Damage is noticed or looks like an old disk. Their kinds of error, the recovery of an empty log, and ingested files are not trusted. |
 | [How the client rides through](client-recovery.md) | It leaves a silent gateway only when another answers, and resumes from checkpoints. |
 | [One measure of a peer's health](peer-health.md) | Work leaves an outlier at once, and a connection only when the trouble lasts. Reads are spread by the time spent waiting. |

@@ -134,13 +134,22 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
 
 /// The chunks in an unreadable file count as missing until repair has replaced them. After that the
 /// disk is still bad, and an unhealthy cluster would only keep the operator from replacing it.
+///
+/// A broken node's disk has nothing left to fail at once its groups have gone, so it seems well. But
+/// it gets no groups, and a drain or a move that needs it would wait with no reason given.
 fn disk_warnings(survey: &Survey) -> Vec<String> {
-    let warning = |node: &StorageNode| {
-        let (name, files) = (&node.name, survey.status(node.id)?.unreadable_files);
-        (files > 0)
-            .then(|| format!("{name}: {files} files have unreadable parts; replace its disk"))
-    };
-    survey.map.storage_nodes.iter().filter_map(warning).collect()
+    let mut warnings = Vec::new();
+    for StorageNode { id, name, broken, .. } in &survey.map.storage_nodes {
+        if let Some(files @ 1..) = survey.status(*id).map(|status| status.unreadable_files) {
+            warnings.push(format!("{name}: {files} files have unreadable parts; replace its disk"));
+        }
+        if *broken {
+            warnings.push(format!(
+                "{name}: its disk kept failing, so it is given no groups; see to the disk, and restart the node"
+            ));
+        }
+    }
+    warnings
 }
 
 /// Whether the leader is about to move or add groups.

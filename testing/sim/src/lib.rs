@@ -1,9 +1,13 @@
-//! Runs Keelhaul's state machines in one thread, on simulated time, under faults that a seed chooses.
+//! Runs Keelhaul's code in one thread, on simulated time, under faults that a seed chooses.
 //!
 //! A *history* is one such run. The same seed and the same source always give the same history, so
 //! every failure can be replayed. `docs/testing/simulator.md` says how.
+//!
+//! This library simulates one catalog shard. The program beside it also simulates a whole cluster.
 
 mod batch;
+mod log;
 pub mod shard;
 
 pub use batch::for_each_seed;
+pub use log::MemoryLog;

@@ -12,11 +12,12 @@ use keelhaul_shard::replica::{
 };
 
 use super::clients::CallId;
-use super::disk::{Disk, Log, Loss, MemoryStore, Reader};
+use super::disk::{Disk, Loss, MemoryStore, Reader};
 use super::network::Kind;
 use super::plan::Draw;
 use super::world::{Event, Seat, World};
 use super::{Check, Count, Verdict, Violation, rules};
+use crate::MemoryLog;
 
 /// A machine, which outlives its processes.
 pub(super) struct Member {
@@ -42,7 +43,7 @@ pub(super) struct Process {
     pub(super) status: Status,
     pub(super) paused_until: Duration,
     /// The log as it will be when every write has been synced.
-    pub(super) log: Log,
+    pub(super) log: MemoryLog,
     /// Its monotonic clock runs at this share of the true rate.
     clock_rate: f64,
     inbox: Vec<Input>,

@@ -12,9 +12,10 @@ use bytes::Bytes;
 use keelhaul_shard::replica::{LogPosition, LogWrite};
 
 use super::clients::CallId;
-use super::disk::{Contents, Log, MemoryStore};
+use super::disk::{Contents, MemoryStore};
 use super::rules::{self, Evaluation, Verb};
 use super::{Count, Counts, Verdict};
+use crate::MemoryLog;
 
 pub(super) struct Oracle {
     /// For every entry that a leader has made, the term of the entry before it.
@@ -95,7 +96,7 @@ impl Oracle {
     }
 
     /// `log` includes `write`.
-    pub(super) fn on_write(&mut self, write: &LogWrite, log: &Log) {
+    pub(super) fn on_write(&mut self, write: &LogWrite, log: &MemoryLog) {
         for entry in &write.entries {
             let previous = log.term_at(entry.index - 1).expect("the log has no gap");
             let position = LogPosition { term: entry.term, index: entry.index };

@@ -1,4 +1,4 @@
-//! A short run of the shard simulator. `make sim` is the long one.
+//! A short run of the shard simulator. `make sim-shard` is the long one.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,7 +11,7 @@ use keelhaul_sim::shard::{self, Counts, Options};
 const ONCE_FAILED: &[u64] = &[51, 984, 2185];
 
 fn require_pass(seed: u64, report: &shard::Report) {
-    assert_eq!(report.violation, None, "replay it with: make sim SEEDS=1 SEED={seed}");
+    assert_eq!(report.violation, None, "replay it with: make sim-shard SEEDS=1 SEED={seed}");
 }
 
 #[test]
@@ -46,7 +46,8 @@ fn a_seed_always_gives_the_same_history() {
 fn every_mutant_matches_the_source() {
     #[derive(serde::Deserialize)]
     struct Mutant {
-        file: String,
+        file: Option<String>,
+        #[serde(default)]
         from: String,
     }
 
@@ -54,6 +55,7 @@ fn every_mutant_matches_the_source() {
         toml::from_str(include_str!("../mutants.toml")).unwrap();
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     for (name, Mutant { file, from }) in mutants {
+        let Some(file) = file else { continue };
         let source = std::fs::read_to_string(root.join(&file)).unwrap();
         assert_eq!(source.matches(&from).count(), 1, "{name} must match {file} exactly once");
     }

@@ -1,0 +1,245 @@
+//! Each kind of fault, and how it is done and undone. They are those of the fault suite.
+
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelhaul_node::Role;
+use tokio::time::{Instant, sleep};
+
+use super::disk::{Condition, Disk};
+use super::machine::Machine;
+use super::network::{Link, network};
+use super::verdict::{FAULT, count};
+use super::world::World;
+use crate::kernel;
+
+const SKEWS_MS: [i64; 4] = [2000, 40_000, 600_000, 2 * 86_400_000];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Kill,
+    Terminate,
+    Pause,
+    PowerCut,
+    /// A power cut of every server at once.
+    Blackout,
+    /// Nothing reaches it, or leaves it.
+    Isolation,
+    /// Nothing leaves it.
+    Mute,
+    /// Nothing reaches it.
+    Deaf,
+    /// It is cut off from about half of the others.
+    Partition,
+    SlowLink,
+    LossyLink,
+    /// Its wall clock is wrong.
+    ClockSkew,
+    SlowDisk,
+    FullDisk,
+    /// Its syncs fail, and drop their pages.
+    FailedSync,
+    /// Bits flip on its disk while it runs.
+    Damage,
+    /// Some of its disk cannot be read any more.
+    BadSectors,
+    /// It comes back with an empty disk.
+    LostDisk,
+    /// It comes back with its disk as it was in an earlier round.
+    OldDisk,
+}
+
+impl Kind {
+    /// Any number of these may come together, and nothing that was saved may be lost.
+    pub(crate) const PASSING: [Self; 15] = [
+        Self::Kill,
+        Self::Terminate,
+        Self::Pause,
+        Self::PowerCut,
+        Self::Blackout,
+        Self::Isolation,
+        Self::Mute,
+        Self::Deaf,
+        Self::Partition,
+        Self::SlowLink,
+        Self::LossyLink,
+        Self::ClockSkew,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::FailedSync,
+    ];
+    /// These destroy what was synced. A healthy cluster bears one, in one failure domain.
+    pub(crate) const DESTRUCTIVE: [Self; 4] =
+        [Self::Damage, Self::BadSectors, Self::LostDisk, Self::OldDisk];
+
+    pub(crate) fn counted_as(self) -> String {
+        format!("{FAULT}{self:?}")
+    }
+
+    fn needs_disk(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::FullDisk | Self::FailedSync)
+    }
+}
+
+/// Does passing faults for the plan's time, and returns when the last has been undone.
+pub(super) async fn storm(world: &World) {
+    let (plan, end) = (&world.plan.faults, Instant::now() + world.plan.faults.storm);
+    let one_after_another = async |_| {
+        while Instant::now() < end {
+            // Most are short, so that the next often meets the recovery from the last.
+            let time = || plan.longest.mul_f64(kernel::fraction().powi(4));
+            let kind = kernel::pick(&plan.kinds);
+            sleep(time() / 4).await;
+            if kind == Kind::Blackout && !kernel::chance(0.1) {
+                continue;
+            }
+            if let Some(victim) = choose_victim(world, kind) {
+                inflict(world, kind, &victim, time()).await;
+            }
+        }
+    };
+    join_all((0..plan.together).map(one_after_another)).await;
+}
+
+/// The role comes first, or storage nodes would get most of the faults by their number.
+fn choose_victim(world: &World, kind: Kind) -> Option<Rc<Machine>> {
+    use Role::{Catalog, Gateway, Keeper, Storage};
+    let role = match kind.needs_disk() {
+        true => Some(kernel::pick(&[Storage, Storage, Catalog])),
+        false if kernel::chance(0.1) => None,
+        false => {
+            Some(kernel::pick(&[Storage, Storage, Storage, Catalog, Catalog, Gateway, Keeper]))
+        }
+    };
+    Some(kernel::pick(&world.with_role(role))).filter(|victim| !victim.is_faulty.get())
+}
+
+async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration) {
+    tracing::info!("FAULT {kind:?} of {} for {time:.3?}", victim.name);
+    count(kind.counted_as());
+    victim.is_faulty.set(true);
+    let others = || world.machines().into_iter().map(|it| it.ip).filter(|ip| *ip != victim.ip);
+    let (outward, inward) = (|other| (victim.ip, other), |other| (other, victim.ip));
+    let both_ways = |other| [outward(other), inward(other)];
+    let alone = std::slice::from_ref(victim);
+    let slowness = Duration::from_millis(kernel::pick(&[50, 300, 2000]));
+    match kind {
+        Kind::Kill => hold_down(alone, Machine::kill, time).await,
+        Kind::Terminate => hold_down(alone, Machine::terminate, time).await,
+        Kind::PowerCut => hold_down(alone, Machine::cut_power, time).await,
+        Kind::Blackout => black_out(world, time).await,
+        Kind::Pause => {
+            let process = victim.process().inspect(|process| process.pause());
+            sleep(time).await;
+            process.inspect(|process| process.resume());
+        }
+        Kind::Isolation => cut(others().flat_map(both_ways).collect(), time).await,
+        Kind::Mute => cut(others().map(outward).collect(), time).await,
+        Kind::Deaf => cut(others().map(inward).collect(), time).await,
+        Kind::Partition => {
+            cut(others().filter(|_| kernel::chance(0.5)).flat_map(both_ways).collect(), time).await;
+        }
+        Kind::SlowLink => {
+            let rate = kernel::pick(&[100_000, 1_000_000, 4_000_000]);
+            on_link(victim, time, |link, is_on| link.bytes_per_second = is_on.then_some(rate))
+                .await;
+        }
+        Kind::LossyLink => {
+            let loss = kernel::pick(&[0.02, 0.1, 0.3]);
+            on_link(victim, time, |link, is_on| link.loss = if is_on { loss } else { 0.0 }).await;
+        }
+        Kind::ClockSkew => {
+            victim.skew_clock(kernel::pick(&SKEWS_MS) * kernel::pick(&[-1, 1]));
+            sleep(time).await;
+            victim.skew_clock(0);
+        }
+        Kind::SlowDisk => {
+            on_disk(victim, time, |disk, is_on| disk.is_slow_by = slowness * is_on.into()).await;
+        }
+        Kind::FullDisk => on_disk(victim, time, |disk, is_on| disk.is_full = is_on).await,
+        Kind::FailedSync => on_disk(victim, time, |disk, is_on| disk.fails_syncs = is_on).await,
+        Kind::Damage | Kind::BadSectors | Kind::LostDisk | Kind::OldDisk => {
+            unreachable!("it does not pass")
+        }
+    }
+    victim.is_faulty.set(false);
+    tracing::info!("UNDONE {kind:?} of {}", victim.name);
+}
+
+pub(super) async fn black_out(world: &World, time: Duration) {
+    let servers = world.machines().into_iter().filter(|machine| machine.role.is_some());
+    hold_down(&Vec::from_iter(servers), Machine::cut_power, time).await;
+}
+
+async fn hold_down(machines: &[Rc<Machine>], stop: fn(&Machine), time: Duration) {
+    for machine in machines {
+        machine.held_down.update(|faults| faults + 1);
+        stop(machine);
+    }
+    sleep(time).await;
+    for machine in machines {
+        machine.held_down.update(|faults| faults - 1);
+        machine.revive();
+    }
+}
+
+async fn cut(paths: Vec<(IpAddr, IpAddr)>, time: Duration) {
+    network().cut(&paths);
+    sleep(time).await;
+    network().mend(&paths);
+}
+
+async fn on_link(victim: &Machine, time: Duration, set: impl Fn(&mut Link, bool)) {
+    set(network().link(victim.ip), true);
+    sleep(time).await;
+    set(network().link(victim.ip), false);
+}
+
+async fn on_disk(victim: &Machine, time: Duration, set: impl Fn(&mut Condition, bool)) {
+    let device = victim.disk.borrow().as_ref().expect("it has a disk").device().clone();
+    set(&mut device.condition(), true);
+    victim.may_stop.update(|may_stop| may_stop || device.is_failing());
+    sleep(time).await;
+    set(&mut device.condition(), false);
+}
+
+/// Does a destructive fault to each of `victims`.
+pub(super) fn destroy(kind: Kind, victims: &[Rc<Machine>]) {
+    for victim in victims {
+        tracing::info!("FAULT {kind:?} of {}", victim.name);
+        count(kind.counted_as());
+        let disk = victim.disk.borrow().clone().expect("it has a disk");
+        let replacement = match (kind, victim.old_disk.take()) {
+            (Kind::Damage | Kind::BadSectors, _) => {
+                victim.has_bad_sectors.set(kind == Kind::BadSectors);
+                disk.damage(kind == Kind::BadSectors);
+                continue;
+            }
+            (Kind::OldDisk, Some(old)) => old,
+            _ => disk.emptied(),
+        };
+        victim.kill();
+        victim.disk.replace(Some(replacement));
+    }
+}
+
+/// A node goes on with bad sectors, but may never be well again until its disk is replaced.
+pub(super) fn replace_bad_disks(world: &World) {
+    for machine in world.machines().iter().filter(|machine| machine.has_bad_sectors.take()) {
+        tracing::info!("REPLACING the disk of {}", machine.name);
+        machine.kill();
+        machine.disk.replace_with(|disk| disk.as_ref().map(Disk::emptied));
+        machine.old_disk.take();
+    }
+}
+
+/// Takes a copy of some disks, for [`Kind::OldDisk`].
+pub(super) fn remember_disks(world: &World) {
+    for machine in world.machines() {
+        if machine.old_disk.borrow().is_none() || kernel::chance(0.5) {
+            machine.old_disk.replace(machine.disk.borrow().as_ref().map(Disk::after_power_cut));
+        }
+    }
+}

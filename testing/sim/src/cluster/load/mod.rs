@@ -1,0 +1,132 @@
+//! The applications, which use the client library as any other would.
+//!
+//! - `calls` makes random calls on a few shared names, and `history` records them for the checker.
+//! - `scripts` are short sequences that check their own results.
+//! - `neighbours` are rude on purpose.
+//! - `body` makes and checks the bytes.
+
+mod body;
+mod calls;
+mod history;
+mod neighbours;
+mod scripts;
+
+use std::error::Error;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::{StreamExt, TryStreamExt};
+use keelhaul_client::{Client, Config, DeleteOptions, GetOptions, ListOptions};
+use keelhaul_node::Shutdown;
+use tokio::task::JoinSet;
+
+use self::calls::Worker;
+pub(super) use self::history::{end_calls_of, judge, unfinished_call};
+pub(super) use self::neighbours::Neighbour;
+use super::machine::watch_budget;
+use super::plan::Load;
+use super::verdict::{Check, require};
+
+pub(super) const TENANT: &str = "farm";
+/// The one that the history is about.
+const BUCKET: &str = "recorded";
+const PARALLEL_CALLS: usize = 8;
+
+static PHASE: AtomicU8 = AtomicU8::new(Phase::Faults as u8);
+
+#[derive(Clone, Copy)]
+pub(super) enum Phase {
+    Faults,
+    /// The operator waits between two storms, and there is less to be learnt from a call.
+    Lull,
+    /// Every call must be answered.
+    Calm,
+    /// No call begins.
+    Ending,
+}
+
+pub(super) fn enter(phase: Phase) {
+    PHASE.store(phase as u8, Relaxed);
+}
+
+fn is_in(phase: Phase) -> bool {
+    PHASE.load(Relaxed) == phase as u8
+}
+
+/// What a client's machine runs.
+#[derive(Clone)]
+pub(super) struct Application {
+    number: usize,
+    config: Config,
+    load: Load,
+}
+
+impl Application {
+    pub(super) fn new(number: usize, config: Config, load: Load) -> Self {
+        let Load { connections, timeout, memory_mib, .. } = load;
+        let config = Config { connections, timeout, memory: memory_mib << 20, ..config };
+        Self { number, config, load }
+    }
+
+    /// Runs until `stop`, which cancels its calls.
+    pub(super) async fn run(self, stop: Shutdown) -> Result<(), Box<dyn Error>> {
+        let (client, mut tasks) = (Client::new(self.config)?, JoinSet::new());
+        watch_budget(client.budget(), false);
+        for _ in 0..self.load.workers {
+            tasks.spawn(Worker::new(client.clone(), self.number).work(self.load));
+        }
+        tasks.spawn(scripts::run(client, self.load));
+        stop.cancelled().await;
+        tasks.shutdown().await;
+        Ok(())
+    }
+}
+
+pub(super) async fn make_buckets(client: &Client) {
+    for bucket in [BUCKET, scripts::BUCKET] {
+        let made = client.create_bucket(bucket).await;
+        require!(made.is_ok(), Check::Recovery, "a new cluster makes no bucket: {made:?}");
+    }
+}
+
+/// Reads every name that the history has written.
+pub(super) async fn read_back(client: &Client) {
+    let reader = Worker::new(client.clone(), usize::from(u8::MAX));
+    let names = futures::stream::iter(history::written_names());
+    names.for_each_concurrent(PARALLEL_CALLS, |name| reader.read_back(name)).await;
+}
+
+pub(super) async fn delete_everything(client: &Client) {
+    let delete = async |(bucket, name): (String, String)| {
+        let deleted = client.delete(&bucket, &name, DeleteOptions::default()).await;
+        require!(deleted.is_ok(), Check::Recovery, "{name} cannot be deleted: {deleted:?}");
+    };
+    futures::stream::iter(objects(client).await).for_each_concurrent(PARALLEL_CALLS, delete).await;
+}
+
+/// An object that cannot be read, and why, if there is one.
+pub(super) async fn first_unreadable(client: &Client) -> Option<String> {
+    for (bucket, name) in objects(client).await {
+        let read = async { client.get(&bucket, &name, GetOptions::default()).await?.bytes().await };
+        if let Err(error) = read.await {
+            return Some(format!("{name} cannot be read: {error}"));
+        }
+    }
+    None
+}
+
+/// The bucket and the name of each.
+async fn objects(client: &Client) -> Vec<(String, String)> {
+    let list = async {
+        let mut objects = Vec::new();
+        for bucket in client.list_buckets().await? {
+            let entries: Vec<_> =
+                client.list(&bucket.name, ListOptions::default()).try_collect().await?;
+            objects.extend(entries.into_iter().map(|entry| (bucket.name.clone(), entry.name)));
+        }
+        keelhaul_client::Result::<_>::Ok(objects)
+    };
+    let objects = list.await;
+    require!(objects.is_ok(), Check::Recovery, "a healthy cluster cannot list: {objects:?}");
+    objects.unwrap_or_default()
+}

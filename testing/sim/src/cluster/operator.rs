@@ -1,0 +1,211 @@
+//! The operator, who reads the health report and changes the cluster's size, through the gateways.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use keelhaul_client::{Client, ErrorKind};
+use keelhaul_node::Role;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use super::load::TENANT;
+use super::servers::CLUSTER_ID;
+use super::verdict::{Check, count, require};
+use super::world::World;
+use crate::kernel;
+
+/// How long the cluster may take over anything once the faults have stopped, as in the fault suite.
+pub(super) const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_secs(1);
+/// Long enough for a report to show what the last action did.
+const POLLS_BEFORE_ACTING: u32 = 6;
+/// From this many failure domains on, chunks are coded.
+const CODED_FROM: usize = 7;
+
+/// The part of the health report that is looked at.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Status {
+    pub(super) healthy: bool,
+    pub(super) problems: Vec<String>,
+    pub(super) warnings: Vec<String>,
+    pub(super) changes: Vec<String>,
+    pub(super) roster_revision: u64,
+    pub(super) chunks: u64,
+    pub(super) lost_chunks: u64,
+    pub(super) coded_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Change {
+    AddStorage,
+    RemoveStorage,
+    /// Key ranges move to it.
+    AddShard,
+    RemoveShard,
+    AddGateway,
+    /// The storage nodes turn out to be in three racks.
+    Relabel,
+}
+
+impl Change {
+    pub(crate) const ALL: [Self; 6] = [
+        Self::AddStorage,
+        Self::RemoveStorage,
+        Self::AddShard,
+        Self::RemoveShard,
+        Self::AddGateway,
+        Self::Relabel,
+    ];
+
+    pub(crate) fn counted_as(self) -> String {
+        format!("change: {self:?}")
+    }
+}
+
+pub(super) struct Operator<'a> {
+    world: &'a World,
+    pub(super) client: Client,
+    /// The most storage nodes that the cluster has had, which decides how its groups are coded.
+    most_storage_nodes: Cell<usize>,
+    /// More has been destroyed than the cluster promises to bear.
+    pub(super) expects_losses: Cell<bool>,
+}
+
+impl<'a> Operator<'a> {
+    pub(super) fn new(world: &'a World) -> Self {
+        let mut config = world.client_config(TENANT, "operator".into());
+        config.connections = 1;
+        let client = Client::new(config).expect("the config is valid");
+        Self {
+            world,
+            client,
+            most_storage_nodes: world.plan.size.storage_nodes.into(),
+            expects_losses: false.into(),
+        }
+    }
+
+    /// Asks for a report, and holds it against what is known of the servers.
+    pub(super) async fn status(&self) -> Status {
+        let revision = self.world.roster.borrow().revision;
+        let mut down = self.world.machines();
+        down.retain(|it| self.world.is_listed(it) && it.process().is_none());
+        let starts = Vec::from_iter(down.iter().map(|it| it.starts.get()));
+        let status: Status = match self.client.admin_status().await {
+            Ok(json) => serde_json::from_str(&json).expect("the report is JSON"),
+            Err(error) => Status { problems: vec![error.to_string()], ..Status::default() },
+        };
+        tracing::debug!(?status, "the health report");
+        require!(status.lost_chunks == 0 || self.expects_losses.get(), Check::NoLoss, "{status:?}");
+        if status.healthy && status.roster_revision == revision {
+            for (machine, starts) in down.iter().zip(starts) {
+                let name = machine.name;
+                require!(machine.starts.get() > starts, Check::Health, "healthy, with {name} down");
+            }
+        }
+        if status.coded_bytes > 0 {
+            count("a report showed coded chunks");
+        }
+        status
+    }
+
+    /// Reads reports until one is `wanted`. It is a violation of `check` if none comes in time.
+    pub(super) async fn await_status(&self, check: Check, wanted: impl Fn(&Status) -> bool) {
+        let deadline = Instant::now() + PATIENCE;
+        for polls in 1.. {
+            let status = self.status().await;
+            if wanted(&status) {
+                return;
+            }
+            require!(Instant::now() < deadline, check, "after {PATIENCE:?}: {status:?}");
+            if polls % POLLS_BEFORE_ACTING == 0 {
+                self.heed_warnings(&status);
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    fn heed_warnings(&self, status: &Status) {
+        for machine in self.world.machines() {
+            let is_about_it =
+                |warning: &&String| warning.starts_with(&format!("{}:", machine.name));
+            if status.warnings.iter().filter(is_about_it).any(|it| it.ends_with("restart the node"))
+            {
+                tracing::info!("RESTARTING {}, as the report advises", machine.name);
+                machine.terminate();
+            }
+        }
+    }
+
+    pub(super) async fn await_healthy(&self) {
+        let revision = self.world.roster.borrow().revision;
+        self.await_status(Check::Recovery, |it| it.healthy && it.roster_revision == revision).await;
+        tracing::info!("HEALTHY");
+    }
+
+    /// Waits until the cluster is as its roster says, and then switches off the servers that have left.
+    pub(super) async fn await_settled(&self) {
+        let revision = self.world.roster.borrow().revision;
+        let is_settled =
+            |it: &Status| it.healthy && it.changes.is_empty() && it.roster_revision == revision;
+        self.await_status(Check::Recovery, is_settled).await;
+        tracing::info!("SETTLED");
+        for machine in self.world.machines() {
+            if machine.role.is_some() && !self.world.is_listed(&machine) {
+                self.world.retire(&machine);
+            }
+        }
+    }
+
+    /// Makes a change to the roster, if it suits the cluster, and returns once a keeper has it.
+    pub(super) async fn make(&self, change: Change) {
+        if !self.edit_roster(change) {
+            return;
+        }
+        tracing::info!("CHANGE {change:?}");
+        count(change.counted_as());
+        self.world.roster.borrow_mut().revision += 1;
+        let json = serde_json::to_vec(&*self.world.roster.borrow()).expect("it is plain data");
+        let deadline = Instant::now() + 2 * PATIENCE;
+        while let Err(error) = self.client.admin_apply(CLUSTER_ID, &json).await {
+            let may_yet = error.kind() != ErrorKind::Invalid && Instant::now() < deadline;
+            require!(may_yet, Check::Recovery, "the roster cannot be applied: {error}");
+            sleep(POLL).await;
+        }
+    }
+
+    fn edit_roster(&self, change: Change) -> bool {
+        let (world, most) = (self.world, self.most_storage_nodes.get());
+        let roster = world.roster.borrow().clone();
+        let has_racks = roster.storage.iter().any(|(name, node)| *name != node.domain);
+        let least = [(10, 9), (CODED_FROM, 6), (0, 3)].into_iter().find(|(from, _)| most >= *from);
+        // A shard's number is free again only once its old members have gone.
+        let are_all_listed =
+            world.with_role(Some(Role::Catalog)).iter().all(|it| world.is_listed(it));
+        match change {
+            Change::AddStorage if !has_racks => {
+                world.add(Role::Storage);
+                self.most_storage_nodes.set(most.max(roster.storage.len() + 1));
+            }
+            Change::RemoveStorage
+                if !has_racks && least.is_some_and(|it| roster.storage.len() > it.1) =>
+            {
+                let name = kernel::pick(&Vec::from_iter(roster.storage.keys()));
+                world.roster.borrow_mut().storage.remove(name);
+            }
+            Change::AddShard if roster.shards.len() < 3 && are_all_listed => world.add_shard(),
+            Change::RemoveShard if roster.shards.len() > 1 => {
+                drop(world.roster.borrow_mut().shards.pop())
+            }
+            Change::AddGateway if roster.gateways.len() < 3 => world.add(Role::Gateway),
+            Change::Relabel if (4..CODED_FROM).contains(&most) => {
+                let first = kernel::pick(&[0, 1, 2]);
+                for (node, rack) in world.roster.borrow_mut().storage.values_mut().zip(first..) {
+                    node.domain = format!("rack-{}", rack % 3);
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+}

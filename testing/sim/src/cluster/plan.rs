@@ -1,0 +1,180 @@
+//! What a seed draws before its history begins: the cluster, its settings, its load and its faults.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use keelhaul_mux::tls::RecordLayer;
+use keelhaul_storage::Tuning;
+
+use super::faults::Kind;
+use super::load::Neighbour;
+use super::network;
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub(super) size: Size,
+    pub(super) settings: Settings,
+    pub(super) load: Load,
+    pub(super) faults: Faults,
+    pub(super) network: network::Settings,
+    pub(super) scheduling_delay: Duration,
+    pub(super) disk_latency: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Size {
+    /// Chunks are coded as 4+2 from seven, and as 6+3 from ten.
+    pub(super) storage_nodes: usize,
+    pub(super) gateways: usize,
+    pub(super) keepers: usize,
+    pub(super) shards: usize,
+    pub(super) members: usize,
+}
+
+/// The nodes' configs. Most times are far shorter than the defaults, so that collection, expiry,
+/// scrubbing and moves all happen among the faults.
+#[derive(Debug)]
+pub(super) struct Settings {
+    pub(super) threads: usize,
+    pub(super) tls_records: RecordLayer,
+    pub(super) gateway_memory_mib: u64,
+    pub(super) storage_memory_mib: u64,
+    pub(super) max_streams: u32,
+    pub(super) max_chunk_age: Duration,
+    pub(super) election_timeout: Duration,
+    pub(super) clock_period: Duration,
+    pub(super) grace: Duration,
+    pub(super) dead_after: Duration,
+    pub(super) abandon_after: Duration,
+    pub(super) retry_window: Duration,
+    pub(super) scrub_pause: Duration,
+    pub(super) tuning: Tuning,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    pub(super) clients: usize,
+    pub(super) connections: usize,
+    pub(super) memory_mib: u64,
+    pub(super) timeout: Duration,
+    /// Of each client. One makes one call at a time.
+    pub(super) workers: usize,
+    /// The longest that a worker rests between two calls.
+    pub(super) rest: Duration,
+    pub(super) names: u32,
+    /// The share of the objects that are large enough to be coded.
+    pub(super) large_share: f64,
+}
+
+#[derive(Debug)]
+pub(super) struct Faults {
+    /// Leaving kinds out lets the others meet more often than they would in the whole mixture.
+    pub(super) kinds: Vec<Kind>,
+    /// A round may change the cluster's size or destroy a disk, and then has a storm of other faults.
+    pub(super) rounds: u32,
+    pub(super) storm: Duration,
+    /// How many faults can be in force at once.
+    pub(super) together: u32,
+    pub(super) longest: Duration,
+    pub(super) destroy_chance: f64,
+    pub(super) change_chance: f64,
+    /// Whether it ends by losing more than the cluster can bear, to see if the report says so.
+    pub(super) ends_in_disaster: bool,
+    /// Who comes once the faults have stopped.
+    pub(super) neighbour: Option<Neighbour>,
+}
+
+impl Plan {
+    pub(super) fn draw(seed: u64) -> Self {
+        let dice = &mut Dice(Rng::with_seed(seed));
+        Self {
+            size: Size {
+                storage_nodes: dice.pick(&[3, 3, 3, 4, 4, 4, 5, 6, 7, 7, 7, 8, 10]),
+                gateways: dice.pick(&[1, 2, 2, 3]),
+                keepers: dice.pick(&[1, 2]),
+                shards: dice.pick(&[1, 1, 2]),
+                members: dice.pick(&[1, 3, 3, 3, 3, 5]),
+            },
+            settings: Settings::draw(dice),
+            load: Load {
+                clients: dice.pick(&[1, 2, 3]),
+                connections: dice.pick(&[1, 2]),
+                memory_mib: dice.pick(&[4, 32]),
+                timeout: dice.millis(&[1000, 5000, 30_000]),
+                workers: dice.pick(&[2, 3, 6]),
+                rest: dice.millis(&[150, 500, 1000]),
+                names: dice.pick(&[2, 8, 64]),
+                large_share: dice.pick(&[0.01, 0.03, 0.1]),
+            },
+            faults: Faults::draw(dice),
+            network: network::Settings {
+                latency: Duration::from_micros(dice.pick(&[20, 200, 2000])),
+                receive_buffer_bytes: dice.pick(&[16 << 10, 256 << 10, 4 << 20]),
+                split_chance: dice.pick(&[0.0, 0.02, 0.3]),
+            },
+            scheduling_delay: Duration::from_micros(dice.pick(&[5, 50, 300])),
+            disk_latency: Duration::from_micros(dice.pick(&[200, 3000, 20_000])),
+        }
+    }
+}
+
+impl Settings {
+    fn draw(dice: &mut Dice) -> Self {
+        Self {
+            threads: dice.pick(&[1, 1, 2]),
+            tls_records: dice.pick(&[
+                RecordLayer::InPlace,
+                RecordLayer::InPlace,
+                RecordLayer::Rustls,
+            ]),
+            gateway_memory_mib: dice.pick(&[32, 32, 256]),
+            storage_memory_mib: dice.pick(&[32, 256]),
+            max_streams: dice.pick(&[4, 128]),
+            max_chunk_age: dice.millis(&[50, 500, 30_000]),
+            election_timeout: dice.millis(&[150, 500, 500]),
+            clock_period: dice.millis(&[250, 1000]),
+            grace: dice.millis(&[500, 3000]),
+            dead_after: dice.millis(&[1000, 3000, 60_000]),
+            abandon_after: dice.millis(&[1000, 4000]),
+            retry_window: dice.millis(&[5000, 900_000]),
+            scrub_pause: dice.millis(&[2000, 6000]),
+            tuning: Tuning {
+                heap_file_slots: dice.pick(&[64, 1024]),
+                first_segment_bytes: 64 << 10,
+                max_segment_bytes: dice.pick(&[128 << 10, 1 << 20]),
+                garbage_slack_bytes: dice.pick(&[0, 1 << 20]),
+            },
+        }
+    }
+}
+
+impl Faults {
+    fn draw(dice: &mut Dice) -> Self {
+        let share = dice.pick(&[0.2, 0.5, 1.0]);
+        let mut kinds = Vec::from_iter(Kind::PASSING.into_iter().filter(|_| dice.0.f64() < share));
+        kinds.push(dice.pick(&Kind::PASSING));
+        Self {
+            kinds,
+            rounds: dice.pick(&[2, 3, 5]),
+            storm: dice.millis(&[3000, 8000, 15_000]),
+            together: dice.pick(&[1, 2, 2, 3, 5]),
+            longest: dice.millis(&[300, 1000, 1000, 4000, 15_000]),
+            destroy_chance: dice.pick(&[0.0, 0.5, 1.0]),
+            change_chance: dice.pick(&[0.0, 0.3, 0.8]),
+            ends_in_disaster: dice.0.f64() < 0.2,
+            neighbour: (dice.0.f64() < 0.1).then(|| dice.pick(&Neighbour::ALL)),
+        }
+    }
+}
+
+struct Dice(Rng);
+
+impl Dice {
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.0.usize(..choices.len())]
+    }
+
+    fn millis(&mut self, choices: &[u64]) -> Duration {
+        Duration::from_millis(self.pick(choices))
+    }
+}

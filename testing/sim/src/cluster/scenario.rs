@@ -1,0 +1,210 @@
+//! The course of a history: rounds of faults under load, and then a calm in which all must be well.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join3;
+use keelhaul_node::Role;
+use tokio::time::{Instant, sleep};
+
+use super::disk::Disk;
+use super::faults::{self, Kind};
+use super::load::{self, Application, Phase};
+use super::machine::Machine;
+use super::operator::{Change, Operator, PATIENCE};
+use super::verdict::{Check, count, require};
+use super::world::World;
+use crate::kernel;
+
+/// How soon the service manager starts a process that has ended.
+const RESTART_WITHIN: Duration = Duration::from_millis(200);
+/// Clients get this long to notice that the cluster is healthy.
+const CLIENTS_RETURN: Duration = Duration::from_secs(2);
+/// What an empty storage node may take beyond its garbage allowance, in its largest segments: each of
+/// two lanes has one in use and one to follow.
+const SPARE_SEGMENTS: u64 = 4;
+
+pub(super) async fn play(world: &World) {
+    let supervise = async {
+        loop {
+            world.machines().iter().for_each(Machine::revive);
+            sleep(RESTART_WITHIN).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = supervise => {}
+        () = async { Scenario { world, operator: Operator::new(world) }.play().await } => {}
+    }
+}
+
+struct Scenario<'a> {
+    world: &'a World,
+    operator: Operator<'a>,
+}
+
+impl Scenario<'_> {
+    async fn play(&self) {
+        let Self { world, operator } = self;
+        operator.await_healthy().await;
+        load::make_buckets(&operator.client).await;
+        for number in 0..world.plan.load.clients {
+            let config = world.client_config(load::TENANT, format!("client-{number}"));
+            world.add_client(Application::new(number, config, world.plan.load));
+        }
+        let mut has_damage = false;
+        for round in 0..world.plan.faults.rounds {
+            tracing::info!("ROUND {round}");
+            has_damage = self.round(has_damage).await;
+        }
+
+        tracing::info!("CALM");
+        faults::replace_bad_disks(world);
+        operator.await_settled().await;
+        self.check_service().await;
+        if let Some(neighbour) = world.plan.faults.neighbour {
+            tracing::info!("NEIGHBOUR {neighbour:?}");
+            count(neighbour.counted_as());
+            neighbour.endure(world).await;
+        }
+        load::read_back(&operator.client).await;
+        tracing::info!("BLACKOUT");
+        faults::black_out(world, Duration::ZERO).await;
+        operator.await_healthy().await;
+        load::read_back(&operator.client).await;
+        load::judge(&world.credentials.path("history.jsonl"));
+        let lost = load::first_unreadable(&operator.client).await;
+        require!(lost.is_none(), Check::NoLoss, "{lost:?}");
+
+        if world.plan.faults.ends_in_disaster {
+            self.check_disaster_is_reported().await;
+        } else {
+            self.check_garbage_goes().await;
+        }
+    }
+
+    /// Takes and returns whether a disk may have damage that nobody has found.
+    async fn round(&self, mut has_damage: bool) -> bool {
+        let plan = &self.world.plan.faults;
+        let mut destruction = None;
+        if kernel::chance(plan.destroy_chance) {
+            self.await_repair(has_damage).await;
+            let kind = kernel::pick(&Kind::DESTRUCTIVE);
+            has_damage = kind == Kind::Damage;
+            destruction = Some((kind, self.one_failure_domain()));
+        }
+        load::enter(Phase::Faults);
+        let destroy = async {
+            // At once it tests the last report, and later it meets the writes that the storm left short.
+            sleep(plan.storm.mul_f64(kernel::fraction() * kernel::pick(&[0.0, 1.0, 1.0]))).await;
+            destruction.inspect(|(kind, victims)| faults::destroy(*kind, victims));
+            faults::remember_disks(self.world);
+        };
+        let change = async {
+            if kernel::chance(plan.change_chance) {
+                self.operator.make(kernel::pick(&Change::ALL)).await;
+            }
+        };
+        let read_reports = async {
+            loop {
+                sleep(plan.storm.mul_f64(kernel::fraction())).await;
+                self.operator.status().await;
+            }
+        };
+        tokio::select! {
+            _ = join3(destroy, change, faults::storm(self.world)) => load::enter(Phase::Lull),
+            () = read_reports => unreachable!("it never ends"),
+        }
+        has_damage
+    }
+
+    /// An operator would wait for this before taking another disk away.
+    async fn await_repair(&self, has_damage: bool) {
+        faults::replace_bad_disks(self.world);
+        if has_damage {
+            // No report can know of it until the scrub has come by. A member's comes every 5 s.
+            self.operator.await_healthy().await;
+            sleep(Duration::from_secs(5).max(self.world.plan.settings.scrub_pause) * 2).await;
+        }
+        match kernel::chance(0.5) {
+            true => self.operator.await_settled().await,
+            false => self.operator.await_healthy().await,
+        }
+    }
+
+    /// The storage nodes of one domain, or a catalog member that has others, or both.
+    fn one_failure_domain(&self) -> Vec<Rc<Machine>> {
+        let (world, roster) = (self.world, self.world.roster.borrow());
+        let domain = &kernel::pick(&Vec::from_iter(roster.storage.values())).domain;
+        let mut victims = world.machines();
+        victims.retain(|it| roster.storage.get(it.name).is_some_and(|it| it.domain == *domain));
+        if world.plan.size.members > 1 && kernel::chance(0.5) {
+            victims.retain(|_| kernel::chance(0.5));
+            victims.push(kernel::pick(&world.with_role(Some(Role::Catalog))));
+        }
+        victims
+    }
+
+    /// Every call that begins from now on must be answered. Then the clients stop.
+    async fn check_service(&self) {
+        sleep(CLIENTS_RETURN).await;
+        load::enter(Phase::Calm);
+        sleep(self.world.plan.load.rest).await;
+        load::enter(Phase::Ending);
+        let deadline = Instant::now() + PATIENCE;
+        while let Some(call) = load::unfinished_call() {
+            require!(Instant::now() < deadline, Check::Recovery, "this call does not end: {call}");
+            sleep(RESTART_WITHIN).await;
+        }
+        let holder = || {
+            let mut usages =
+                self.world.machines().into_iter().filter_map(|it| Some((it.name, it.memory()?)));
+            usages.find(|(_, usage)| usage.held > 0)
+        };
+        while let Some(holder) = holder() {
+            require!(Instant::now() < deadline, Check::Budget, "pages are never freed: {holder:?}");
+            sleep(RESTART_WITHIN).await;
+        }
+        self.world.with_role(None).iter().for_each(|client| self.world.retire(client));
+    }
+
+    async fn check_garbage_goes(&self) {
+        tracing::info!("DELETING");
+        load::delete_everything(&self.operator.client).await;
+        self.operator.await_status(Check::Garbage, |it| it.healthy && it.chunks == 0).await;
+        let (tuning, deadline) = (self.world.plan.settings.tuning, Instant::now() + PATIENCE);
+        let allowed = 2 * tuning.garbage_slack_bytes
+            + SPARE_SEGMENTS * tuning.max_segment_bytes.max(512 << 10);
+        for machine in self.world.machines() {
+            let Some(Disk::Storage(disk)) = machine.disk.borrow().clone() else { continue };
+            while disk.footprint() > allowed {
+                let (name, bytes) = (machine.name, disk.footprint());
+                require!(
+                    Instant::now() < deadline,
+                    Check::Garbage,
+                    "{name} still takes {bytes} bytes"
+                );
+                sleep(RESTART_WITHIN).await;
+            }
+        }
+        count("ending: all garbage went");
+    }
+
+    /// Destroys many disks at once. The cluster may then be healthy only if nothing was lost.
+    async fn check_disaster_is_reported(&self) {
+        tracing::info!("DISASTER");
+        self.operator.expects_losses.set(true);
+        let mut victims = self.world.with_role(Some(Role::Storage));
+        victims.retain(|_| kernel::chance(0.7));
+        faults::destroy(kernel::pick(&[Kind::LostDisk, Kind::OldDisk]), &victims);
+        for _ in 0..8 {
+            sleep(Duration::from_secs(1)).await;
+            if self.operator.status().await.healthy {
+                let lost = load::first_unreadable(&self.operator.client).await;
+                require!(lost.is_none(), Check::Health, "healthy, yet {lost:?}");
+                return count("ending: a disaster lost nothing");
+            }
+        }
+        count("ending: a disaster was reported");
+    }
+}

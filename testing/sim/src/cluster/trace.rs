@@ -1,0 +1,62 @@
+//! The trace: what every process logs, with the true time, and the simulator's own lines among it.
+
+use std::fmt::{self, Write};
+
+use tracing::field::Field;
+use tracing::span::{Attributes, Id, Record};
+use tracing::{Event, Level, Metadata, Subscriber};
+
+use super::verdict::count;
+use crate::kernel::{self, Pid};
+
+/// Log messages that show a history to have reached something rare, and so are counted.
+pub(crate) const MILESTONES: [&str; 7] = [
+    "a chunk is damaged",
+    "a key range is moving",
+    "a storage node is down",
+    "copied another member's store",
+    "dropping a seal whose write was torn",
+    "no longer leading",
+    "set the damaged files aside, to start with none",
+];
+
+/// Prints what is logged at this level or above. Printing changes nothing in the history.
+pub(super) struct Trace(pub(super) Option<Level>);
+
+impl Subscriber for Trace {
+    fn enabled(&self, metadata: &Metadata<'_>) -> bool {
+        metadata.is_event() && *metadata.level() <= self.0.unwrap_or(Level::INFO).max(Level::INFO)
+    }
+
+    fn event(&self, event: &Event<'_>) {
+        let (mut message, mut fields) = (String::new(), String::new());
+        let level = *event.metadata().level();
+        let is_printed = self.0.is_some_and(|least| level <= least);
+        event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
+            let _ = match field.name() {
+                "message" => write!(message, "{value:?}"),
+                name if is_printed => write!(fields, " {name}={value:?}"),
+                _ => Ok(()),
+            };
+        });
+        if is_printed {
+            let (time, name) = (kernel::now().as_secs_f64(), Pid::current().name());
+            println!("{time:11.6} {name:12} {level:5} {message}{fields}");
+        }
+        if MILESTONES.contains(&&*message) {
+            count(message);
+        }
+    }
+
+    fn new_span(&self, _: &Attributes<'_>) -> Id {
+        Id::from_u64(1)
+    }
+
+    fn record(&self, _: &Id, _: &Record<'_>) {}
+
+    fn record_follows_from(&self, _: &Id, _: &Id) {}
+
+    fn enter(&self, _: &Id) {}
+
+    fn exit(&self, _: &Id) {}
+}

@@ -1,0 +1,75 @@
+//! What is checked, what is counted, and how a history tells its runner of both.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Mutex, OnceLock};
+
+use serde::{Deserialize, Serialize};
+
+use crate::kernel;
+
+/// Ends the history with a violation unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $check:expr, $($what:tt)+) => {
+        if !$condition {
+            crate::cluster::verdict::end(Some(($check, format!($($what)+))));
+        }
+    };
+}
+pub(super) use require;
+
+static COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
+/// To be removed at the end.
+pub(super) static TEMPORARY_FOLDER: OnceLock<PathBuf> = OnceLock::new();
+
+/// What is checked in every history. The gravest come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Check {
+    /// The checker finds no broken promise in what the clients saw.
+    History,
+    /// No report finds a lost chunk, and at the end every object can be read.
+    NoLoss,
+    /// What the checker's histories cannot express holds too: see `load/scripts.rs`.
+    Script,
+    /// The report does not say "healthy" while a node is down or an object is lost.
+    Health,
+    /// Nothing panics, aborts or hangs.
+    NoPanic,
+    /// No server stops unless it was told to, or its disk has failed it.
+    StaysUp,
+    /// No process is over its budget after any step, and no page is held once the load has ended.
+    Budget,
+    /// Small operations are served beside a neighbour that takes all it can.
+    Isolation,
+    /// Once the faults stop, the cluster becomes healthy, finishes its changes, and answers every call.
+    Recovery,
+    /// Once every object is deleted, every chunk goes, and the disks get their space back.
+    Garbage,
+}
+
+/// The last line that a history's process prints, as JSON.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) violation: Option<(Check, String)>,
+    /// How often each kind of event happened. The names of faults begin with [`FAULT`].
+    pub(crate) counts: BTreeMap<String, u64>,
+    pub(crate) simulated_ms: u64,
+    /// Of the time and the thread of every step, so two runs that differ at all differ here.
+    pub(crate) digest: u64,
+}
+
+pub(crate) const FAULT: &str = "fault: ";
+
+pub(super) fn count(what: impl Into<String>) {
+    *COUNTS.lock().expect("counting cannot panic").entry(what.into()).or_default() += 1;
+}
+
+/// Prints the report, and ends the real process.
+pub(super) fn end(violation: Option<(Check, String)>) -> ! {
+    let counts = COUNTS.lock().expect("counting cannot panic").clone();
+    let (simulated_ms, digest) = (kernel::now().as_millis() as u64, kernel::digest());
+    let report = Report { violation, counts, simulated_ms, digest };
+    println!("{}", serde_json::to_string(&report).expect("a report is plain data"));
+    TEMPORARY_FOLDER.get().map(std::fs::remove_dir_all);
+    kernel::exit()
+}

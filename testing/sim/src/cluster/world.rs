@@ -1,0 +1,138 @@
+//! The cluster: its machines, and the roster that says which of them belong to it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use keelhaul_keeper::{Roster, Storage};
+use keelhaul_model::ShardId;
+use keelhaul_node::Role;
+use keelhaul_shard::Member;
+
+use super::credentials::Credentials;
+use super::disk::{CatalogDisk, Device, Disk, StorageDisk};
+use super::load::Application;
+use super::machine::{Machine, Program};
+use super::plan::Plan;
+use super::servers::Server;
+
+pub(super) struct World {
+    pub(super) plan: Plan,
+    pub(super) credentials: Credentials,
+    /// As the operator last wrote it.
+    pub(super) roster: RefCell<Roster>,
+    /// Those that have not been retired.
+    machines: RefCell<Vec<Rc<Machine>>>,
+    last_number: Cell<u8>,
+}
+
+impl World {
+    /// Sets up the plan's machines, and starts none.
+    pub(super) fn new(plan: Plan, credentials: Credentials) -> Self {
+        let roster = Roster {
+            revision: 1,
+            copies: 3,
+            shards: Vec::new(),
+            catalog_domains: Default::default(),
+            gateways: Default::default(),
+            keepers: Default::default(),
+            storage: Default::default(),
+        };
+        let (roster, machines, last_number) = (roster.into(), RefCell::default(), Cell::new(1));
+        let world = Self { plan, credentials, roster, machines, last_number };
+        let size = &world.plan.size;
+        (0..size.shards).for_each(|_| world.add_shard());
+        (0..size.storage_nodes).for_each(|_| world.add(Role::Storage));
+        (0..size.gateways).for_each(|_| world.add(Role::Gateway));
+        // Each keeper's config has the whole roster, with the other keepers in it.
+        let keepers = Vec::from_iter((0..size.keepers).map(|_| world.enrol(Role::Keeper)));
+        keepers.iter().for_each(|keeper| world.install(keeper, None));
+        world
+    }
+
+    pub(super) fn machines(&self) -> Vec<Rc<Machine>> {
+        self.machines.borrow().clone()
+    }
+
+    pub(super) fn with_role(&self, role: Option<Role>) -> Vec<Rc<Machine>> {
+        self.machines().into_iter().filter(|machine| machine.role == role).collect()
+    }
+
+    /// Whether the roster has it, under its name or its address.
+    pub(super) fn is_listed(&self, machine: &Machine) -> bool {
+        let (roster, address) = (self.roster.borrow(), machine.address().to_string());
+        let servers = [&roster.gateways, &roster.keepers];
+        roster.storage.contains_key(machine.name)
+            || servers.iter().any(|servers| servers.contains_key(machine.name))
+            || roster.shards.iter().any(|members| members.contains(&address))
+    }
+
+    /// Adds a server to the roster. A storage node gets a failure domain of its own.
+    pub(super) fn add(&self, role: Role) {
+        self.install(&self.enrol(role), None);
+    }
+
+    pub(super) fn add_shard(&self) {
+        let new = |_| self.new_machine(Some(Role::Catalog));
+        let machines = Vec::from_iter((0..self.plan.size.members).map(new));
+        let member =
+            |it: &Rc<Machine>| Member { name: it.name.into(), address: it.address().to_string() };
+        let members = Vec::from_iter(machines.iter().map(member));
+        let shard = ShardId(self.roster.borrow().shards.len() as u32);
+        self.roster.borrow_mut().shards.push(members.iter().map(|it| it.address.clone()).collect());
+        machines.iter().for_each(|machine| self.install(machine, Some((shard, members.clone()))));
+    }
+
+    pub(super) fn add_client(&self, application: Application) {
+        self.new_machine(None).program.replace(Some(Program::Client(application.into())));
+    }
+
+    /// Switches a machine off for good.
+    pub(super) fn retire(&self, machine: &Rc<Machine>) {
+        machine.program.take();
+        machine.cut_power();
+        self.machines.borrow_mut().retain(|other| !Rc::ptr_eq(other, machine));
+    }
+
+    pub(super) fn client_config(&self, tenant: &str, label: String) -> keelhaul_client::Config {
+        let gateways = self.roster.borrow().gateways.values().cloned().collect();
+        let (ca, token) = (self.credentials.path("ca.pem"), self.credentials.token(tenant));
+        keelhaul_client::Config { label, ..keelhaul_client::Config::new(gateways, ca, token) }
+    }
+
+    fn enrol(&self, role: Role) -> Rc<Machine> {
+        let (machine, mut roster) = (self.new_machine(Some(role)), self.roster.borrow_mut());
+        let (name, address) = (machine.name.to_owned(), machine.address().to_string());
+        match role {
+            Role::Gateway => drop(roster.gateways.insert(name, address)),
+            Role::Keeper => drop(roster.keepers.insert(name, address)),
+            Role::Storage => {
+                let domain = name.clone();
+                roster.storage.insert(name, Storage { address, domain, drain: false });
+            }
+            Role::Catalog => unreachable!("members come with their shard"),
+        }
+        machine
+    }
+
+    fn new_machine(&self, role: Option<Role>) -> Rc<Machine> {
+        self.last_number.update(|number| number + 1);
+        let (kind, number) = (role.map_or("client", Role::as_str), self.last_number.get());
+        let threads = self.plan.settings.threads;
+        let machine = Rc::new(Machine::new(format!("{kind}-{number}"), number, role, threads));
+        self.machines.borrow_mut().push(machine.clone());
+        machine
+    }
+
+    fn install(&self, machine: &Machine, shard: Option<(ShardId, Vec<Member>)>) {
+        let (role, device) = (machine.role.expect("a server"), Device::default());
+        device.condition().latency = self.plan.disk_latency;
+        machine.disk.replace(match role {
+            Role::Storage => Some(Disk::Storage(StorageDisk::empty(device))),
+            Role::Catalog => Some(Disk::Catalog(CatalogDisk::created(device))),
+            Role::Gateway | Role::Keeper => None,
+        });
+        let common = (&self.plan.settings, &self.credentials);
+        let server = Server::configure((machine, role), common, &self.roster.borrow(), shard);
+        machine.program.replace(Some(Program::Server(server.into())));
+    }
+}

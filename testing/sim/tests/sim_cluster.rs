@@ -1,0 +1,64 @@
+//! A short run of the cluster simulator. `make sim` is the long one.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use keelhaul_sim::for_each_seed;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul-sim");
+const FIXED: [u64; 6] = [0, 1, 2, 3, 4, 5];
+/// Every seed that has found a bug. Any change to the source gives a seed another history, so each
+/// of those bugs also has a mutant.
+const ONCE_FAILED: &[u64] = &[50, 115];
+
+fn simulate(seed: u64, level: &str, defect: &str) -> Output {
+    let builder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-checker");
+    assert!(
+        Command::new(builder)
+            .args(Path::new(PROGRAM).parent())
+            .status()
+            .expect("a shell")
+            .success()
+    );
+    let mut command = Command::new(PROGRAM);
+    command.args(["history", &seed.to_string(), "--trace", level]);
+    command.env("KEELHAUL_DEFECT", defect).output().expect("the simulator")
+}
+
+/// The last line.
+fn report(output: &Output) -> serde_json::Value {
+    let text = String::from_utf8_lossy(&output.stdout);
+    serde_json::from_str(text.lines().last().unwrap_or_default()).expect("a report")
+}
+
+fn require_pass(seeds: &[u64]) {
+    let run = |index| report(&simulate(seeds[index as usize], "error", ""));
+    for_each_seed(0..seeds.len() as u64, 2, run, |index, report| {
+        let (seed, violation) = (seeds[index as usize], &report["violation"]);
+        assert!(violation.is_null(), "{violation}\nreplay it with: make sim SEEDS=1 SEED={seed}");
+        assert!(report["counts"]["call: ok"].as_u64() > Some(0), "seed {seed} did nothing");
+    });
+}
+
+#[test]
+fn a_cluster_keeps_its_promises_under_faults_and_recovers_after_them() {
+    require_pass(&FIXED);
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    require_pass(ONCE_FAILED);
+}
+
+#[test]
+fn a_seed_always_gives_the_same_trace_and_tracing_changes_nothing() {
+    let [first, second, quiet] = ["debug", "debug", "error"].map(|level| simulate(6, level, ""));
+    assert!(first.stdout.len() > 100_000 && first.stdout == second.stdout);
+    assert_eq!(report(&first), report(&quiet));
+}
+
+#[test]
+fn a_success_before_the_sync_is_caught() {
+    let is_caught = |seed| report(&simulate(seed, "error", "no-sync"))["violation"].is_array();
+    assert!(FIXED.into_iter().any(is_caught));
+}
