@@ -93,7 +93,7 @@ fn reread<T: Message + Default + PartialEq>(bytes: &Bytes) -> Option<T> {
 pub fn cursor(input: &[u8]) {
     let Ok(request) = List::decode(input) else { return };
     let Ok(from) = list::first_name(&request) else { return };
-    let start = keys::name_prefix(3, 7, &from);
-    assert!(start >= keys::name_prefix(3, 7, request.prefix.as_bytes()));
-    assert!(start < keys::name_prefix(3, 8, &[]));
+    let start = keys::name_prefix(3, keelhaul_model::BucketId(7), &from);
+    assert!(start >= keys::name_prefix(3, keelhaul_model::BucketId(7), request.prefix.as_bytes()));
+    assert!(start < keys::name_prefix(3, keelhaul_model::BucketId(8), &[]));
 }
