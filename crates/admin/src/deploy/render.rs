@@ -127,10 +127,14 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
     let share = Size::mib((topology.machine(node).memory?.0 / 2 / sharers.max(1) as u64) >> 20);
     let useful = if node.role == Role::Gateway { Size::gib(1) } else { Size::mib(256) };
     let share = share.clamp(Size::mib(32), useful);
-    // A keeper keeps two links to every storage node, and links get half of a budget.
-    let links =
-        Size(4 * keelhaul_mux::CONNECTION_BYTES * topology.of(Role::Storage).count() as u64);
-    Some(if node.role == Role::Keeper { share.max(links) } else { share })
+    // A keeper keeps two links to every storage node, and every node keeps one to a catalog member.
+    // Links may have only a part of a budget, so each peer counts as four.
+    let peers = match node.role {
+        Role::Keeper => topology.of(Role::Storage).count(),
+        Role::Catalog => topology.nodes.len(),
+        _ => 0,
+    };
+    Some(share.max(Size(4 * keelhaul_mux::CONNECTION_BYTES * peers as u64)))
 }
 
 /// The nodes of one role split their machine's cores. Roles overlap, since they are seldom all
@@ -156,5 +160,21 @@ fn merge(table: &mut Table, over: Table) {
             (Some(Value::Table(inner)), Value::Table(over)) => merge(inner, over),
             (_, value) => drop(table.insert(field, value)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_catalog_member_has_memory_for_a_link_from_each_of_thousands_of_nodes() {
+        let example = include_str!("../../../../deploy/topology.toml");
+        let mut topology: Topology = toml::from_str(example).unwrap();
+        let storage = topology.of(Role::Storage).next().unwrap().clone();
+        topology.nodes.extend(std::iter::repeat_n(storage, 2000));
+        let member = topology.of(Role::Catalog).next().unwrap();
+        let memory = memory_share(&topology, member).unwrap();
+        assert!(memory.0 / 2 > 2000 * keelhaul_mux::CONNECTION_BYTES, "{memory}");
     }
 }
