@@ -142,7 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn another_format_is_refused() {
+    fn a_newer_format_is_refused() {
         let disk = SimulatedDisk::new(0);
         let file = disk.open(NAME, Mode::Create).unwrap();
         file.write_slice(&wrap(FORMAT + 1, b"who knows").repeat(2), 0).unwrap();
