@@ -86,7 +86,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Making the catalog cheap](catalog-speed.md) | A batch protocol in place of gRPC, with batching in both the gateway and the member. |
 | [A catalog that stops growing](catalog-size.md) | A library's keys are remembered for minutes, versions need no fence, and grace is counted in the catalog. |
 | [Collection keeps up](collection-keeps-up.md) | Large commands that read nothing, several at once; and deletions that share their syncs. |
-| [Watching 500 nodes](keeper-squads.md) | The keeper asks sixteen of them, and they ask the rest. |
+| [The keeper asks every storage node itself](watching-storage-nodes.md) | Letting nodes ask each other was cheaper, and hid those that the keeper could not reach. |
 | [One name, forty gateways](hot-names.md) | Losers of a race leave offers, and one process commits them all. A busy winner must look for them, or slow commits starve the rest. On the whole farm, wasted races and abandoned offers stopped puts for good; both are fixed. |
 
 ## Growing, running and using it

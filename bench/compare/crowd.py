@@ -117,7 +117,7 @@ def under_load(crowd: Crowd) -> None:
 
 def measure(crowd: Crowd, clients: int) -> None:
     print("| phase | role | processes | median % of a core | most | median MiB |")
-    time.sleep(30)  # Until the links that the start opened have closed.
+    time.sleep(30)  # Until the work of the start has ended.
     crowd.show_costs("idle")
     under_load(crowd)
 
