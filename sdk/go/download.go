@@ -14,8 +14,8 @@ import (
 )
 
 // stalledAfter is how long a caller must have left a transfer alone before it has to give up its
-// memory to others who are short.
-const stalledAfter = 250 * time.Millisecond
+// memory to others who are short. Shorter frees it sooner, and makes a slow reader fetch bytes twice.
+const stalledAfter = answerTime / 2
 
 // GetOptions may be nil.
 type GetOptions struct {

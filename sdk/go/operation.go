@@ -19,10 +19,9 @@ import (
 )
 
 const (
-	firstBackoff = 20 * time.Millisecond
+	// A longer maxBackoff would spare a cluster that is down, and service would return that much later.
 	maxBackoff   = 2 * time.Second
-	// budgetPause is the least that a retry waits when the retry budget cannot pay for it.
-	budgetPause = 500 * time.Millisecond
+	firstBackoff = maxBackoff / 100
 	// firstWindow lets a body of up to 256 KiB arrive in one round trip (O-38).
 	firstWindow = 16
 	// waitIsProgress is how long an attempt must have waited for a write to show that all was well.
@@ -181,7 +180,7 @@ func (o *operation) recover(err error) error {
 	o.failures, o.wasRetried = o.failures+1, true
 	for {
 		if !isPaid {
-			pause = max(pause, budgetPause+rand.N(budgetPause))
+			pause = max(pause, answerTime+rand.N(answerTime))
 		}
 		if err := o.pause(pause, err); err != nil {
 			return err

@@ -21,15 +21,13 @@ import (
 )
 
 const (
-	dialTimeout = 10 * time.Second
+	dialTimeout = 20 * answerTime
 	// slowDial is when a dial stops counting as a connection to be, so that another gateway is tried.
-	slowDial = 300 * time.Millisecond
-	// A gateway that lacks its share of our connections is dialled after one to two of these (P6.c).
-	returnEvery = 2 * time.Second
+	slowDial = 3 * pollPeriod
 	// Dials in search of a gateway that is not cut off are one to two pauses apart, and the pause
 	// doubles. So an outage of the catalog costs each client a handshake every few seconds.
-	firstSearchPause = 125 * time.Millisecond
-	maxSearchPause   = 4 * time.Second
+	firstSearchPause = answerTime / 4
+	maxSearchPause   = 2 * settleTime
 	// A connection is replaced after one to two of these, since only a welcome tells of new gateways.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
@@ -72,7 +70,7 @@ type pool struct {
 	mu          sync.Mutex
 	gateways    []*gateway
 	open        []*connection // retired ones too, until their streams end
-	returnAt    time.Time
+	returnAt    time.Time     // the next dial of a gateway that lacks its share of our connections (P6.c)
 	searchAt    time.Time     // the next dial in place of a connection whose gateway is cut off
 	searchPause time.Duration // zero unless there is such a connection
 	undealt     bool          // no gateway has said yet where our connections belong
@@ -114,7 +112,7 @@ func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (*co
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-dialled:
-		case <-time.After(slowDial / 3):
+		case <-time.After(pollPeriod):
 		}
 	}
 }
@@ -195,7 +193,7 @@ func (p *pool) grow(avoid *gateway) {
 		if elsewhere > 0 && (now.Before(p.returnAt) || len(p.open) >= 2*p.config.Connections) {
 			return
 		}
-		p.returnAt = now.Add(returnEvery + rand.N(returnEvery))
+		p.returnAt = now.Add(settleTime + rand.N(settleTime))
 		candidates = slices.DeleteFunc(candidates, func(g *gateway) bool { return g == avoid || (elsewhere > 0 && excess[g] >= 0) })
 	}
 	if len(candidates) == 0 {
@@ -273,7 +271,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 			worst.GiveUp(true)
 		}
 	}
-	p.open, p.returnAt = append(p.open, added), now.Add(returnEvery+rand.N(returnEvery))
+	p.open, p.returnAt = append(p.open, added), now.Add(settleTime+rand.N(settleTime))
 	p.watching.Do(func() { go p.watch() })
 	go p.tend(added)
 }

@@ -8,8 +8,6 @@ import (
 const (
 	successesPerRetry = 10
 	retryBurst        = 500
-	// probeSpacing paces the retries that go unpaid. They find out that an overload is over.
-	probeSpacing = 100 * time.Millisecond
 )
 
 // retryBudget keeps a client's retries from multiplying the load on an overloaded cluster (O-77).
@@ -44,6 +42,7 @@ func (b *retryBudget) trySpend() bool {
 	if now.Before(b.nextProbe) {
 		return false
 	}
-	b.nextProbe = now.Add(probeSpacing)
+	// A few retries go unpaid. They find out that an overload is over.
+	b.nextProbe = now.Add(pollPeriod)
 	return true
 }

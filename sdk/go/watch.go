@@ -10,13 +10,8 @@ import (
 // the connection is replaced only if that gateway is silent, stays slow or says that it is cut off.
 // The policy and its numbers are those of crates/client/src/pool/watch.rs, which says what each trades.
 const (
-	watchPeriod    = 100 * time.Millisecond
-	lateLag        = 50 * time.Millisecond
-	lateRatio      = 3
-	slowLag        = 150 * time.Millisecond
-	slowFor        = 2 * time.Second
-	awayFor        = 8 * time.Second
-	cutOffAloneFor = 2 * time.Second
+	lateLag   = 50 * time.Millisecond
+	lateRatio = 3
 )
 
 // standing is what the pool makes of a connection. Better is less.
@@ -32,7 +27,7 @@ const (
 
 // watch runs from the first connection until the client is closed.
 func (p *pool) watch() {
-	ticker := time.NewTicker(watchPeriod)
+	ticker := time.NewTicker(pollPeriod)
 	defer ticker.Stop()
 	for {
 		select {
@@ -55,13 +50,13 @@ func (p *pool) judge(now time.Time) {
 		if _, seen := lags[c.gateway]; !seen {
 			lags[c.gateway] = noPing
 		}
-		if lag, ok := c.Lag(watchPeriod); ok {
+		if lag, ok := c.Lag(pollPeriod); ok {
 			lags[c.gateway] = max(lags[c.gateway], lag)
 		}
 	}
 	least, ejections := time.Duration(math.MaxInt64), 0
 	for g, lag := range lags {
-		least = min(least, max(lag, g.health.Latency(slowFor, now)))
+		least = min(least, max(lag, g.health.Latency(settleTime, now)))
 	}
 	for g, lag := range lags {
 		if lag != noPing {
@@ -74,7 +69,7 @@ func (p *pool) judge(now time.Time) {
 	for _, c := range p.open {
 		health := &c.gateway.health
 		// If most are ejected, it is an overload, which moving connections would add to.
-		if !health.Ejected(now) || health.Latency(slowFor, now) < slowLag || 2*ejections > len(lags) {
+		if !health.Ejected(now) || health.Latency(settleTime, now) < 3*lateLag || 2*ejections > len(lags) {
 			c.promptAt = now
 		}
 		switch state := c.State(); {
@@ -82,9 +77,9 @@ func (p *pool) judge(now time.Time) {
 			c.standing = silent
 		case state.CutOff:
 			c.standing = cutOff
-		case now.Sub(c.promptAt) >= slowFor && !c.refuge:
+		case now.Sub(c.promptAt) >= settleTime && !c.refuge:
 			c.standing = slow
-			health.Eject(awayFor, now)
+			health.Eject(4*settleTime, now)
 		case health.Ejected(now):
 			c.standing = ejected
 		default:
@@ -100,7 +95,7 @@ func (p *pool) relieve(now time.Time) {
 		if !alternative || c.standing != cutOff {
 			c.usefulAt = now
 		}
-		dead := c.standing == silent || now.Sub(c.usefulAt) >= cutOffAloneFor
+		dead := c.standing == silent || now.Sub(c.usefulAt) >= settleTime
 		switch usable := c.State().Usable; {
 		case alternative && dead && !usable:
 			c.Close()

@@ -57,6 +57,7 @@ mod settings;
 mod source;
 #[cfg(feature = "object_store")]
 pub mod store;
+mod timing;
 mod upload;
 mod watch;
 

@@ -1,9 +1,9 @@
 //! How a client's streams share its memory, and when they should give some back (P5.d).
 
-use std::time::Duration;
-
 use keelhaul_mux::{Account, Budget, Quota};
 use tokio::time::sleep;
+
+use crate::timing::POLL_PERIOD;
 
 /// Uploads that keep what they have sent are a tenant of the budget, and so are those that wait for
 /// their sources. However many there are of one kind, the other kind and all other streams have room.
@@ -25,9 +25,6 @@ pub(crate) fn slow_upload_account(budget: &Budget) -> Account {
     budget.account(SLOW_UPLOADS)
 }
 
-/// The time between looks, while streams are being refused memory.
-pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(100);
-
 /// Resolves when some stream lacks memory that others hold.
 pub(crate) async fn shortage(budget: &Budget) {
     loop {
@@ -37,6 +34,6 @@ pub(crate) async fn shortage(budget: &Budget) {
         if usage.overhead + usage.granted + usage.held >= usage.limit / 4 {
             return;
         }
-        sleep(LOOK_EVERY).await;
+        sleep(POLL_PERIOD).await;
     }
 }

@@ -54,6 +54,7 @@ pub struct Attempt {
 
 /// What became of an [`Attempt`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum AttemptOutcome {
     /// It was carried out in full.
     Success,

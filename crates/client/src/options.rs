@@ -92,6 +92,7 @@ pub struct ListOptions {
 
 /// What must be true of an object for a request to go ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Condition {
     /// There is no such object.
     Absent,
@@ -127,6 +128,7 @@ impl Condition {
 /// Some of an object's bytes. A range that runs past the end stops there; one that starts past
 /// the end is an error.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Range {
     /// From `start` up to, but not including, `end`.
     Bounded(ops::Range<u64>),

@@ -7,10 +7,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::error::{Error, Fault};
+use crate::timing::POLL_PERIOD;
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-
-/// Short enough that service returns within seconds of the cluster.
+/// The longest pause between attempts. Longer would spare a cluster that is down, and service would
+/// return that much later than the cluster does. The first pause is a fiftieth of it.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// Stops an upload that always fails at the same place, however long its timeout is.
@@ -30,7 +30,7 @@ const FOREVER: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
 /// The jitter is full (anything from nothing to the limit), so that clients that failed together
 /// do not come back together.
 pub(crate) fn backoff(failures: u32) -> Duration {
-    let limit = FIRST_BACKOFF.saturating_mul(1 << failures.min(16)).min(MAX_BACKOFF);
+    let limit = (MAX_BACKOFF / 50).saturating_mul(1 << failures.min(16)).min(MAX_BACKOFF);
     limit.mul_f64(rand::random())
 }
 
@@ -50,9 +50,10 @@ pub(crate) struct SharedBudget {
 }
 
 impl SharedBudget {
+    /// Retries add at most a tenth to the load, once a burst has been spent that covers nearly every stream of
+    /// four connections. More would recover sooner from a passing fault, and prolong an overload.
     const SUCCESSES_PER_RETRY: u32 = 10;
     const BURST: u32 = 500;
-    const PROBE_SPACING: Duration = Duration::from_millis(100);
 
     pub(crate) fn new() -> Self {
         let earned = RetryBudget::new(Self::SUCCESSES_PER_RETRY, Self::BURST);
@@ -66,7 +67,7 @@ impl SharedBudget {
         let (now, mut next_probe) = (Instant::now(), self.next_probe.lock());
         let is_due = now >= *next_probe;
         if is_due {
-            *next_probe = now + Self::PROBE_SPACING;
+            *next_probe = now + POLL_PERIOD;
         }
         is_due
     }
@@ -282,7 +283,7 @@ mod tests {
         assert!(first_delay(answer(ErrorKind::Unavailable)).await >= MAX_BACKOFF / 2);
         while budget.try_spend() {}
         (0..SharedBudget::SUCCESSES_PER_RETRY).for_each(|_| retry().succeed(&budget));
-        assert!(first_delay(answer(ErrorKind::Busy)).await <= 2 * FIRST_BACKOFF);
+        assert!(first_delay(answer(ErrorKind::Busy)).await <= 2 * MAX_BACKOFF / 50);
     }
 
     /// 5,000 operations are refused for 20 s. Backoff alone would send about 100,000 retries.

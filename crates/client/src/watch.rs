@@ -16,6 +16,7 @@ const WAIT_PER_REQUEST: Duration = Duration::from_secs(60);
 
 /// Where to begin in a feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum WatchFrom {
     /// With the next change.
     #[default]

@@ -68,6 +68,7 @@ macro_rules! error_kinds {
     ($($kind:ident = $code:literal, $text:literal;)*) => {
         /// What went wrong. The high byte of each kind's code gives its [`Outcome`].
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+        #[non_exhaustive]
         pub enum ErrorKind {
             $(#[doc = $text] #[error($text)] $kind,)*
             /// A protocol violation, or a code that is newer than this program.

@@ -15,23 +15,22 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use keelhaul_env::net::{TcpListener, TcpStream};
+use keelhaul_wire::policy::TICK;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::config::PEER_GRACE;
+
 /// The most connections that may be open without having sent a byte. It is also the length of
 /// Linux's queue of connections that have not been accepted.
 const MAX_SILENT: u32 = 4096;
 
-/// Evictions come fast enough to work through a queue of that length in this time.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
-
 /// A connection is safe from eviction for this many times as long as honest peers have lately taken
 /// to show their credentials. Without this, a reconnect storm could evict its own handshakes.
 const GRACE_FACTOR: u32 = 4;
-const LONGEST_GRACE: Duration = Duration::from_secs(1);
 
 /// A connection that has sent its first bytes.
 #[derive(Debug)]
@@ -81,7 +80,7 @@ async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
             Err(error) => {
                 // Most likely out of file descriptors, which only time will cure.
                 tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(100)).await;
+                sleep(TICK).await;
             }
         }
     }
@@ -118,7 +117,8 @@ impl Limit {
     fn new(permits: u32) -> Arc<Self> {
         Arc::new(Self {
             permits: Arc::new(Semaphore::new(permits.max(1) as usize)),
-            least_grace: LONGEST_WAIT * permits / MAX_SILENT,
+            // Evictions come fast enough to work through the kernel's whole queue in twice the grace.
+            least_grace: 2 * PEER_GRACE * permits / MAX_SILENT,
             state: Mutex::default(),
         })
     }
@@ -144,13 +144,13 @@ impl Limit {
             let due = {
                 let (mut state, now) = (self.state.lock(), Instant::now());
                 let grace = (GRACE_FACTOR * state.usual_time).max(self.least_grace);
-                let grace = grace.min(LONGEST_GRACE);
+                let grace = grace.min(PEER_GRACE);
                 match state.evictable.first_entry() {
                     Some(oldest) if oldest.key().0 + grace <= now => {
                         return oldest.remove().notify_one();
                     }
                     Some(oldest) => oldest.key().0 + grace,
-                    None => now + grace.max(Duration::from_millis(10)),
+                    None => now + grace.max(PEER_GRACE / 100),
                 }
             };
             sleep_until(due).await;

@@ -19,8 +19,9 @@ const LARGE_BATCH: usize = 16 * BLOCK_SIZE;
 /// A large batch waiting in TLS, and up to one and a half in the kernel.
 const LARGE_BATCH_BYTES: u64 = 5 * LARGE_BATCH as u64 / 2;
 
-const GROW_UNDER: Duration = Duration::from_micros(300);
-const SHRINK_OVER: Duration = Duration::from_micros(900);
+/// How long a full batch should take to leave, to within half of this either way. Longer saves system
+/// calls, and a small answer waits that much longer behind bulk.
+const BATCH_TIME: Duration = Duration::from_micros(600);
 
 #[derive(Debug)]
 pub(crate) struct BatchSize {
@@ -51,9 +52,9 @@ impl BatchSize {
     /// The kernel has taken all that there was to write.
     pub(crate) fn flushed(&mut self) {
         let Some(time) = self.started.take().map(|started| started.elapsed()) else { return };
-        if time > SHRINK_OVER {
+        if time > BATCH_TIME * 3 / 2 {
             self.size = (self.size / 2).max(SMALL_BATCH);
-        } else if time < GROW_UNDER && self.size < LARGE_BATCH {
+        } else if time < BATCH_TIME / 2 && self.size < LARGE_BATCH {
             if self.charge.is_none() {
                 self.charge = self.budget.try_charge(LARGE_BATCH_BYTES);
             }

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+/// The longest that a peer is waited for while its connection is of no use to us: to show its
+/// credentials when others need the room, or to read our last frame. Longer suits distant peers, and
+/// lets a hostile one hold a connection's memory for longer.
+pub(crate) const PEER_GRACE: Duration = Duration::from_secs(1);
+
 /// Settings for one end of a connection. The two ends need not agree.
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -15,11 +15,9 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use crate::Loss;
 use crate::batch_size::BatchSize;
 use crate::budget::{Buffer, Charge};
+use crate::config::PEER_GRACE;
 use crate::socket::{Batch, Socket};
 use crate::state::Shared;
-
-/// How long a connection that is closing waits for its last words to be taken.
-pub(crate) const LINGER: Duration = Duration::from_secs(1);
 
 /// More would spread the timers of connections further, and make pings and take-backs less punctual.
 const MAX_SKEW_MS: u64 = 32;
@@ -78,7 +76,7 @@ impl Driver {
             _ => return,
         };
         let last_frame = self.shared.with(|state| state.last_frame(code));
-        let _ = timeout(LINGER, async {
+        let _ = timeout(PEER_GRACE, async {
             self.socket.write_one(last_frame?).await.ok()?;
             self.socket.close().await.ok()
         })

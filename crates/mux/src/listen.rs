@@ -16,7 +16,8 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Charge, Purpose};
-use crate::driver::{Driver, LINGER};
+use crate::config::PEER_GRACE;
+use crate::driver::Driver;
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
 use crate::task::{self, Task};
@@ -26,7 +27,7 @@ use crate::{Config, Incoming, Loss, Probe, ServerStream, accept};
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
 
 /// Handshakes together take at most this fraction of the budget, which fits between the ceilings
-/// for streams and for connections.
+/// for streams and for connections. More would clear a reconnect storm sooner, if the CPU allowed.
 const HANDSHAKE_DIVISOR: u64 = 16;
 
 /// What a server does with its connections and their requests.
@@ -194,7 +195,7 @@ impl Server {
             Err((code, payload)) => {
                 let refusal = Content::GoAway { last: StreamId::CONNECTION, code, payload };
                 socket.write_one(Frame::connection(refusal)).await?;
-                let _ = timeout(LINGER, socket.close()).await;
+                let _ = timeout(PEER_GRACE, socket.close()).await;
                 Err(Loss::Closed)
             }
         }

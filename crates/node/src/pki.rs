@@ -14,9 +14,10 @@ use rustls::pki_types::pem::PemObject;
 
 use crate::{Config, Error, Peer, Role, files};
 
-const DAY: Duration = Duration::from_secs(86_400);
-const AUTHORITY_DAYS: u32 = 20 * 365;
-const NODE_DAYS: u32 = 10 * 365;
+/// How long certificates last. They are long because nothing renews them unasked, and an expiry would
+/// stop the cluster. A key that has leaked is dealt with by rotating the authority.
+const AUTHORITY_YEARS: u32 = 20;
+const NODE_YEARS: u32 = 10;
 
 /// A node's credentials, as PEM text.
 #[derive(Clone, PartialEq, Eq)]
@@ -107,7 +108,7 @@ impl Authority {
         }
         let names = [&[role.node_dns_name(name), role.dns_name()], hosts].concat();
         let mut params = CertificateParams::new(names).map_err(Error::credentials)?;
-        describe(&mut params, name, NODE_DAYS);
+        describe(&mut params, name, NODE_YEARS);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -162,7 +163,7 @@ fn generate_key() -> Result<KeyPair, Error> {
 
 fn authority_params(cluster_id: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
-    describe(&mut params, &format!("Keelhaul CA {cluster_id}"), AUTHORITY_DAYS);
+    describe(&mut params, &format!("Keelhaul CA {cluster_id}"), AUTHORITY_YEARS);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params
@@ -170,12 +171,13 @@ fn authority_params(cluster_id: &str) -> CertificateParams {
 
 /// Left alone, rcgen gives every certificate one subject, and OpenSSL then takes a node's for
 /// self-signed.
-fn describe(params: &mut CertificateParams, common_name: &str, days: u32) {
+fn describe(params: &mut CertificateParams, common_name: &str, years: u32) {
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, common_name);
+    let year = Duration::from_hours(365 * 24);
     // Valid well before it was made, so that a slow clock cannot keep a node out.
-    params.not_before = (SystemTime::now() - DAY * 365).into();
-    params.not_after = (SystemTime::now() + DAY * days).into();
+    params.not_before = (SystemTime::now() - year).into();
+    params.not_after = (SystemTime::now() + year * years).into();
 }
 
 #[cfg(test)]

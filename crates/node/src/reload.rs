@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::Error;
 
+/// How soon a replaced file, such as a revocation, takes effect. Each check reads the files.
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// Gives `apply` whatever `read` finds that is not yet in force, for ever.

@@ -17,15 +17,14 @@ use crate::{Backlog, RequestContext, Tenant, backlog};
 /// waits at twice the capacity, which reach twice the limit, would meet the catalog's timeout of 8 s.
 const MAX_AGE: Duration = Duration::from_secs(3);
 
-/// At each refill, what a tenant has spent fades by one part in this many.
+/// At each refill, what a tenant has spent fades by one part in this many. More evens out
+/// tenants over a longer time, and holds a past burst against one for longer.
 const FADES_BY: u64 = 16;
 
-/// The least time for which a refused client is asked to stay away.
-const RETRY_AFTER: Duration = Duration::from_millis(250);
-
-/// The answer to a request that is refused because of [`FairQueue::is_overloaded`] (O-76).
+/// The answer to a request that is refused because of [`FairQueue::is_overloaded`] (O-76). The client
+/// is asked to stay away for a small part of the queue's age, so that the queue does not run dry.
 pub fn overloaded(resource: &str) -> Error {
-    Error::new(ErrorKind::Busy, format!("{resource} is overloaded")).retry_after(RETRY_AFTER)
+    Error::new(ErrorKind::Busy, format!("{resource} is overloaded")).retry_after(MAX_AGE / 12)
 }
 
 /// The permits of one resource, and the requests that wait for them. Clones share it.

@@ -214,6 +214,7 @@ impl Observer for Watcher {
             AttemptOutcome::Success => (Outcome::Success, None),
             AttemptOutcome::Failed(kind) => (Outcome::Failure, Some(kind)),
             AttemptOutcome::Unknown(kind) => (Outcome::Unknown, Some(kind)),
+            _ => (Outcome::Unknown, None),
         };
         trace.add(Attempt {
             connection: attempt.connection as u32,

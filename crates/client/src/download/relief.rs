@@ -5,22 +5,18 @@
 //! Nobody is polling such a download, which is why this takes a task: one for each client.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use keelhaul_mux::Budget;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::exchange::Exchange;
-use crate::memory::{LOOK_EVERY, shortage};
+use crate::memory::shortage;
+use crate::timing::POLL_PERIOD;
 
 /// So many unread blocks, more than a slow reader is given, are worth taking back as soon as their
 /// reader pauses.
 const MANY_BLOCKS: u32 = 80;
-
-/// For fewer, it must have stopped for this long, or a reader that is only slow would be made to
-/// fetch every block twice.
-const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// A download's stream, kept where both its reader and the sweep can reach it.
 pub(super) type StreamSlot = Mutex<SharedStream>;
@@ -53,7 +49,7 @@ impl Downloads {
         loop {
             shortage(&budget).await;
             self.sweep();
-            sleep(LOOK_EVERY).await;
+            sleep(POLL_PERIOD).await;
         }
     }
 
@@ -75,7 +71,9 @@ impl SharedStream {
             return None;
         }
         let idle = now - *self.unread_since.get_or_insert(now);
-        let timeout = if unread >= MANY_BLOCKS { LOOK_EVERY } else { STALLED_AFTER };
+        // With few blocks it must have stopped for much longer, or a reader that is only slow would be
+        // made to fetch every block twice.
+        let timeout = if unread >= MANY_BLOCKS { POLL_PERIOD } else { 10 * POLL_PERIOD };
         self.exchange.take_if(|_| idle >= timeout)
     }
 }

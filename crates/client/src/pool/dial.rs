@@ -17,17 +17,12 @@ use super::Link;
 use super::credentials::Credentials;
 use super::gateways::{Address, Gateways};
 use crate::error::Fault;
+use crate::timing::ANSWER_TIME;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Result};
 
 /// The name in every gateway's certificate.
 const GATEWAY_NAME: &str = "gateway.keelhaul";
-
-/// How often a connection with streams is pinged. It is the first part of the time that it takes
-/// to notice a silent gateway, or a slow one.
-const PING_AFTER: Duration = Duration::from_millis(250);
-
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Directory {
     pub(super) gateways: Mutex<Gateways>,
@@ -67,7 +62,8 @@ impl Directory {
     /// Adds the addresses that the configured DNS names stand for now.
     pub(super) async fn look_up_names(&self) {
         let look_up = async |name: &String| {
-            let found = timeout(LOOKUP_TIMEOUT, tokio::net::lookup_host(name.clone())).await;
+            // A resolver may have to try several servers.
+            let found = timeout(10 * ANSWER_TIME, tokio::net::lookup_host(name.clone())).await;
             let addresses = match found {
                 Ok(Ok(addresses)) => addresses.map(|address| address.to_string()).collect(),
                 // Dialling the name itself will report the error, or find it mended.
@@ -89,9 +85,11 @@ impl Directory {
             reserved_slots: true,
         };
         let hello = Bytes::from(hello.encode_to_vec());
+        // This is the first part of the time that it takes to notice a silent gateway, or a slow one.
+        let ping_period = ANSWER_TIME / 2;
         let config = mux::Config {
-            ping_after: PING_AFTER,
-            ping_every: PING_AFTER,
+            ping_after: ping_period,
+            ping_every: ping_period,
             ..mux::Config::default()
         };
         let dialer = Dialer { tls: self.credentials.tls(), budget: self.budget.clone(), config };

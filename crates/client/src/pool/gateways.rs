@@ -6,19 +6,16 @@
 //! (P6.c) without anything ever moving for another reason.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keelhaul_mux::Health;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
 use super::watch::COOLDOWNS;
+use crate::timing::MEMBERSHIP_AGE;
 
 /// More than any cluster has. It bounds what a gateway can make us remember.
 const MAX_GATEWAYS: usize = 2048;
-
-/// A gateway that has failed for this long has probably left the cluster.
-const RETIRE_AFTER: Duration = Duration::from_secs(600);
 
 /// A gateway's `host:port`.
 pub(super) type Address = Arc<str>;
@@ -187,7 +184,8 @@ impl Gateways {
         let Some(gateway) = self.find(address) else { return };
         let since = gateway.failing.map_or(now, |(since, _)| since);
         gateway.failing = Some((since, now));
-        if gateway.is_member && now >= since + RETIRE_AFTER {
+        // One that has failed for so long has probably left the cluster.
+        if gateway.is_member && now >= since + MEMBERSHIP_AGE {
             gateway.is_member = false;
             self.share_out(&[], false);
         }
@@ -299,7 +297,7 @@ mod tests {
         let (mut gateways, dead) = (farm(4).remove(0), &cluster(4)[0]);
         gateways.failed(dead);
         assert_eq!(gateways.home(0).as_deref(), Some(&**dead));
-        tokio::time::advance(RETIRE_AFTER).await;
+        tokio::time::advance(MEMBERSHIP_AGE).await;
         gateways.failed(dead);
         assert_ne!(gateways.home(0).as_deref(), Some(&**dead));
     }

@@ -8,7 +8,6 @@ mod watch;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -22,12 +21,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use self::dial::Directory;
 use self::gateways::Address;
 use self::watch::Standing;
+use crate::timing::ANSWER_TIME;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
-
-/// How long a pinned retry waits for a slot elsewhere, before it goes back to the gateway that failed
-/// it. Slots follow demand, so a burst of retries finds none free until it has asked for more.
-const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pool {
     places: Box<[Place]>,
@@ -271,7 +267,9 @@ impl Pool {
                 let open = open(&link)?;
                 opens.push(async move {
                     if can_be_choosy && route.avoids(&link) {
-                        sleep(SLOT_TIMEOUT).await;
+                        // Slots follow demand, so a burst of retries finds none free at the other
+                        // gateways until it has asked for more.
+                        sleep(ANSWER_TIME).await;
                     }
                     (link.open(open, route.is_small).await, link)
                 });

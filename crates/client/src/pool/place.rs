@@ -1,7 +1,6 @@
 //! The task that keeps one place in the pool connected: it redials when the connection is lost,
 //! leaves a gateway that is silent, slow or cut off, and goes home when it can.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,38 +14,15 @@ use super::gateways::Address;
 use super::watch::{SILENT_AFTER, Standing};
 use super::{Link, Pool};
 use crate::retry::{at_least, backoff};
+use crate::timing::{ANSWER_TIME, MEMBERSHIP_AGE, SETTLE_TIME};
 
 /// A paused gateway's kernel still accepts connections. After this long (and up to twice it)
 /// without a welcome, a second gateway is dialled beside the first. Any sooner, and a reconnect
 /// storm would double its own handshakes.
-const HEDGE_AFTER: Duration = Duration::from_millis(1500);
-
-/// The same when leaving a gateway, which is no storm, though others may have gone silent with it.
-/// It doubles with each dial.
-const EAGER_HEDGE_AFTER: Duration = Duration::from_millis(150);
-
-/// The pauses (and up to twice them) between dials in search of a gateway that is not cut off. They
-/// double, so an outage of the catalog costs each client a handshake every few seconds.
-const SEARCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(125)..=Duration::from_secs(4);
-
-/// How often (and up to twice it) a place that is away from home tries to return.
-const RETURN_EVERY: Duration = Duration::from_secs(2);
-
-/// The least cooldown of a gateway that was slow enough to be left. Shorter returns its share sooner.
-const AWAY_FOR: Duration = Duration::from_secs(8);
+const HEDGE_AFTER: Duration = ANSWER_TIME.saturating_mul(3);
 
 /// With this many connections kept by their stalled streams, a slow gateway is put up with.
 const MAX_RETIRING: usize = 3;
-
-/// A connection is replaced at this age (and up to twice it), since only a welcome tells of
-/// gateways that have joined.
-const RENEW_AFTER: Duration = Duration::from_secs(600);
-
-/// How long a new client waits to learn its homes, before it makes do.
-const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// A connection that ends sooner than this counts as a failed dial.
-const SHORT_LIVED: Duration = Duration::from_millis(500);
 
 pub(super) async fn keep_connected(pool: Arc<Pool>, index: usize) {
     Connector { pool: &pool, index }.supply().await;
@@ -89,7 +65,8 @@ impl Connector<'_> {
                 }
                 home = self.go_home(&link) => Some(home),
             };
-            let is_short_lived = link.welcomed_at.elapsed() < SHORT_LIVED;
+            // A connection that ends at once counts as a failed dial.
+            let is_short_lived = link.welcomed_at.elapsed() < ANSWER_TIME;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
             self.retire(&link);
             // Stalled downloads would keep the old connection open for ever. Those on a gateway
@@ -114,7 +91,7 @@ impl Connector<'_> {
         let Pool { directory, dealt, .. } = self.pool;
         if directory.discover && self.index > 0 {
             // With one gateway to ask, there is nowhere better to be than behind the first place.
-            while timeout(ASSIGNMENT_TIMEOUT, dealt.wait()).await.is_err()
+            while timeout(ANSWER_TIME, dealt.wait()).await.is_err()
                 && directory.gateways.lock().count() == 1
             {}
         }
@@ -180,7 +157,8 @@ impl Connector<'_> {
         let mut tried = Vec::from_iter(except.cloned());
         let mut dials = FuturesUnordered::new();
         let mut refused: Option<Refusal> = None;
-        let mut hedge_after = if except.is_some() { EAGER_HEDGE_AFTER } else { HEDGE_AFTER };
+        // Leaving a gateway is no storm, and others may have gone silent with it, so it starts eagerly.
+        let mut hedge_after = if except.is_some() { HEDGE_AFTER / 10 } else { HEDGE_AFTER };
         loop {
             // A cluster that says it is full gains nothing from being asked at every door.
             let is_full = refused.as_ref().is_some_and(|refusal| !refusal.retry_after.is_zero());
@@ -240,13 +218,14 @@ impl Connector<'_> {
             let other = self.recall(|address| *address != link.address);
             if home.as_ref() == Some(&link.address) && (other.is_some() || retiring < MAX_RETIRING)
             {
-                link.health.eject(AWAY_FOR, Instant::now());
+                // It stays away for several times as long as it took to leave, so it cannot flap.
+                link.health.eject(4 * SETTLE_TIME, Instant::now());
                 return match other {
                     Some(other) => other,
                     None => self.connect(Some(&link.address)).await,
                 };
             }
-            sleep(RETURN_EVERY).await;
+            sleep(SETTLE_TIME).await;
         }
     }
 
@@ -263,10 +242,11 @@ impl Connector<'_> {
         }
     }
 
-    /// Dials the gateways other than `except`, one at a time, until one is not cut off.
+    /// Dials the gateways other than `except`, one at a time, until one is not cut off. The pauses
+    /// double, so an outage of the catalog costs each client a handshake every few seconds.
     async fn find_in_touch(self, except: &Address) -> Arc<Link> {
         let (directory, _turn) = (&self.pool.directory, self.pool.search.lock().await);
-        let (mut tried, mut pause) = (vec![except.clone()], *SEARCH_PAUSES.start());
+        let (mut tried, mut pause) = (vec![except.clone()], ANSWER_TIME / 4);
         loop {
             let next = directory.gateways.lock().choose(self.index, &tried);
             if let Some(address) = next {
@@ -279,7 +259,7 @@ impl Connector<'_> {
                 tried.truncate(1);
             }
             sleep(at_least(pause)).await;
-            pause = (2 * pause).min(*SEARCH_PAUSES.end());
+            pause = (2 * pause).min(2 * SETTLE_TIME);
         }
     }
 
@@ -296,9 +276,10 @@ impl Connector<'_> {
     /// ejected; or one that shows a new token, once there is one.
     async fn go_home(self, link: &Link) -> Arc<Link> {
         let directory = &self.pool.directory;
-        let renew_at = link.welcomed_at + at_least(RENEW_AFTER);
+        // Only a welcome tells of gateways that have joined.
+        let renew_at = link.welcomed_at + at_least(MEMBERSHIP_AGE);
         loop {
-            sleep(at_least(RETURN_EVERY)).await;
+            sleep(at_least(SETTLE_TIME)).await;
             if directory.credentials.token() != link.token
                 && let Ok(link) = directory.dial(self.index, link.address.clone()).await
             {

@@ -17,26 +17,16 @@ use tokio::time::{Instant, sleep};
 
 use super::gateways::Address;
 use super::{Link, Pool};
+use crate::timing::{POLL_PERIOD, SETTLE_TIME};
 
-/// How often pings are looked at. A ping that stays unanswered is late at each look, so this sets
-/// how soon a stuck gateway is ejected. Shorter would eject gateways for shorter hiccups.
-const PERIOD: Duration = Duration::from_millis(100);
-
-/// A ping is late when it lags by this much more than so many times another gateway's.
+/// A ping is late when it lags by this much more than so many times another gateway's. It is late
+/// again at each check while it stays unanswered. Less would eject gateways for shorter hiccups.
 const LATE_LAG: Duration = Duration::from_millis(50);
 const LATE_RATIO: u32 = 3;
 
-/// An ejected gateway is left when its pings have lagged by this much on average, for this long.
-/// Less would free large transfers sooner, but would move connections off merely busy machines.
-const SLOW_LAG: Duration = Duration::from_millis(150);
-const SLOW_FOR: Duration = Duration::from_secs(2);
-
 /// How long a ping goes unanswered, with nothing else heard, before we look for another gateway.
+/// Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
 pub(super) const SILENT_AFTER: Duration = Duration::from_millis(600);
-
-/// Transfers are taken from a gateway that is cut off once another has been in touch for this long.
-/// When all are cut off, they do not all notice at once, and a download that moved could not resume.
-const CUT_OFF_ALONE_FOR: Duration = Duration::from_secs(2);
 
 /// Each return to a gateway that has not mended delays some requests by about half a second.
 pub(super) const COOLDOWNS: RangeInclusive<Duration> =
@@ -57,7 +47,7 @@ pub(super) async fn watch(pool: Arc<Pool>) {
     let mut slow_since = HashMap::new();
     let mut cut_off_since = HashMap::new();
     loop {
-        sleep(PERIOD).await;
+        sleep(POLL_PERIOD).await;
         let now = Instant::now();
         let retiring = pool.places.iter().flat_map(|place| place.retiring.lock().clone());
         let links: Vec<_> = pool.links().chain(retiring).collect();
@@ -67,7 +57,8 @@ pub(super) async fn watch(pool: Arc<Pool>) {
                 Standing::Silent
             } else if link.connection.is_cut_off() {
                 Standing::CutOff
-            } else if slow_since.get(&link.address).is_some_and(|since| now >= *since + SLOW_FOR) {
+            } else if slow_since.get(&link.address).is_some_and(|since| now >= *since + SETTLE_TIME)
+            {
                 Standing::Slow
             } else if link.health.is_ejected(now) {
                 Standing::Ejected
@@ -86,8 +77,10 @@ pub(super) async fn watch(pool: Arc<Pool>) {
         let cut_off =
             links.iter().filter(|it| has_alternative && it.standing() == Standing::CutOff);
         cut_off_since = since(cut_off.map(|link| &link.address), &cut_off_since, now);
+        // When all gateways are cut off they do not all notice at once, and a download that moved
+        // could not resume. So another must have been in touch for a while.
         let is_cut_off_alone = |link: &Link| {
-            cut_off_since.get(&link.address).is_some_and(|since| now >= *since + CUT_OFF_ALONE_FOR)
+            cut_off_since.get(&link.address).is_some_and(|since| now >= *since + SETTLE_TIME)
         };
         for (index, place) in pool.places.iter().enumerate() {
             let has_successor = pool.link(index).is_some_and(|link| link.is_good());
@@ -117,10 +110,11 @@ fn judge_gateways(links: &[Arc<Link>], now: Instant) -> impl Iterator<Item = &Ad
     let mut gateways = HashMap::new();
     for link in links {
         let (_, lag) = gateways.entry(&link.address).or_insert((&link.health, None));
-        *lag = link.connection.lag(PERIOD).max(*lag);
+        *lag = link.connection.lag(POLL_PERIOD).max(*lag);
     }
     // A gateway with no work is not pinged, and counts as prompt.
-    let usual = |health: &keelhaul_mux::Health| health.latency(SLOW_FOR, now).unwrap_or_default();
+    let usual =
+        |health: &keelhaul_mux::Health| health.latency(SETTLE_TIME, now).unwrap_or_default();
     let lags = gateways.values().map(|(health, lag)| usual(health).max(lag.unwrap_or_default()));
     let late = LATE_LAG + LATE_RATIO * lags.min().unwrap_or_default();
     for (health, lag) in gateways.values() {
@@ -132,6 +126,7 @@ fn judge_gateways(links: &[Arc<Link>], now: Instant) -> impl Iterator<Item = &Ad
     let count = gateways.len();
     gateways.retain(|_, (health, _)| health.is_ejected(now));
     let are_few = 2 * gateways.len() <= count;
-    gateways.retain(|_, (health, _)| are_few && usual(health) >= SLOW_LAG);
+    // One that is only just late is not worth a new connection.
+    gateways.retain(|_, (health, _)| are_few && usual(health) >= 3 * LATE_LAG);
     gateways.into_keys()
 }

@@ -32,7 +32,8 @@ use crate::{Client, Condition, Error, PutOptions, Result, Source, Written, memor
 /// A small body leaves with its request, and so takes one round trip.
 const OPENING_BLOCKS: u32 = (SMALL_BYTES / BLOCK_SIZE as u64) as u32;
 
-/// How long a request waits for the source of a body that may be that small.
+/// How long a request waits for the source of a body that may be that small. Longer saves more
+/// small uploads a round trip, and delays the start of every large one whose size is unknown.
 const LINGER: Duration = Duration::from_millis(5);
 
 /// With less than this sent and no checkpoint heard of, asking where to resume is not worth its

@@ -27,12 +27,9 @@ const BATCH_BLOCKS: u32 = 64;
 /// so a fast upload starts with a full window.
 const BLOCKS_AHEAD: u32 = 16;
 
-/// A source that has given nothing for this long gives up its memory if that is short. One that is
-/// flowing pauses all the time, and must not ask for a checkpoint at each pause.
-const IDLE_AFTER: Duration = Duration::from_millis(500);
-
-/// After this long, it is no longer worth waiting for the rest of its stripe. It is longer than the
-/// gaps between a live encoder's fragments.
+/// After a source has given nothing for this long, the rest of its stripe is no longer waited for. It is
+/// longer than the gaps between a live encoder's fragments. Shorter frees the memory sooner, and has
+/// more stripes stored as copies.
 const STOPPED_AFTER: Duration = Duration::from_secs(15);
 
 /// An upload is slow if it waits this long for its source to give one stripe. It is short, since
@@ -263,10 +260,12 @@ enum Wake {
 
 /// Resolves when an upload whose source gives nothing should let go of what it holds.
 async fn idle(client: &Client, is_gathering: bool) -> Wake {
-    sleep(IDLE_AFTER).await;
+    // A source that is flowing pauses all the time, and must not ask for a checkpoint at each pause.
+    let idle_after = 5 * SLOW_AFTER;
+    sleep(idle_after).await;
     tokio::select! {
         () = memory::shortage(client.budget()) => Wake::ShortOfMemory,
-        () = sleep(STOPPED_AFTER - IDLE_AFTER), if is_gathering => Wake::Stopped,
+        () = sleep(STOPPED_AFTER - idle_after), if is_gathering => Wake::Stopped,
     }
 }
 

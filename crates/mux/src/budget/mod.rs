@@ -1,19 +1,12 @@
 //! The process's memory budget.
 //!
 //! Everything is taken from one counter, but each [`Purpose`] must stop at its own ceiling, and
-//! the more it is needed to free other memory, the higher that is:
-//!
-//! ```text
-//!   0%                                  75%         85%        91%     98%    99%         100%
-//!   | surplus: larger windows, read-ahead | admission | progress | small | work | essential |
-//! ```
-//!
-//! So pressure first stops windows from growing, then admits fewer streams, and still leaves each
-//! admitted stream a page to move with, and a link to move it over. Bulk that is backed up fills
-//! whatever it may, so small requests have a twentieth that it cannot touch. A tenant that has
-//! only just come, and the handshake that brings it, may reach that far too.
+//! the more it is needed to free other memory, the higher that is. So pressure first stops windows
+//! from growing, then admits fewer streams, and still leaves each admitted stream a page to move
+//! with, and a link to move it over. [`ceilings`] derives the figures.
 
 mod account;
+mod ceilings;
 mod page;
 mod spare;
 mod tenant;
@@ -68,22 +61,18 @@ impl Purpose {
         [Self::Essential, Self::Work, Self::Progress, Self::Stream, Self::Handshake];
 
     /// In percent: how full the budget may be afterwards, and how much of it may be overhead.
-    /// Overhead lasts as long as its peer likes, so it must leave room for pages. Connections may
-    /// go further than streams, or a busy server could never be joined. So may requests, or those
-    /// that have just been given a slot would be refused.
     fn ceilings(self) -> (u64, u64) {
+        use self::ceilings::*;
         match self {
-            Self::Essential => (100, 100),
-            // Past all that pages can fill, since a request that waits for this may hold some.
-            Self::Work => (99, 100),
-            Self::Progress => (91, 100),
-            // Past all that a tenant can fill, so that a full server can still say that it is full.
-            Self::Handshake => (98, 100),
-            Self::Newcomer => (97, 84),
-            Self::Request => (92, 78),
-            Self::Connection => (92, 80),
-            Self::Stream => (85, 74),
-            Self::Surplus => (75, 100),
+            Self::Essential => (ESSENTIAL, 100),
+            Self::Work => (WORK, 100),
+            Self::Handshake => (HANDSHAKE, 100),
+            Self::Newcomer => (NEWCOMER, NEWCOMER_OVERHEAD),
+            Self::Connection => (CONNECTION, CONNECTION_OVERHEAD),
+            Self::Request => (CONNECTION, REQUEST_OVERHEAD),
+            Self::Progress => (PROGRESS, 100),
+            Self::Stream => (STREAM, STREAM_OVERHEAD),
+            Self::Surplus => (SURPLUS, 100),
         }
     }
 
@@ -99,13 +88,9 @@ impl Purpose {
 pub(crate) enum Class {
     Ordinary,
     /// Requests that move up to 256 KiB. When the surplus has gone, they may still hold
-    /// [`SMALL_PERCENT`] of the budget.
+    /// [`ceilings::SMALL_SHARE`] percent of the budget.
     Small,
 }
-
-const SMALL_PERCENT: u64 = 5;
-/// How full they may make the budget.
-const SMALL_CEILING_PERCENT: u64 = 98;
 
 /// One process's memory for streams. Clones share it.
 #[derive(Clone)]
@@ -357,14 +342,14 @@ impl Budget {
     /// Takes as many pages of surplus as `share` allows, given how many are free.
     fn take_surplus(&self, class: Class, share: impl Fn(u64) -> u32) -> u32 {
         let ceiling = self.percent(Purpose::Surplus.ceilings().0);
-        let band = self.percent(SMALL_PERCENT);
+        let band = self.percent(ceilings::SMALL_SHARE);
         let extra = match class {
             Class::Ordinary => 0,
             Class::Small => band.saturating_sub(self.0.small_pages.load(Relaxed) * PAGE_BYTES),
         };
         let mut pages = 0;
         let _ = self.0.used.fetch_update(SeqCst, SeqCst, |used| {
-            let extra = extra.min(self.percent(SMALL_CEILING_PERCENT).saturating_sub(used));
+            let extra = extra.min(self.percent(ceilings::SMALL).saturating_sub(used));
             pages = share(ceiling.saturating_sub(used).max(extra) / PAGE_BYTES);
             (pages > 0).then_some(used + u64::from(pages) * PAGE_BYTES)
         });

@@ -10,7 +10,8 @@ use crate::Config;
 /// would otherwise never be found out. More often would find it sooner, and wake idle servers more.
 const ROUTINE_PING: Duration = Duration::from_secs(5);
 
-/// While other frames keep coming, a ping gets this many times as long for its answer.
+/// While other frames keep coming, a ping gets this many times as long for its answer. It may be
+/// behind them on a slow link. More lets a peer that has stopped reading hold its memory for longer.
 const TALKING_GRACE: u32 = 4;
 
 #[derive(Debug)]

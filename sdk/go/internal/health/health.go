@@ -9,7 +9,7 @@ const (
 	strikesIfLate    = 4
 	strikeLimit      = 3 * strikesIfLate
 	shortestCooldown = time.Second
-	longestCooldown  = 64 * time.Second
+	longestCooldown  = 64 * shortestCooldown
 )
 
 // Health is what one peer's answers have shown. It is not safe for concurrent use.

@@ -15,11 +15,10 @@ import (
 // maxWindow is the most that one download reads ahead, in blocks: 8 MiB.
 const maxWindow = 512
 
-// A reader is slow if it takes slowAfter over one grant. Each grant costs the cluster a read, so a
+// A reader is slow if it takes a tick over one grant. Each grant costs the cluster a read, so a
 // slow reader gets few and large ones: its window is up to slowWindow blocks, as long as
 // spareForSlowWindow times as much memory is spare, and is renewed only when it is nearly empty.
 const (
-	slowAfter          = 250 * time.Millisecond
 	slowWindow         = 72
 	spareForSlowWindow = 16
 )
@@ -212,7 +211,7 @@ func (s *Stream) Recv() (Block, error) {
 	if len(s.inbox) == 0 && s.sinceGrown >= s.window { // the reader keeps up (T-24)
 		s.window, s.sinceGrown = min(4*s.window, maxWindow), 0
 	}
-	s.slow = len(s.inbox) > 0 && (s.slow || time.Since(s.grantedAt) >= slowAfter)
+	s.slow = len(s.inbox) > 0 && (s.slow || time.Since(s.grantedAt) >= tick)
 	s.topUp()
 	for len(s.inbox) == 0 && !s.ended {
 		if s.starving() {

@@ -79,6 +79,7 @@ impl Observer for Attempts {
             AttemptOutcome::Success => ("success", None),
             AttemptOutcome::Failed(kind) => ("failure", Some(format!("{kind:?}"))),
             AttemptOutcome::Unknown(kind) => ("unknown", Some(format!("{kind:?}"))),
+            _ => ("unknown", None),
         };
         let ns = |time: Instant| now_ns() - time.elapsed().as_nanos() as u64;
         let line = json!({

@@ -1,0 +1,66 @@
+//! How full each purpose may make the budget, in percent.
+//!
+//! They are derived from the top. Each is the one above it, less a band that only the purposes above
+//! can use. A wider band makes those purposes wait less when the budget is full, and every band comes
+//! out of the surplus, which is what makes streams fast.
+//!
+//! The arithmetic is for the design's gateway: 1 GiB, of which 1% is 10 MiB, with 60 connections and
+//! 7,680 streams. It shows that each band is enough for that load, not that it is the best size.
+
+/// Links and requests to other nodes. Without them, no page that is held could be passed on.
+pub(super) const ESSENTIAL: u64 = 100;
+
+/// What a request holds while other nodes work for it. It is above all that pages can fill, since a
+/// request that waits for it may hold some. The 1% above it is 64 new links of 160 KiB.
+pub(super) const WORK: u64 = ESSENTIAL - 1;
+
+/// Handshakes. They are above all that a tenant's connections and streams can fill, so that a full
+/// server can still say that it is full. The 1% above is the work of 640 requests, at under a page each.
+pub(super) const HANDSHAKE: u64 = WORK - 1;
+
+/// The pages of small requests, when the surplus has gone. They come back within milliseconds, so
+/// they may share the handshakes' band.
+pub(super) const SMALL: u64 = HANDSHAKE;
+
+/// The most that those pages take beyond the surplus: 200 bodies of 256 KiB, which is a quarter of a
+/// second of the gateway's 750 operations a second, if every one were that large.
+pub(super) const SMALL_SHARE: u64 = 5;
+
+/// A tenant that finds the server filled by others. The 1% above is 128 handshakes of 80 KiB.
+pub(super) const NEWCOMER: u64 = HANDSHAKE - 1;
+
+/// Connections, and what requests hold beyond their slots. They go further than streams, or a busy
+/// server could never be joined, and a request that had just been given a slot would be refused.
+/// The band above is for small requests and newcomers, which bulk must not be able to shut out.
+pub(super) const CONNECTION: u64 = NEWCOMER - SMALL_SHARE;
+
+/// The one page that a stream cannot move without. The 1% above is 64 connections of 160 KiB: all
+/// those of a neighbour that has died.
+pub(super) const PROGRESS: u64 = CONNECTION - 1;
+
+/// Only streams whose readers wait get such a page. This is one for half of all streams at once.
+const PROGRESS_BAND: u64 = 6;
+
+/// Stream slots.
+pub(super) const STREAM: u64 = PROGRESS - PROGRESS_BAND;
+
+/// Larger windows and read-ahead. The 10% above is 26,000 slots of 4 KiB, so a gateway whose windows
+/// have taken everything still admits three times its usual streams.
+pub(super) const SURPLUS: u64 = STREAM - 10;
+
+// Overhead is what is not pages. It lasts as long as its peer likes and cannot be taken back, so it
+// has lower ceilings of its own, which leave room for pages.
+
+/// Slots alone never take the last of the surplus.
+pub(super) const STREAM_OVERHEAD: u64 = SURPLUS - 1;
+
+/// The 4% more is for the names and metadata of the requests that come on those slots.
+pub(super) const REQUEST_OVERHEAD: u64 = STREAM_OVERHEAD + 4;
+
+/// The 2% more is 128 connections.
+pub(super) const CONNECTION_OVERHEAD: u64 = REQUEST_OVERHEAD + 2;
+
+/// Newcomers have what is left, short of the pages that admitted streams need in order to move.
+pub(super) const NEWCOMER_OVERHEAD: u64 = PROGRESS - PROGRESS_BAND - 1;
+
+const _: () = assert!(CONNECTION_OVERHEAD < NEWCOMER_OVERHEAD);
