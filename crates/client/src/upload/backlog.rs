@@ -52,6 +52,8 @@ impl Backlog {
     }
 
     pub(super) fn push(&mut self, block: Block) {
+        // Or `get` would find the wrong block for an offset, and a retry would send other bytes.
+        assert!(self.end.is_multiple_of(BLOCK), "only a body's last block is short");
         self.end += block.len() as u64;
         self.blocks.push_back(block);
     }
