@@ -28,7 +28,7 @@ The excess had five causes.
 
 1. **Tokio wakes a second worker whenever two tasks are ready,** and that worker wakes a third when it finds work. A put makes three links ready at once.
 2. **`FuturesUnordered` wakes its own task** whenever it has polled all its futures. With one to three of them, as in a hedged read, that is nearly always.
-   Tokio takes it for a yield, and wakes another worker. `Few` replaces it there.
+   Tokio takes it for a yield, and wakes another worker. `SmallUnordered` replaces it there.
 3. **A thread that had synced woke another to write the reply,** in storage nodes and in catalog members.
 4. **Credit cost packets.** The window of a link between members followed its rate down to a block or two, so most Raft messages drew a WINDOW_UPDATE. Those
    links now keep 32 blocks. A stream slot that is granted on a guess now waits for a frame that is leaving anyway.

@@ -35,7 +35,7 @@ const (
 
 type gateway struct {
 	address   string
-	homes     int       // how many of our connections the cluster has dealt to it (O-2)
+	assigned  int       // how many of our connections the cluster has assigned to it (O-2)
 	dialSince time.Time // zero unless a dial is under way
 	failures  int
 	notBefore time.Time
@@ -48,12 +48,12 @@ type connection struct {
 	gateway *gateway
 
 	// The rest is guarded by pool.mu.
-	standing standing
+	status   status
 	promptAt time.Time // when its gateway was last seen not to be slow
 	usefulAt time.Time // when its gateway was last seen not to be cut off alone
-	// refuge means that it took the place of a slow one. It is not left for being slow too, since
+	// replacesSlow means that it replaced a slow one. It is not left for being slow too, since
 	// its own bulk may be what delays its pings.
-	refuge bool
+	replacesSlow bool
 }
 
 // pool keeps a few connections, spread over the gateways. It dials only when there is work.
@@ -64,7 +64,7 @@ type pool struct {
 	life        context.Context // ends when the client is closed
 	close       context.CancelFunc
 	stripe      stripeSize
-	watching    sync.Once
+	monitoring  sync.Once
 	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
 
 	mu          sync.Mutex
@@ -73,12 +73,12 @@ type pool struct {
 	returnAt    time.Time     // the next dial of a gateway that lacks its share of our connections (P6.c)
 	searchAt    time.Time     // the next dial in place of a connection whose gateway is cut off
 	searchPause time.Duration // zero unless there is such a connection
-	undealt     bool          // no gateway has said yet where our connections belong
+	unassigned  bool          // no gateway has said yet where our connections belong
 	dialled     chan struct{} // closed and replaced whenever a dial ends
 }
 
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
-	p := &pool{config: config, roots: roots, memory: memory, undealt: !config.NoDiscovery, dialled: make(chan struct{})}
+	p := &pool{config: config, roots: roots, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{})}
 	p.life, p.close = context.WithCancel(context.Background())
 	p.learn(config.Gateways)
 	return p
@@ -95,15 +95,15 @@ func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (*co
 		if !ideal {
 			p.grow(avoid)
 		}
-		usable := best != nil && (waited || best.standing < silent)
+		usable := best != nil && (waited || best.status < silent)
 		dialled := p.dialled
-		cause, hopeless := p.dialFailure()
+		cause, permanent := p.dialFailure()
 		p.mu.Unlock()
 
 		switch {
 		case usable:
 			return best, nil
-		case best == nil && hopeless && waited:
+		case best == nil && permanent && waited:
 			return nil, cause
 		case waited && time.Now().After(deadline):
 			return nil, fmt.Errorf("%w: no gateway can be reached: %w", ErrTimeout, cause)
@@ -119,11 +119,11 @@ func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (*co
 
 // choose returns the best connection, if any, and whether a new one could be no better.
 func (p *pool) choose(avoid *gateway) (best *connection, ideal bool) {
-	const avoided, perStanding = 1 << 20, 1 << 21
+	const avoided, perStatus = 1 << 20, 1 << 21
 	lowest := -1
 	for _, c := range p.open {
 		state := c.State()
-		cost := state.Streams + int(c.standing)*perStanding
+		cost := state.Streams + int(c.status)*perStatus
 		if c.gateway == avoid {
 			cost += avoided
 		}
@@ -139,7 +139,7 @@ func (p *pool) choose(avoid *gateway) (best *connection, ideal bool) {
 func (p *pool) usable() (connections []*connection, excess map[*gateway]int) {
 	excess = map[*gateway]int{}
 	for _, g := range p.gateways {
-		excess[g] = -g.homes
+		excess[g] = -g.assigned
 	}
 	for _, c := range p.open {
 		if c.State().Usable {
@@ -156,22 +156,22 @@ func (p *pool) usable() (connections []*connection, excess map[*gateway]int) {
 func (p *pool) grow(avoid *gateway) {
 	now, live, elsewhere := time.Now(), 0, 0
 	connections, excess := p.usable()
-	searching := slices.ContainsFunc(connections, func(c *connection) bool { return c.standing == cutOff })
+	searching := slices.ContainsFunc(connections, func(c *connection) bool { return c.status == cutOff })
 	if !searching {
 		p.searchPause = 0
 	} else if now.Before(p.searchAt) {
 		return
 	}
-	tally := func(g *gateway) {
+	count := func(g *gateway) {
 		if live++; g != avoid {
 			elsewhere++
 		}
 	}
 	for _, c := range connections {
-		if c.standing >= slow {
+		if c.status >= slow {
 			excess[c.gateway] += 2 * p.config.Connections
 		} else {
-			tally(c.gateway)
+			count(c.gateway)
 		}
 	}
 	var candidates []*gateway
@@ -182,10 +182,10 @@ func (p *pool) grow(avoid *gateway) {
 		if g.dialSince.IsZero() && !now.Before(g.notBefore) {
 			candidates = append(candidates, g)
 		} else if !g.dialSince.IsZero() && now.Sub(g.dialSince) < slowDial {
-			tally(g)
+			count(g)
 		}
 	}
-	if p.undealt && live > 0 {
+	if p.unassigned && live > 0 {
 		return // the first welcome will say where the other connections belong
 	}
 	if live >= p.config.Connections {
@@ -208,31 +208,31 @@ func (p *pool) grow(avoid *gateway) {
 		p.searchAt = now.Add(p.searchPause + rand.N(p.searchPause))
 	}
 	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label, ReservedSlots: true}
-	if p.undealt {
+	if p.unassigned {
 		hello.Homes = uint32(p.config.Connections)
 	}
 	go p.dial(chosen, encode(hello))
 }
 
-// dialFailure says why there may be no connection. It is hopeless if every gateway has
+// dialFailure says why there may be no connection. It is permanent if every gateway has
 // rejected the token, or shown a certificate that the CA did not sign.
-func (p *pool) dialFailure() (cause error, hopeless bool) {
-	cause, hopeless = errNoAnswer, true
+func (p *pool) dialFailure() (cause error, permanent bool) {
+	cause, permanent = errNoAnswer, true
 	for _, g := range p.gateways {
 		if g.err != nil {
 			cause = g.err
 		}
 		code, _ := errors.AsType[Code](g.err)
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](g.err)
-		hopeless = hopeless && (code.failed() || untrusted)
+		permanent = permanent && (code.failed() || untrusted)
 	}
-	return cause, hopeless
+	return cause, permanent
 }
 
 var errNoAnswer = errors.New("no answer")
 
 func (p *pool) dial(g *gateway, hello []byte) {
-	conn, welcome, err := p.greet(g.address, hello)
+	conn, welcome, err := p.connect(g.address, hello)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	close(p.dialled)
@@ -244,39 +244,39 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		return
 	}
 	g.failures = 0
-	p.stripe.hear(welcome.StripeBytes)
+	p.stripe.update(welcome.StripeBytes)
 	p.clockOffset.Store(int64(welcome.TimeMs) - time.Now().UnixMilli())
 	if !p.config.NoDiscovery {
 		p.learn(welcome.Gateways)
 	}
-	if p.undealt {
-		p.deal(welcome.Gateways)
+	if p.unassigned {
+		p.assign(welcome.Gateways)
 	}
 	now := time.Now()
 	added := &connection{Conn: conn, gateway: g, promptAt: now, usefulAt: now}
 	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
 		worst := slices.MaxFunc(connections, func(a, b *connection) int {
-			return cmp.Or(int(max(a.standing, ejected)-max(b.standing, ejected)), excess[a.gateway]-excess[b.gateway])
+			return cmp.Or(int(max(a.status, ejected)-max(b.status, ejected)), excess[a.gateway]-excess[b.gateway])
 		})
-		if welcome.CutOff && worst.standing != silent { // O-79
+		if welcome.CutOff && worst.status != silent { // O-79
 			g.notBefore = now.Add(maxSearchPause)
 			conn.Close()
 			return
 		}
 		p.searchAt, p.searchPause = now, 0
-		added.refuge = worst.standing == slow
+		added.replacesSlow = worst.status == slow
 		worst.Retire()
-		// Stalled downloads would keep it open for ever. If its gateway is cut off, relieve moves them.
-		if worst.gateway != g && worst.standing != cutOff {
+		// Stalled downloads would keep it open for ever. If its gateway is cut off, moveWork moves them.
+		if worst.gateway != g && worst.status != cutOff {
 			worst.GiveUp(true)
 		}
 	}
 	p.open, p.returnAt = append(p.open, added), now.Add(settleTime+rand.N(settleTime))
-	p.watching.Do(func() { go p.watch() })
-	go p.tend(added)
+	p.monitoring.Do(func() { go p.monitor() })
+	go p.supervise(added)
 }
 
-func (p *pool) greet(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
+func (p *pool) connect(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
 	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
 	defer cancel()
 	conn, payload, err := mux.Dial(ctx, address, p.roots, hello, p.memory)
@@ -294,8 +294,8 @@ func (p *pool) greet(address string, hello []byte) (*mux.Conn, *pb.Welcome, erro
 	return conn, &welcome, nil
 }
 
-// tend retires a connection when it is old, and closes it with the client.
-func (p *pool) tend(c *connection) {
+// supervise retires a connection when it is old, and closes it with the client.
+func (p *pool) supervise(c *connection) {
 	defer time.AfterFunc(connectionLife+rand.N(connectionLife), c.Retire).Stop()
 	select {
 	case <-c.Done():
@@ -316,13 +316,13 @@ func (p *pool) learn(addresses []string) {
 	}
 }
 
-// deal gives our connections in turn to the gateways at the head of the first welcome's list.
-func (p *pool) deal(addresses []string) {
-	p.undealt = false
+// assign gives our connections round-robin to the gateways at the head of the first welcome's list.
+func (p *pool) assign(addresses []string) {
+	p.unassigned = false
 	for i := 0; i < p.config.Connections && len(addresses) > 0; i++ {
 		for _, g := range p.gateways {
 			if g.address == addresses[i%len(addresses)] {
-				g.homes++
+				g.assigned++
 			}
 		}
 	}

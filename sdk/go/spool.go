@@ -26,15 +26,15 @@ const (
 )
 
 // stripeSize is the size of the cluster's stripes, as a gateway last gave it (O-90).
-type stripeSize struct{ heard atomic.Uint32 }
+type stripeSize struct{ latest atomic.Uint32 }
 
-func (s *stripeSize) hear(bytes uint32) {
+func (s *stripeSize) update(bytes uint32) {
 	if bytes > 0 && bytes <= maxStripe && bytes%blockSize == 0 {
-		s.heard.Store(bytes)
+		s.latest.Store(bytes)
 	}
 }
 
-func (s *stripeSize) bytes() uint64 { return uint64(cmp.Or(s.heard.Load(), defaultStripe)) }
+func (s *stripeSize) bytes() uint64 { return uint64(cmp.Or(s.latest.Load(), defaultStripe)) }
 
 type spooled struct {
 	page    *budget.Page

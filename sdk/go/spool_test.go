@@ -11,7 +11,7 @@ import (
 func newTestSpool() *spool {
 	stripe := new(stripeSize)
 	for _, bytes := range []uint32{4 * blockSize, 0, 1000, 1 << 31} { // only the first is believed
-		stripe.hear(bytes)
+		stripe.update(bytes)
 	}
 	return newSpool(budget.New(1024), stripe)
 }

@@ -196,7 +196,7 @@ func (u *upload) checkpoint() (uint64, error) {
 	if err := decode(note, &progress); err != nil {
 		return 0, err
 	}
-	u.client.pool.stripe.hear(progress.StripeBytes)
+	u.client.pool.stripe.update(progress.StripeBytes)
 	u.advance(&u.saved, progress.Size)
 	return progress.Size, err
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use keelhaul_model::cluster::Group;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::Few;
+use keelhaul_mux::SmallUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use crate::StorageClient;
@@ -39,7 +39,7 @@ impl StorageClient {
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
         assert!(rule.quorum > 0, "a chunk that no node has would count as durable");
-        let (mut waiting, mut calls) = (Vec::<Arc<Node>>::new(), Few::default());
+        let (mut waiting, mut calls) = (Vec::<Arc<Node>>::new(), SmallUnordered::default());
         for (node, seal) in seals.filter(|(node, _)| rule.group.members.contains(&node.id)) {
             // One disk is one copy, even if a map should list its node twice.
             if waiting.iter().any(|other| other.id == node.id) {

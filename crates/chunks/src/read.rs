@@ -11,7 +11,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority};
-use keelhaul_mux::{Account, Block, Credit, Few, Lease, Open};
+use keelhaul_mux::{Account, Block, Credit, Lease, Open, SmallUnordered};
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -95,7 +95,7 @@ impl StorageClient {
         let hedging = self.hedging(context.priority);
         let pages = lease.pages();
         let mut lease = Some(lease);
-        let (mut untried, mut attempts) = (nodes.iter(), Few::default());
+        let (mut untried, mut attempts) = (nodes.iter(), SmallUnordered::default());
         let (mut overdue, mut failure): (Option<&Node>, Option<Box<Error>>) = (None, None);
         loop {
             let asked = untried.next();

@@ -21,7 +21,7 @@ use crate::{Config, Error, Key, Observer, Result, memory};
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) limits: Limits,
-    pub(crate) place: Option<usize>,
+    pub(crate) subchannel: Option<usize>,
     /// In blocks.
     pub(crate) read_ahead: Option<u32>,
     pub(crate) observer: Option<Arc<dyn Observer>>,
@@ -78,7 +78,7 @@ impl Builder {
         let mut tasks = JoinSet::new();
         let pool = Pool::start(&config, budget.clone(), observer.clone(), &mut tasks)?;
         let downloads = Arc::new(Downloads::default());
-        tasks.spawn(downloads.clone().relieve(budget.clone()));
+        tasks.spawn(downloads.clone().reclaim(budget.clone()));
         let shared = Shared {
             pool,
             uploads: budget.account(""),
@@ -88,7 +88,13 @@ impl Builder {
             _tasks: tasks,
         };
         let limits = Limits { timeout: config.timeout, deadline: None };
-        Ok(Client { shared: Arc::new(shared), limits, place: None, read_ahead: None, observer })
+        Ok(Client {
+            shared: Arc::new(shared),
+            limits,
+            subchannel: None,
+            read_ahead: None,
+            observer,
+        })
     }
 }
 
@@ -154,12 +160,12 @@ impl Client {
         Self { observer: Some(observer), ..self.clone() }
     }
 
-    /// A view whose operations use one place in the pool, counted modulo its size, and wait for a
-    /// slot there. Only a retry of what that place's gateway turned down goes elsewhere, and a small
+    /// A view whose operations use one of the pool's connections, counted modulo its size, and wait for a
+    /// slot there. Only a retry of what that connection's gateway turned down goes elsewhere, and a small
     /// operation while that gateway is far slower than the pool's others.
     #[must_use]
     pub fn on_connection(&self, index: usize) -> Self {
-        Self { place: Some(index % self.connections()), ..self.clone() }
+        Self { subchannel: Some(index % self.connections()), ..self.clone() }
     }
 
     /// How many connections the pool keeps.
@@ -167,7 +173,7 @@ impl Client {
         self.pool().size()
     }
 
-    /// Drops every connection with no goodbye, as a failing network would. The pool dials again
+    /// Drops every connection with no GOAWAY, as a failing network would. The pool dials again
     /// at once, and operations carry on.
     pub fn drop_connections(&self) {
         self.pool().abort_all();
@@ -184,7 +190,8 @@ impl Client {
     /// it, it is refused, and not applied twice.
     pub async fn new_key(&self) -> Result<Key> {
         let any = self.pool().connected(1, Retry::new(self.limits).limit()).await?;
-        let link = self.place.and_then(|place| self.pool().link(place)).unwrap_or(any);
+        let link =
+            self.subchannel.and_then(|subchannel| self.pool().link(subchannel)).unwrap_or(any);
         Ok(Key::dated(rand::random(), link.time_ms(Instant::now())))
     }
 

@@ -44,7 +44,7 @@ impl Exchange {
         OpenStream::report(&self.stream, observer.clone());
         let attempt = Attempt {
             request_id,
-            connection: link.place,
+            connection: link.subchannel,
             gateway: link.gateway.clone(),
             key,
             started,

@@ -17,10 +17,10 @@ pub trait Observer: Send + Sync {
     /// That stream has ended. A download's ends when all its bytes have arrived, read or not.
     fn stream_closed(&self) {}
 
-    /// A gateway has welcomed the connection at this place in the pool.
+    /// A gateway has welcomed the connection at this index in the pool.
     fn connected(&self, connection: usize, gateway: &str) {}
 
-    /// The connection at this place in the pool takes no more work.
+    /// The connection at this index in the pool takes no more work.
     fn disconnected(&self, connection: usize) {}
 }
 
@@ -29,7 +29,7 @@ pub trait Observer: Send + Sync {
 pub struct Attempt {
     /// Shared by an operation's attempts, and found in the servers' logs.
     pub request_id: u64,
-    /// The connection's place in the pool.
+    /// The connection's index in the pool.
     pub connection: usize,
     /// The gateway's name.
     pub gateway: Arc<str>,

@@ -121,7 +121,7 @@ impl Operation {
             })
         };
         let route = Route {
-            place: self.client.place,
+            subchannel: self.client.subchannel,
             avoid: self.avoid.as_deref(),
             is_small: opening.is_small,
         };

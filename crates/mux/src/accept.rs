@@ -1,4 +1,4 @@
-//! Accepting connections from anyone, without letting strangers keep others out (T-4).
+//! Accepting connections from anyone, without letting unauthenticated peers keep others out (T-4).
 //!
 //! A server can afford only so many connections whose peers have not yet shown credentials. If it
 //! stopped accepting at that number, anyone could lock it by connecting and saying nothing. So when
@@ -158,7 +158,7 @@ impl Limit {
     }
 }
 
-/// A connection's place within its server's limit. Its holder must close the connection, and drop
+/// Counts a connection against its server's limit. Its holder must close the connection, and drop
 /// this, when it is [`evicted`](Self::evicted).
 #[derive(Debug)]
 pub struct Permit {

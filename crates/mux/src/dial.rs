@@ -44,7 +44,7 @@ impl Dialer {
         // Boxed, because a TLS handshake is large and callers keep this future for each stream.
         let handshake = Box::pin(async {
             let charge = self.budget.wait_for(Purpose::Essential, CONNECTION_BYTES).await;
-            let (socket, reply) = self.greet(address, server_name, hello).await?;
+            let (socket, reply) = self.exchange_hello(address, server_name, hello).await?;
             Ok((charge, socket, reply))
         });
         let result = timeout(self.config.handshake_timeout, handshake).await;
@@ -61,7 +61,7 @@ impl Dialer {
         }
     }
 
-    async fn greet(
+    async fn exchange_hello(
         &self,
         address: &str,
         server_name: &str,
@@ -248,7 +248,7 @@ impl Connection {
         }
     }
 
-    /// Drops the connection and its streams, with no goodbye.
+    /// Drops the connection and its streams, with no GOAWAY.
     pub fn abort(&self) {
         self.shared().lose(Loss::Closed);
     }

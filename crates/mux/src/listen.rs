@@ -156,14 +156,14 @@ impl Server {
     ) -> Option<Accepted<S::Session>> {
         let result = tokio::select! {
             biased;
-            result = self.greet(socket, address, service) => result.inspect(|_| permit.confirm()),
+            result = self.authenticate(socket, address, service) => result.inspect(|_| permit.confirm()),
             () = sleep(self.config.handshake_timeout) => Err(Loss::Silent),
             () = permit.evicted() => Err(Loss::Silent),
         };
         result.inspect_err(|error| tracing::debug!(%address, %error, "handshake failed")).ok()
     }
 
-    async fn greet<S: Service>(
+    async fn authenticate<S: Service>(
         &self,
         tcp: TcpStream,
         address: SocketAddr,

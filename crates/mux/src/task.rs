@@ -26,15 +26,15 @@ use tokio::runtime::{self, Handle};
 use tokio::task::coop;
 
 /// No task is started later than this in a slice. Longer saves wake-ups. Shorter makes a small
-/// request wait less behind bulk, and behind a thread that is not looking at the sockets.
+/// request wait less behind bulk, and behind a thread that is not polling the sockets.
 const SLICE: Duration = Duration::from_micros(100);
 
-/// How many tasks that are woken outside any slice, as by one look at the sockets, share a batch.
+/// How many tasks that are woken outside any slice, as by one poll of the sockets, share a batch.
 /// More than this are worth a second thread from the start.
 const BATCH_TASKS: usize = 4;
 
 /// For a runtime's `event_interval`. Tokio counts a whole slice as one task, so with its default a
-/// busy thread would not look at the sockets for 6 ms.
+/// busy thread would not poll the sockets for 6 ms.
 pub const EVENT_INTERVAL: u32 = 8;
 
 /// Gives the task's output, or `None` if it panicked or its runtime ended. Dropping it cancels the

@@ -124,8 +124,8 @@ impl FromStr for Grant {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (names, place) = text.split_once(':').ok_or("expected VERB,...:BUCKET[/PREFIX]")?;
-        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        let (names, scope) = text.split_once(':').ok_or("expected VERB,...:BUCKET[/PREFIX]")?;
+        let (bucket, prefix) = scope.split_once('/').unwrap_or((scope, ""));
         // A URL, or `media*`, would make a token that opens nothing.
         if bucket != "*" && !keelhaul_model::limits::is_bucket_name(bucket) {
             return Err(format!("{bucket:?} is neither a bucket's name nor *"));

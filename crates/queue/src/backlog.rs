@@ -29,7 +29,7 @@ impl<W> Default for Backlog<W> {
 }
 
 impl<W: Waiter> Backlog<W> {
-    /// How many are waiting. Some that have left may be counted, until their turn comes.
+    /// How many are waiting. Some that have left may be counted, until they reach the front.
     pub fn len(&self) -> usize {
         self.tenants.iter().map(|(_, waiters)| waiters.len()).sum()
     }

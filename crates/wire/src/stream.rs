@@ -15,7 +15,7 @@ pub(crate) struct Stream<B> {
     pub(crate) inflow: Option<Inflow>,
     /// `None` once END has been written.
     pub(crate) outflow: Option<Outflow>,
-    pub(crate) heard: ReceiveState,
+    pub(crate) received: ReceiveState,
 
     pub(crate) request: Option<Bytes>,
     /// Its request goes in a reserved slot.
@@ -54,7 +54,7 @@ impl<B> Stream<B> {
         Self {
             inflow: Some(Inflow::default()),
             outflow: Some(Outflow::default()),
-            heard: ReceiveState::Nothing,
+            received: ReceiveState::Nothing,
             request: None,
             is_reserved: false,
             head: None,

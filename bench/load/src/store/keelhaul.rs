@@ -202,7 +202,7 @@ impl Source for Body<'_, '_> {
 
 struct Watcher {
     gauge: Arc<StreamGauge>,
-    /// When each place in the pool was last welcomed.
+    /// When each of the pool's connections was last welcomed.
     welcomes: Vec<watch::Sender<Instant>>,
     trace: Option<Arc<Trace>>,
 }

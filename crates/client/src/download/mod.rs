@@ -1,7 +1,7 @@
 //! Downloads: a stream of verified bytes that outlives any one connection.
 
 mod cursor;
-mod relief;
+mod reclaim;
 
 use std::future::poll_fn;
 use std::ops::{self, Deref};
@@ -20,8 +20,8 @@ use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
 use self::cursor::Cursor;
-pub(crate) use self::relief::Downloads;
-use self::relief::{SharedStream, StreamSlot};
+pub(crate) use self::reclaim::Downloads;
+use self::reclaim::{SharedStream, StreamSlot};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation, Wait};
@@ -151,7 +151,7 @@ impl Download {
 
     /// The next block's bytes, or `None` if the download has no stream.
     async fn receive(&mut self) -> Result<Option<Chunk>, Fault> {
-        // The lock is held only during each poll, so the sweep can take the stream even from a
+        // The lock is held only during each poll, so the reclaiming task can take the stream even from a
         // reader that has walked away from this future.
         let block = poll_fn(|cx| {
             let mut moored = self.stream_slot.lock();
@@ -168,7 +168,7 @@ impl Download {
         Ok(Some(Chunk { block, wanted }))
     }
 
-    /// Opens a new stream for the rest, after a `fault` or after the sweep has taken the old one.
+    /// Opens a new stream for the rest, after a `fault` or after the reclaiming task has taken the old one.
     async fn resume(&mut self, fault: Option<Fault>) -> Result<()> {
         let exchange = self.stream_slot.lock().exchange.take();
         match (exchange, fault) {

@@ -75,13 +75,18 @@ impl Directory {
     }
 
     /// Connects to one gateway, and records how it went.
-    pub(super) async fn dial(&self, place: usize, address: Address) -> Result<Arc<Link>, Refusal> {
-        let homes = if self.discover { self.gateways.lock().homes_wanted(place) } else { 0 };
+    pub(super) async fn dial(
+        &self,
+        subchannel: usize,
+        address: Address,
+    ) -> Result<Arc<Link>, Refusal> {
+        let wanted =
+            if self.discover { self.gateways.lock().assignments_wanted(subchannel) } else { 0 };
         let token = self.credentials.token();
         let hello = Hello {
             token: token.to_string(),
             label: self.label.clone(),
-            homes,
+            homes: wanted,
             reserved_slots: true,
         };
         let hello = Bytes::from(hello.encode_to_vec());
@@ -102,19 +107,19 @@ impl Directory {
         match welcomed {
             Ok((connection, welcome)) => {
                 gateways.answered(&address);
-                self.stripe_size.hear(welcome.stripe_bytes);
+                self.stripe_size.update(welcome.stripe_bytes);
                 if self.discover {
                     gateways.learn(&address, welcome.gateways.clone());
                 }
-                if homes > 0 {
-                    gateways.take_homes(&welcome.gateways);
+                if wanted > 0 {
+                    gateways.take_assignments(&welcome.gateways);
                 }
                 Ok(Arc::new(Link {
                     connection,
                     health: gateways.health(&address),
-                    standing: Default::default(),
+                    status: Default::default(),
                     address,
-                    place,
+                    subchannel,
                     gateway: welcome.gateway.into(),
                     token,
                     welcomed_at: Instant::now(),

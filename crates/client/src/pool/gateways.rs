@@ -1,7 +1,7 @@
-//! Which gateways there are, and which one each place in the pool should dial. No I/O.
+//! Which gateways there are, and which one each subchannel should dial. No I/O.
 //!
-//! Each place has a *home*. Homes are dealt round the list of gateways, by the first gateway that
-//! the client meets, so the connections of all clients together spread evenly. A place whose home
+//! Each subchannel is *assigned* a gateway. The first gateway that the client meets assigns them
+//! round-robin, so the connections of all clients together spread evenly. A subchannel whose gateway
 //! is down stays elsewhere and keeps trying to return, which is how a gateway gets its share back
 //! (P6.c) without anything ever moving for another reason.
 
@@ -11,7 +11,7 @@ use keelhaul_mux::Health;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
-use super::watch::COOLDOWNS;
+use super::monitor::COOLDOWNS;
 use crate::timing::MEMBERSHIP_AGE;
 
 /// More than any cluster has. It bounds what a gateway can make us remember.
@@ -21,18 +21,18 @@ const MAX_GATEWAYS: usize = 2048;
 pub(super) type Address = Arc<str>;
 
 pub(super) struct Gateways {
-    /// In order of address, so that all clients deal from the same list.
+    /// In order of address, so that all clients assign from the same list.
     known: Vec<Gateway>,
-    places: Vec<Place>,
-    /// Where this client starts to deal for itself, until a gateway has.
+    subchannels: Vec<Subchannel>,
+    /// Where this client starts to assign for itself, until a gateway has.
     first: usize,
-    was_dealt: bool,
+    was_assigned: bool,
     has_learned: bool,
 }
 
 struct Gateway {
     address: Address,
-    /// Whether it is dealt as a home. One that is not is still dialled as a last resort: it is
+    /// Whether it may be assigned. One that is not is still dialled as a last resort: it is
     /// another name for a gateway that is, or it has been down for long.
     is_member: bool,
     is_configured: bool,
@@ -42,22 +42,22 @@ struct Gateway {
 }
 
 #[derive(Clone, Default)]
-struct Place {
-    home: Option<Address>,
+struct Subchannel {
+    assigned: Option<Address>,
     /// Where it is connected, or dialling.
     at: Option<Address>,
 }
 
 impl Gateways {
-    pub(super) fn new(places: usize, first: usize) -> Self {
-        let places = vec![Place::default(); places];
-        Self { known: Vec::new(), places, first, was_dealt: false, has_learned: false }
+    pub(super) fn new(subchannels: usize, first: usize) -> Self {
+        let subchannels = vec![Subchannel::default(); subchannels];
+        Self { known: Vec::new(), subchannels, first, was_assigned: false, has_learned: false }
     }
 
     /// Adds addresses from the config, or from the DNS names in it.
     pub(super) fn configure(&mut self, addresses: impl IntoIterator<Item = String>) {
         let added = self.insert(addresses, true);
-        self.share_out(&added, !self.has_learned);
+        self.assign(&added, !self.has_learned);
     }
 
     /// Takes in the list that the gateway at `from` sent with its welcome.
@@ -71,19 +71,19 @@ impl Gateways {
             gateway.is_member = !is_alias;
         }
         let is_first = !std::mem::replace(&mut self.has_learned, true);
-        self.share_out(&added, is_first);
+        self.assign(&added, is_first);
     }
 
-    /// How many homes `place` should ask a gateway for. One place asks for all, once.
-    pub(super) fn homes_wanted(&self, place: usize) -> u32 {
-        if place == 0 && !self.was_dealt { self.places.len() as u32 } else { 0 }
+    /// How many assignments `subchannel` should ask a gateway for. One subchannel asks for all, once.
+    pub(super) fn assignments_wanted(&self, subchannel: usize) -> u32 {
+        if subchannel == 0 && !self.was_assigned { self.subchannels.len() as u32 } else { 0 }
     }
 
-    /// Takes the homes that a gateway dealt, from a list that has been [learnt](Self::learn).
-    pub(super) fn take_homes(&mut self, addresses: &[String]) {
-        self.was_dealt = true;
-        for (place, address) in self.places.iter_mut().zip(addresses.iter().cycle()) {
-            place.home = Some(address.as_str().into());
+    /// Takes the assignments that a gateway made, from a list that has been [learnt](Self::learn).
+    pub(super) fn take_assignments(&mut self, addresses: &[String]) {
+        self.was_assigned = true;
+        for (subchannel, address) in self.subchannels.iter_mut().zip(addresses.iter().cycle()) {
+            subchannel.assigned = Some(address.as_str().into());
         }
     }
 
@@ -116,34 +116,36 @@ impl Gateways {
         added
     }
 
-    /// Gives every place a home among the members. Unless it deals `afresh`, it moves only as
+    /// Assigns every subchannel one of the members. Unless it starts `afresh`, it moves only as
     /// many as the `added` gateways should have.
-    fn share_out(&mut self, added: &[Address], afresh: bool) {
+    fn assign(&mut self, added: &[Address], afresh: bool) {
         let members = self.known.iter().filter(|gateway| gateway.is_member);
         let members: Vec<_> = members.map(|gateway| &gateway.address).collect();
         if members.is_empty() {
             return;
         }
-        for (index, place) in self.places.iter_mut().enumerate() {
-            if afresh || place.home.as_ref().is_none_or(|home| !members.contains(&home)) {
-                place.home = Some(members[(self.first + index) % members.len()].clone());
+        for (index, subchannel) in self.subchannels.iter_mut().enumerate() {
+            if afresh
+                || subchannel.assigned.as_ref().is_none_or(|assigned| !members.contains(&assigned))
+            {
+                subchannel.assigned = Some(members[(self.first + index) % members.len()].clone());
             } else if let Some(new) = added.get(rand::random_range(..members.len())) {
-                place.home = Some(new.clone());
+                subchannel.assigned = Some(new.clone());
             }
         }
     }
 
-    /// The best gateway for `place` to dial, apart from those in `except`. One that has failed
-    /// comes last, even if it is home: a place that has no connection cannot afford a guess. One on
-    /// the same host as those in `except` may well share their trouble.
-    pub(super) fn choose(&mut self, place: usize, except: &[Address]) -> Option<Address> {
-        self.places[place].at = None;
+    /// The best gateway for `subchannel` to dial, apart from those in `except`. One that has failed
+    /// comes last, even if it is the assigned one: a subchannel that has no connection cannot afford a
+    /// guess. One on the same host as those in `except` may well share their trouble.
+    pub(super) fn choose(&mut self, subchannel: usize, except: &[Address]) -> Option<Address> {
+        self.subchannels[subchannel].at = None;
         let now = Instant::now();
         let rank = |gateway: &Gateway| {
             let is = |address: &Option<Address>| address.as_ref() == Some(&gateway.address);
             let failed_at = gateway.failing.map(|(_, last)| last);
-            let load = self.places.iter().filter(|other| is(&other.at)).count();
-            let is_away = !is(&self.places[place].home);
+            let load = self.subchannels.iter().filter(|other| is(&other.at)).count();
+            let is_away = !is(&self.subchannels[subchannel].assigned);
             let is_near = except.iter().any(|other| host(other) == host(&gateway.address));
             (failed_at, gateway.health.is_ejected(now), is_away, !gateway.is_member, is_near, load)
         };
@@ -152,7 +154,7 @@ impl Gateways {
         let best = ranked.iter().map(|(rank, _)| *rank).min()?;
         let equals: Vec<_> = ranked.iter().filter(|(rank, _)| *rank == best).collect();
         let chosen = equals.choose(&mut rand::rng())?.1.clone();
-        self.places[place].at = Some(chosen.clone());
+        self.subchannels[subchannel].at = Some(chosen.clone());
         Some(chosen)
     }
 
@@ -165,12 +167,12 @@ impl Gateways {
         self.find(address).map_or_else(|| Arc::new(Health::new(COOLDOWNS)), |it| it.health.clone())
     }
 
-    pub(super) fn home(&self, place: usize) -> Option<Address> {
-        self.places[place].home.clone()
+    pub(super) fn assigned(&self, subchannel: usize) -> Option<Address> {
+        self.subchannels[subchannel].assigned.clone()
     }
 
-    pub(super) fn settle(&mut self, place: usize, address: Address) {
-        self.places[place].at = Some(address);
+    pub(super) fn settle(&mut self, subchannel: usize, address: Address) {
+        self.subchannels[subchannel].at = Some(address);
     }
 
     pub(super) fn answered(&mut self, address: &str) {
@@ -187,7 +189,7 @@ impl Gateways {
         // One that has failed for so long has probably left the cluster.
         if gateway.is_member && now >= since + MEMBERSHIP_AGE {
             gateway.is_member = false;
-            self.share_out(&[], false);
+            self.assign(&[], false);
         }
     }
 
@@ -230,25 +232,25 @@ mod tests {
         farm.iter_mut().flat_map(dial).collect()
     }
 
-    fn tally(addresses: &[Address]) -> BTreeMap<&str, usize> {
-        let mut tally = BTreeMap::new();
-        addresses.iter().for_each(|address| *tally.entry(&**address).or_default() += 1);
-        tally
+    fn count_each(addresses: &[Address]) -> BTreeMap<&str, usize> {
+        let mut count_each = BTreeMap::new();
+        addresses.iter().for_each(|address| *count_each.entry(&**address).or_default() += 1);
+        count_each
     }
 
     #[test]
     fn connections_spread_over_gateways_that_were_only_learned_of() {
         let dialled = dial_all(&mut farm(40));
-        assert_eq!(tally(&dialled).into_values().collect::<Vec<_>>(), [60; 40]);
+        assert_eq!(count_each(&dialled).into_values().collect::<Vec<_>>(), [60; 40]);
     }
 
     #[test]
-    fn homes_that_a_gateway_dealt_outlast_later_welcomes() {
+    fn assignments_that_a_gateway_made_outlast_later_welcomes() {
         let mut gateways = farm(40).remove(0);
-        assert_eq!([0, 1].map(|place| gateways.homes_wanted(place)), [4, 0]);
-        gateways.take_homes(&cluster(40)[17..]);
+        assert_eq!([0, 1].map(|subchannel| gateways.assignments_wanted(subchannel)), [4, 0]);
+        gateways.take_assignments(&cluster(40)[17..]);
         gateways.learn(&cluster(1)[0], cluster(40));
-        assert_eq!(gateways.homes_wanted(0), 0);
+        assert_eq!(gateways.assignments_wanted(0), 0);
         assert!(dial_all(&mut [gateways]).iter().map(|it| &**it).eq(&cluster(21)[17..]));
     }
 
@@ -258,7 +260,7 @@ mod tests {
         let before = dial_all(&mut farm);
         farm.iter_mut().for_each(|client| client.failed(dead));
         let during = dial_all(&mut farm);
-        assert!(tally(&during).values().all(|count| (700..900).contains(count)));
+        assert!(count_each(&during).values().all(|count| (700..900).contains(count)));
 
         farm.iter_mut().for_each(|client| client.answered(dead));
         assert_eq!(dial_all(&mut farm), before);
@@ -276,7 +278,7 @@ mod tests {
     }
 
     #[test]
-    fn a_place_that_leaves_a_gateway_prefers_another_host() {
+    fn a_subchannel_that_leaves_a_gateway_prefers_another_host() {
         let mut gateways = Gateways::new(1, 0);
         gateways.configure(["a:1", "a:2", "a:3", "a:4", "b:1"].map(String::from));
         assert!((0..20).all(|_| gateways.choose(0, &["a:1".into()]).as_deref() == Some("b:1")));
@@ -287,18 +289,21 @@ mod tests {
         let mut gateways = Gateways::new(4, 0);
         gateways.configure(["balancer:7300".to_owned()]);
         gateways.learn("balancer:7300", cluster(2));
-        assert!((0..4).all(|place| gateways.choose(place, &[]).unwrap().starts_with("gateway")));
+        assert!(
+            (0..4)
+                .all(|subchannel| gateways.choose(subchannel, &[]).unwrap().starts_with("gateway"))
+        );
         cluster(2).iter().for_each(|address| gateways.failed(address));
         assert_eq!(gateways.choose(0, &[]).as_deref(), Some("balancer:7300"));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_gateway_that_stays_down_stops_being_a_home() {
+    async fn a_gateway_that_stays_down_stops_being_assigned() {
         let (mut gateways, dead) = (farm(4).remove(0), &cluster(4)[0]);
         gateways.failed(dead);
-        assert_eq!(gateways.home(0).as_deref(), Some(&**dead));
+        assert_eq!(gateways.assigned(0).as_deref(), Some(&**dead));
         tokio::time::advance(MEMBERSHIP_AGE).await;
         gateways.failed(dead);
-        assert_ne!(gateways.home(0).as_deref(), Some(&**dead));
+        assert_ne!(gateways.assigned(0).as_deref(), Some(&**dead));
     }
 }

@@ -1,10 +1,13 @@
 //! The pool of connections, and how an attempt finds a slot in it.
+//!
+//! The pool has a fixed number of *subchannels*, known by their index. Each has at most one connection
+//! that takes new streams, and replaces it when it is lost or its gateway turns bad.
 
+mod connector;
 mod credentials;
 mod dial;
 mod gateways;
-mod place;
-mod watch;
+mod monitor;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -20,22 +23,22 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::dial::Directory;
 use self::gateways::Address;
-use self::watch::Standing;
+use self::monitor::Status;
 use crate::timing::ANSWER_TIME;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
 pub(crate) struct Pool {
-    places: Box<[Place]>,
+    subchannels: Box<[Subchannel]>,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
-    /// Wakes waiters when a place gets a connection or fails to, or a connection's standing changes.
+    /// Wakes waiters when a subchannel gets a connection or fails to, or a connection's status changes.
     changed: Notify,
-    /// Set when a gateway has dealt the places their homes.
-    dealt: SetOnce<()>,
+    /// Set when the subchannels have been assigned their gateways.
+    assigned: SetOnce<()>,
     /// Why the last round of dials failed, unless a dial has succeeded since.
     dial_error: Mutex<Option<Error>>,
-    /// Held by the one place that may look for a gateway that is not cut off. There may be none.
+    /// Held by the one subchannel that may look for a gateway that is not cut off. There may be none.
     search: tokio::sync::Mutex<()>,
     /// Small operations wait apart from the rest, since they may take slots that those may not.
     queue: Queue,
@@ -46,13 +49,13 @@ pub(crate) struct Pool {
 #[derive(Default)]
 struct Queue {
     /// Held by the first of them. It is fair, so the rest keep their order.
-    turn: tokio::sync::Mutex<()>,
+    head: tokio::sync::Mutex<()>,
     waiting: AtomicUsize,
 }
 
-/// A place in the pool, which a task keeps supplied with a connection.
+/// One of the pool's connections, over time: a task keeps it connected, to one gateway after another.
 #[derive(Default)]
-struct Place {
+struct Subchannel {
     link: Mutex<Option<Arc<Link>>>,
     /// Earlier connections, which take no new streams but are finishing those they have.
     retiring: Mutex<Vec<Arc<Link>>>,
@@ -64,8 +67,8 @@ pub(crate) struct Link {
     address: Address,
     /// Its gateway's.
     health: Arc<Health>,
-    standing: tokio::sync::watch::Sender<Standing>,
-    pub(crate) place: usize,
+    status: tokio::sync::watch::Sender<Status>,
+    pub(crate) subchannel: usize,
     /// The gateway's name.
     pub(crate) gateway: Arc<str>,
     /// What it showed.
@@ -78,17 +81,17 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    fn standing(&self) -> Standing {
-        *self.standing.borrow()
+    fn status(&self) -> Status {
+        *self.status.borrow()
     }
 
     fn is_good(&self) -> bool {
-        self.standing() == Standing::Good
+        self.status() == Status::Good
     }
 
-    async fn until(&self, holds: impl Fn(Standing) -> bool) {
+    async fn until(&self, holds: impl Fn(Status) -> bool) {
         // This cannot fail: `self` holds the sender.
-        let _ = self.standing.subscribe().wait_for(|standing| holds(*standing)).await;
+        let _ = self.status.subscribe().wait_for(|status| holds(*status)).await;
     }
 
     async fn open(&self, open: Open, is_small: bool) -> Result<ClientStream, keelhaul_mux::Error> {
@@ -108,8 +111,8 @@ impl Link {
 /// Where an attempt may go.
 #[derive(Clone, Copy)]
 pub(crate) struct Route<'a> {
-    /// Only to this place, unless its gateway is to be avoided, or is ejected and this is small.
-    pub(crate) place: Option<usize>,
+    /// Only to this subchannel, unless its gateway is to be avoided, or is ejected and this is small.
+    pub(crate) subchannel: Option<usize>,
     /// To this gateway only if no other has a free slot.
     pub(crate) avoid: Option<&'a str>,
     /// Into a reserved slot, if there is no other.
@@ -130,20 +133,20 @@ impl Pool {
         tasks: &mut JoinSet<()>,
     ) -> Result<Arc<Self>> {
         let pool = Arc::new(Self {
-            places: (0..config.connections).map(|_| Place::default()).collect(),
+            subchannels: (0..config.connections).map(|_| Subchannel::default()).collect(),
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
-            dealt: SetOnce::new(),
+            assigned: SetOnce::new(),
             dial_error: Mutex::new(None),
             search: Default::default(),
             queue: Queue::default(),
             small_queue: Queue::default(),
         });
-        for place in 0..pool.size() {
-            tasks.spawn(place::keep_connected(pool.clone(), place));
+        for subchannel in 0..pool.size() {
+            tasks.spawn(connector::keep_connected(pool.clone(), subchannel));
         }
-        tasks.spawn(watch::watch(pool.clone()));
+        tasks.spawn(monitor::run(pool.clone()));
         Ok(pool)
     }
 
@@ -152,29 +155,29 @@ impl Pool {
     }
 
     pub(crate) fn size(&self) -> usize {
-        self.places.len()
+        self.subchannels.len()
     }
 
-    /// The connection at `place`, if it takes new streams.
-    pub(crate) fn link(&self, place: usize) -> Option<Arc<Link>> {
-        let link = self.places[place].link.lock().clone();
+    /// The connection at `subchannel`, if it takes new streams.
+    pub(crate) fn link(&self, subchannel: usize) -> Option<Arc<Link>> {
+        let link = self.subchannels[subchannel].link.lock().clone();
         link.filter(|link| link.connection.is_usable())
     }
 
     /// The connections that take new streams, from a random one on so that ties spread.
     fn links(&self) -> impl Iterator<Item = Arc<Link>> {
         let first = rand::random_range(..self.size());
-        (first..self.size()).chain(0..first).filter_map(|place| self.link(place))
+        (first..self.size()).chain(0..first).filter_map(|subchannel| self.link(subchannel))
     }
 
     pub(crate) fn abort_all(&self) {
-        for place in &self.places {
-            place.link.lock().iter().for_each(|link| link.connection.abort());
-            place.retiring.lock().drain(..).for_each(|link| link.connection.abort());
+        for subchannel in &self.subchannels {
+            subchannel.link.lock().iter().for_each(|link| link.connection.abort());
+            subchannel.retiring.lock().drain(..).for_each(|link| link.connection.abort());
         }
     }
 
-    /// Waits until `count` places have a connection, and returns one of them.
+    /// Waits until `count` subchannels have a connection, and returns one of them.
     pub(crate) async fn connected(&self, count: usize, limit: Instant) -> Result<Arc<Link>> {
         loop {
             let changed = self.changed.notified();
@@ -203,13 +206,13 @@ impl Pool {
         }
         // Boxed, so that the many streams that never wait do not carry room for waiting.
         let opened = Box::pin(timeout_at(limit, self.wait_and_open(route, open))).await;
-        opened.unwrap_or_else(|_| Err(self.why_no_slot(route.place)))
+        opened.unwrap_or_else(|_| Err(self.why_no_slot(route.subchannel)))
     }
 
     /// The connection to try without waiting, if that would pass nobody in the queue.
     fn best_link(&self, route: Route<'_>) -> Option<Arc<Link>> {
         let will_do = |link: &Link| !route.avoids(link) && (!route.is_small || link.is_good());
-        let pinned = match route.place.map(|place| self.link(place)) {
+        let pinned = match route.subchannel.map(|subchannel| self.link(subchannel)) {
             Some(Some(link)) if !will_do(&link) => Some(link),
             Some(pinned) => return pinned,
             None if self.queue(route).waiting.load(Relaxed) > 0 => return None,
@@ -218,14 +221,14 @@ impl Pool {
         let best = self.links().min_by_key(|link| {
             let connection = &link.connection;
             let is_full = connection.free_slots() == 0;
-            (link.standing(), route.avoids(link), is_full, connection.open_streams())
+            (link.status(), route.avoids(link), is_full, connection.open_streams())
         });
         best.filter(|link| pinned.is_none() || will_do(link)).or(pinned)
     }
 
     /// The connections on which an attempt waits for a slot.
     fn links_for(&self, route: Route<'_>) -> Vec<Arc<Link>> {
-        let mut links: Vec<_> = match route.place.map(|place| self.link(place)) {
+        let mut links: Vec<_> = match route.subchannel.map(|subchannel| self.link(subchannel)) {
             Some(Some(pinned)) if route.avoids(&pinned) => self.links().collect(),
             Some(pinned) => pinned.into_iter().collect(),
             None => self.links().collect(),
@@ -248,10 +251,10 @@ impl Pool {
         route: Route<'_>,
         open: impl Fn(&Link) -> Result<Open>,
     ) -> Result<(ClientStream, Arc<Link>)> {
-        let (place, queue) = (route.place, self.queue(route));
+        let (subchannel, queue) = (route.subchannel, self.queue(route));
         // An attempt that is pinned waits in its connection's own queue.
-        let _waiting = place.is_none().then(|| Waiting::join(&queue.waiting));
-        let _turn = if place.is_none() { Some(queue.turn.lock().await) } else { None };
+        let _waiting = subchannel.is_none().then(|| Waiting::join(&queue.waiting));
+        let _head = if subchannel.is_none() { Some(queue.head.lock().await) } else { None };
         loop {
             let changed = self.changed.notified();
             let links = self.links_for(route);
@@ -262,11 +265,12 @@ impl Pool {
             // Only the future that completes has sent anything.
             let mut opens = FuturesUnordered::new();
             // The queue's first attempt does not hold up the rest in the hope of a better gateway.
-            let can_be_choosy = place.is_some() && !links.iter().all(|link| route.avoids(link));
+            let may_wait_for_better =
+                subchannel.is_some() && !links.iter().all(|link| route.avoids(link));
             for link in links {
                 let open = open(&link)?;
                 opens.push(async move {
-                    if can_be_choosy && route.avoids(&link) {
+                    if may_wait_for_better && route.avoids(&link) {
                         // Slots follow demand, so a burst of retries finds none free at the other
                         // gateways until it has asked for more.
                         sleep(ANSWER_TIME).await;
@@ -292,8 +296,8 @@ impl Pool {
         }
     }
 
-    fn why_no_slot(&self, place: Option<usize>) -> Error {
-        match place.map_or_else(|| self.links().next(), |place| self.link(place)) {
+    fn why_no_slot(&self, subchannel: Option<usize>) -> Error {
+        match subchannel.map_or_else(|| self.links().next(), |subchannel| self.link(subchannel)) {
             Some(_) => Error::new(ErrorKind::Busy, "timed out while every stream slot was taken"),
             None => self.unreachable(),
         }

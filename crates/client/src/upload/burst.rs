@@ -29,7 +29,7 @@ impl Default for StripeSize {
 }
 
 impl StripeSize {
-    pub(crate) fn hear(&self, bytes: u32) {
+    pub(crate) fn update(&self, bytes: u32) {
         if (1..=MAX_STRIPE_BYTES).contains(&bytes) && bytes.is_multiple_of(BLOCK_SIZE as u32) {
             self.0.store(bytes, Relaxed);
         }
@@ -141,7 +141,7 @@ mod tests {
     #[test]
     fn o_90_only_a_sensible_stripe_size_is_believed() {
         let size = StripeSize::default();
-        [3 << 19, 0, 1000, u32::MAX << 14].into_iter().for_each(|bytes| size.hear(bytes));
+        [3 << 19, 0, 1000, u32::MAX << 14].into_iter().for_each(|bytes| size.update(bytes));
         assert_eq!(size.bytes(), 3 << 19);
     }
 }

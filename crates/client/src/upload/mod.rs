@@ -2,10 +2,10 @@
 
 mod backlog;
 mod burst;
+mod checksum;
 mod handle;
 mod reader;
 mod send;
-mod tally;
 
 use std::mem;
 use std::time::Duration;
@@ -21,10 +21,10 @@ use tokio::time::{Instant, timeout_at};
 
 use self::backlog::Backlog;
 pub(crate) use self::burst::StripeSize;
+use self::checksum::{RunningChecksum, SourceChanged};
 pub use self::handle::Upload;
 use self::reader::Reader;
 use self::send::Sender;
-use self::tally::{RunningChecksum, SourceChanged};
 use crate::error::Fault;
 use crate::operation::{Opening, Operation};
 use crate::{Client, Condition, Error, PutOptions, Result, Source, Written, memory};
@@ -151,7 +151,7 @@ impl From<SourceChanged> for Stop {
 /// An upload's bytes, as blocks that can be produced again from any checkpoint.
 struct Body<S> {
     reader: Reader<S>,
-    tally: RunningChecksum,
+    sums: RunningChecksum,
     /// There is one if the source cannot be read again.
     backlog: Option<Backlog>,
     account: Account,
@@ -178,7 +178,7 @@ impl<S: Source> Body<S> {
         Self {
             backlog: (!source.is_replayable()).then(Backlog::new),
             reader: Reader::new(source),
-            tally: RunningChecksum::default(),
+            sums: RunningChecksum::default(),
             account,
             slow_account: None,
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
@@ -187,14 +187,14 @@ impl<S: Source> Body<S> {
 
     fn should_resume(&self) -> bool {
         match self.checkpoint {
-            Checkpoint::NotHeardOf => self.tally.furthest.size >= WORTH_RESUMING,
+            Checkpoint::NotHeardOf => self.sums.furthest.size >= WORTH_RESUMING,
             known => known == Checkpoint::Expected,
         }
     }
 
     /// Makes the next block the one after `from`.
     fn rewind(&mut self, salt: u64, from: BodySum) -> Result<(), Stop> {
-        self.tally.restart(salt, from)?;
+        self.sums.restart(salt, from)?;
         match self.backlog.as_mut().map(|backlog| backlog.rewind(from.size)) {
             None => self.reader.seek(from.size),
             Some(true) => {}
@@ -238,16 +238,16 @@ impl<S: Source> Body<S> {
 
     /// Whether the next block comes from the backlog.
     fn has_replay(&self) -> bool {
-        self.backlog.as_ref().is_some_and(|backlog| backlog.get(self.tally.sent.size).is_some())
+        self.backlog.as_ref().is_some_and(|backlog| backlog.get(self.sums.sent.size).is_some())
     }
 
     /// The next blocks, as far as the backlog has them.
     fn replay(&mut self, max_blocks: u32) -> Result<Vec<Block>, SourceChanged> {
         let mut blocks = Vec::new();
         while blocks.len() < max_blocks as usize
-            && let Some(block) = self.backlog.as_ref().and_then(|b| b.get(self.tally.sent.size))
+            && let Some(block) = self.backlog.as_ref().and_then(|b| b.get(self.sums.sent.size))
         {
-            blocks.push(block.clone().with_checksum(self.tally.add(block)?));
+            blocks.push(block.clone().with_checksum(self.sums.add(block)?));
         }
         Ok(blocks)
     }
@@ -267,7 +267,7 @@ impl<S: Source> Body<S> {
         let pages = self.reader.read(ready, lease).await?;
         let mut blocks = Vec::with_capacity(pages.len());
         for page in pages {
-            let checksum = self.tally.add(&page)?;
+            let checksum = self.sums.add(&page)?;
             let block = page.into_block(checksum);
             if let Some(backlog) = &mut self.backlog {
                 backlog.push(block.clone());
@@ -279,7 +279,7 @@ impl<S: Source> Body<S> {
 
     /// The end mark, once the source has ended.
     fn trailer(&self) -> Result<Bytes, SourceChanged> {
-        let BodySum { size, checksum } = self.tally.finish()?;
+        let BodySum { size, checksum } = self.sums.finish()?;
         Ok(PutEnd { size, checksum, tag: self.reader.tag() }.encode_to_vec().into())
     }
 }

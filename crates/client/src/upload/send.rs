@@ -68,7 +68,7 @@ impl<'a, S: Source> Sender<'a, S> {
         if resume {
             // Boxed, so that the many uploads that never resume do not carry room for it.
             Box::pin(self.resume()).await?;
-            self.burst = Burst::new(self.body.tally.sent.size);
+            self.burst = Burst::new(self.body.sums.sent.size);
         }
         if let Some(blocks) = first_blocks {
             self.burst.add(blocks);
@@ -79,7 +79,7 @@ impl<'a, S: Source> Sender<'a, S> {
         }
         let answer = self.operation.wait("the commit", self.exchange.stream.answer()).await?;
         let written = Written::decode(answer)?;
-        if (BodySum { size: written.size, checksum: written.checksum }) != self.body.tally.sent {
+        if (BodySum { size: written.size, checksum: written.checksum }) != self.body.sums.sent {
             return Err(Fault::Garbled("the gateway confirmed other bytes than were sent").into());
         }
         Ok(written)
@@ -90,15 +90,15 @@ impl<'a, S: Source> Sender<'a, S> {
         let head = self.operation.wait("the checkpoint", self.exchange.stream.head()).await?;
         let start = PutStart::decode(head.ok_or(EARLY_ANSWER)?)?;
         let Progress { size, checksum, .. } = start.saved.unwrap_or_default();
-        let (saved, furthest) = (BodySum { size, checksum }, self.body.tally.furthest);
+        let (saved, furthest) = (BodySum { size, checksum }, self.body.sums.furthest);
         if size < furthest.size && size.is_multiple_of(BLOCK_SIZE as u64) {
             return self.body.rewind(start.salt, saved);
         }
 
         // An earlier process got further than this one. Read up to there, and compare.
         self.body.rewind(start.salt, furthest)?;
-        while self.body.tally.sent.size < size {
-            let left = (size - self.body.tally.sent.size).div_ceil(BLOCK_SIZE as u64);
+        while self.body.sums.sent.size < size {
+            let left = (size - self.body.sums.sent.size).div_ceil(BLOCK_SIZE as u64);
             let ready = self.ready().await?;
             let lease = self.lease(ready, left.min(BATCH_BLOCKS.into()) as u32).await?;
             self.body.read(ready, lease).await?;
@@ -107,7 +107,7 @@ impl<'a, S: Source> Sender<'a, S> {
                 break;
             }
         }
-        if self.body.tally.sent == saved { Ok(()) } else { Err(Stop::SourceChanged) }
+        if self.body.sums.sent == saved { Ok(()) } else { Err(Stop::SourceChanged) }
     }
 
     async fn send_body(&mut self) -> Result<(), Stop> {
@@ -124,10 +124,10 @@ impl<'a, S: Source> Sender<'a, S> {
             // The source comes first, so an upload that is stalled asks for no credit or memory.
             let room = if self.body.reader.fills_block(ready) { self.room().await? } else { 1 };
             let lease = self.lease(ready, room).await?;
-            let furthest = self.body.tally.furthest.size;
+            let furthest = self.body.sums.furthest.size;
             let blocks = self.body.read(ready, lease).await?;
             self.gather(blocks, at_hand)?;
-            if self.body.tally.furthest.size > furthest {
+            if self.body.sums.furthest.size > furthest {
                 self.operation.retry.forget_failures();
             }
             if ready == 0 {
@@ -242,7 +242,7 @@ impl<'a, S: Source> Sender<'a, S> {
             // no memory of ours, so waiting for one cannot.
             ask(stream, held.ran_short(self.burst.sent()));
             let note = self.operation.wait("a checkpoint", stream.note()).await;
-            Listener::new(client, self.exchange, backlog, checkpoint).hear(note)?;
+            Listener::new(client, self.exchange, backlog, checkpoint).on_note(note)?;
             self.operation.retry.restart_clock();
         }
     }
@@ -301,15 +301,15 @@ impl<'a> Listener<'a> {
         loop {
             tokio::select! {
                 biased;
-                note = self.stream.note() => self.hear(note.map_err(Fault::from))?,
+                note = self.stream.note() => self.on_note(note.map_err(Fault::from))?,
                 result = &mut future => return result.map_err(Into::into),
             }
         }
     }
 
-    fn hear(&mut self, note: Result<Bytes, Fault>) -> Result<(), Fault> {
+    fn on_note(&mut self, note: Result<Bytes, Fault>) -> Result<(), Fault> {
         let saved = Progress::decode(note?)?;
-        self.stripe_size.hear(saved.stripe_bytes);
+        self.stripe_size.update(saved.stripe_bytes);
         *self.checkpoint = Checkpoint::Expected;
         self.backlog.iter_mut().for_each(|backlog| backlog.release(saved.size));
         Ok(())

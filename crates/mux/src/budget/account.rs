@@ -162,7 +162,7 @@ impl Account {
         Lease { account: self.clone(), pages: 0 }
     }
 
-    /// The memory for a page that a stream cannot move without, if it need not wait in line for it.
+    /// The memory for a page that a stream cannot move without, if it need not wait for it.
     pub(crate) fn try_first_page(&self) -> Option<Charge> {
         self.try_for_progress(PAGE_BYTES)
     }

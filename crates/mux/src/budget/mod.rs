@@ -7,8 +7,8 @@
 
 mod account;
 mod ceilings;
+mod free_list;
 mod page;
-mod spare;
 mod tenant;
 
 use std::collections::HashMap;
@@ -56,7 +56,7 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    /// Those that may wait in line, most urgent first.
+    /// Those that may wait in a queue, most urgent first.
     const QUEUED: [Self; 5] =
         [Self::Essential, Self::Work, Self::Progress, Self::Stream, Self::Handshake];
 
@@ -123,7 +123,7 @@ struct Waiter {
     tenant: Option<Arc<Tenant>>,
     bytes: u64,
     /// Memory is handed over, not just announced, so a waiter that is not being polled cannot
-    /// hold up the line.
+    /// hold up the queue.
     reply: oneshot::Sender<Charge>,
 }
 
@@ -133,7 +133,7 @@ impl keelhaul_queue::Waiter for Waiter {
     }
 }
 
-/// A place in line. Dropping it leaves the line.
+/// A wait for memory. Dropping it leaves the queue.
 #[derive(Debug)]
 pub(crate) struct QueueEntry {
     budget: Budget,
@@ -145,7 +145,7 @@ impl Future for QueueEntry {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Charge> {
         let reply = Pin::new(&mut self.reply).poll(cx);
-        reply.map(|charge| charge.expect("the line drops only those who have left it"))
+        reply.map(|charge| charge.expect("the queue drops only those who have left it"))
     }
 }
 
@@ -170,14 +170,14 @@ pub struct Usage {
     pub granted: u64,
     /// Pages that hold bytes.
     pub held: u64,
-    /// How many are waiting in line for memory.
+    /// How many are waiting for memory.
     pub waiting: u64,
 }
 
 impl Budget {
     /// A budget of `limit` bytes.
     pub fn new(limit: u64) -> Self {
-        spare::widen(limit);
+        free_list::widen(limit);
         Self(Arc::new(Inner {
             limit,
             used: AtomicU64::new(0),
@@ -194,7 +194,7 @@ impl Budget {
         }))
     }
 
-    /// A new account under `tenant`'s, with the standing of a connection.
+    /// A new account under `tenant`'s, with a connection's share.
     pub fn account(&self, tenant: &str) -> Account {
         self.account_of(tenant, Class::Ordinary)
     }
@@ -211,7 +211,7 @@ impl Budget {
         account.child()
     }
 
-    /// Waits in line for memory that is not pages, and that will be given back soon.
+    /// Waits for memory that is not pages, and that will be given back soon.
     ///
     /// Only a thirty-second of the budget is sure to come free, so no more than that is charged.
     pub async fn charge(&self, bytes: u64) -> Charge {
@@ -257,7 +257,7 @@ impl Budget {
         self.0.lasting.load(Relaxed) * 100 / self.0.limit.max(1)
     }
 
-    /// Takes memory at once or not at all, and never ahead of those in line for the same.
+    /// Takes memory at once or not at all, and never ahead of those who wait for the same.
     pub(crate) fn try_take(&self, purpose: Purpose, bytes: u64) -> Option<Charge> {
         if self.has_waiters()
             && self.0.queues.lock().get(purpose as usize).is_some_and(|queue| !queue.is_empty())
@@ -304,7 +304,7 @@ impl Budget {
         tenant: Option<Arc<Tenant>>,
         bytes: u64,
     ) -> QueueEntry {
-        let (reply, ticket) = oneshot::channel();
+        let (reply, granted) = oneshot::channel();
         {
             let mut queues = self.0.queues.lock();
             let id = tenant.as_ref().map(|tenant| tenant.id).unwrap_or_default();
@@ -314,7 +314,7 @@ impl Budget {
         self.note_refusal();
         // Memory may have been freed after the caller looked and before `waiting` was raised.
         self.serve_waiters();
-        QueueEntry { budget: self.clone(), reply: ticket }
+        QueueEntry { budget: self.clone(), reply: granted }
     }
 
     fn take(&self, purpose: Purpose, bytes: u64) -> Option<Charge> {
@@ -399,7 +399,7 @@ impl fmt::Debug for Budget {
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        spare::narrow(self.limit);
+        free_list::narrow(self.limit);
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use keelhaul_wire::{BLOCK_SIZE, BlockBuffer};
 
-use super::{Account, spare};
+use super::{Account, free_list};
 
 /// A page's memory, before it is known whose it is.
 pub(crate) struct Buffer {
@@ -20,7 +20,7 @@ pub(crate) struct Buffer {
 
 impl Default for Buffer {
     fn default() -> Self {
-        Self { bytes: spare::take(), len: 0 }
+        Self { bytes: free_list::take(), len: 0 }
     }
 }
 
@@ -33,7 +33,7 @@ impl BlockBuffer for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        spare::give(std::mem::take(&mut self.bytes));
+        free_list::give(std::mem::take(&mut self.bytes));
     }
 }
 

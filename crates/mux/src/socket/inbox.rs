@@ -18,7 +18,7 @@ thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
-/// How much is read before the other direction, and other tasks, get a turn.
+/// How much is read before the other direction, and other tasks, may run.
 #[derive(Clone, Copy)]
 pub(super) struct ReadQuota {
     bytes: usize,
@@ -30,11 +30,11 @@ pub(super) struct ReadQuota {
 
 impl ReadQuota {
     const FULL: Self = Self { bytes: 272 * 1024, frames: 64, records: 128 };
-    /// So short that a stranger cannot make us keep much more than a record.
+    /// So short that an unauthenticated peer cannot make us keep much more than a record.
     pub(super) const ONE_FRAME: Self = Self { bytes: 4096, frames: 1, records: 16 };
 
-    /// A turn for a peer that has credit for so many blocks. What a turn reads and does not decode
-    /// is kept, so it reads no more than that credit and the connection's charge have paid for.
+    /// The quota for a peer that has credit for so many blocks. What is read and not decoded
+    /// is kept, so it allows no more than that credit and the connection's charge have paid for.
     pub(super) fn with_credit(blocks: u64) -> Self {
         let paid_for = (blocks as usize).saturating_add(1).saturating_mul(BLOCK_SIZE + 64);
         Self { bytes: paid_for.min(Self::FULL.bytes), ..Self::FULL }
@@ -43,7 +43,7 @@ impl ReadQuota {
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    /// What the last turn left: most often the start of a record, or nothing. After a flood of
+    /// What the last poll left: most often the start of a record, or nothing. After a flood of
     /// tiny frames it is the rest of one read, which the peer's credit has paid for.
     pub(super) kept: Vec<u8>,
     cursor: Cursor,
@@ -59,17 +59,17 @@ struct Cursor {
 }
 
 impl Inbox {
-    /// Adds whole frames to `frames`. It is ready when the turn is over and more may be waiting.
+    /// Adds whole frames to `frames`. It is ready when the quota is used up and more may be waiting.
     pub(super) fn poll_read(
         &mut self,
         cx: &mut Context<'_>,
         tcp: &mut TcpStream,
         records: &mut Records,
         frames: &mut Vec<Frame<Buffer>>,
-        turn: ReadQuota,
+        quota: ReadQuota,
     ) -> Poll<Result<(), Loss>> {
         let Self { kept, cursor, decoder } = self;
-        if cursor.decode(kept, records, decoder, frames, turn)?.is_ready() {
+        if cursor.decode(kept, records, decoder, frames, quota)?.is_ready() {
             return Poll::Ready(Ok(()));
         }
         if cursor.next_record > 0 {
@@ -78,7 +78,7 @@ impl Inbox {
         ready!(tcp.poll_read_ready(cx))?;
 
         SCRATCH.with_borrow_mut(|scratch| {
-            let (start, most) = (kept.len(), kept.len() + turn.bytes);
+            let (start, most) = (kept.len(), kept.len() + quota.bytes);
             scratch.resize(scratch.len().max(most), 0);
             let mut read = ReadBuf::new(&mut scratch[start..most]);
             ready!(Pin::new(&mut *tcp).poll_read(cx, &mut read))?;
@@ -88,7 +88,7 @@ impl Inbox {
             }
             let bytes = &mut scratch[..end];
             bytes[..start].copy_from_slice(kept);
-            let decoded = cursor.decode(bytes, records, decoder, frames, turn)?;
+            let decoded = cursor.decode(bytes, records, decoder, frames, quota)?;
             *kept = cursor.keep(bytes);
             match decoded {
                 Poll::Ready(()) => Poll::Ready(Ok(())),
@@ -100,18 +100,18 @@ impl Inbox {
 }
 
 impl Cursor {
-    /// Is ready when the turn is over, and pending when it needs more bytes.
+    /// Is ready when the quota is used up, and pending when it needs more bytes.
     fn decode(
         &mut self,
         bytes: &mut [u8],
         records: &mut Records,
         decoder: &mut Decoder<Buffer>,
         frames: &mut Vec<Frame<Buffer>>,
-        mut turn: ReadQuota,
+        mut quota: ReadQuota,
     ) -> Result<Poll<()>, Loss> {
-        while frames.len() < turn.frames && turn.records > 0 {
+        while frames.len() < quota.frames && quota.records > 0 {
             if self.plaintext.is_empty() {
-                turn.records -= 1;
+                quota.records -= 1;
                 let start = self.next_record;
                 let Some(record) = records.open(&mut bytes[start..])? else {
                     return Ok(Poll::Pending);
@@ -145,7 +145,7 @@ mod tests {
     use crate::socket::tests::pair;
 
     #[tokio::test]
-    async fn p5_i_a_frame_in_tiny_records_takes_many_turns() {
+    async fn p5_i_a_frame_in_tiny_records_takes_many_polls() {
         let [mut us, mut peer] = pair().await;
         let (mut plaintext, mut bytes) = (Vec::new(), Vec::new());
         let hello = vec![7; 4 * ReadQuota::FULL.records];
@@ -158,14 +158,14 @@ mod tests {
         }
 
         let Inbox { mut cursor, mut decoder, .. } = Inbox::default();
-        let (mut frames, mut turns) = (Vec::new(), 0);
+        let (mut frames, mut polls) = (Vec::new(), 0);
         while frames.is_empty() {
             let _ = cursor
                 .decode(&mut bytes, &mut us, &mut decoder, &mut frames, ReadQuota::FULL)
                 .unwrap();
-            (bytes, turns) = (cursor.keep(&bytes), turns + 1);
+            (bytes, polls) = (cursor.keep(&bytes), polls + 1);
         }
-        assert_eq!(turns, 5);
+        assert_eq!(polls, 5);
         assert!(matches!(&frames[0].content, Content::Hello(payload) if *payload == hello));
     }
 }

@@ -74,7 +74,7 @@ impl Socket {
         Ok(Self { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() })
     }
 
-    /// Adds whole frames to `frames`. It is ready when the turn is over and more may be waiting.
+    /// Adds whole frames to `frames`. It is ready when its quota is used up and more may be waiting.
     /// The peer has `credit` for so many blocks.
     pub(crate) fn poll_read(
         &mut self,
@@ -102,13 +102,13 @@ impl Socket {
         read
     }
 
-    /// Reads exactly one frame, outside the driver's turns.
+    /// Reads exactly one frame, while no driver is running.
     pub(crate) async fn read_one(&mut self) -> Result<Frame<Buffer>, Loss> {
         let mut frames = Vec::new();
         poll_fn(|cx| {
             let read = self.poll_frames(cx, &mut frames, ReadQuota::ONE_FRAME)?;
             if read.is_ready() && frames.is_empty() {
-                // All handshakes share one task, which a stranger must not keep.
+                // All handshakes share one task, which one peer must not keep.
                 cx.waker().wake_by_ref();
             }
             frames.pop().map_or(Poll::Pending, |frame| Poll::Ready(Ok(frame)))
@@ -127,7 +127,7 @@ impl Socket {
         self.outbox.poll_flush(cx, &mut self.tcp)
     }
 
-    /// Writes one frame, outside the driver's turns.
+    /// Writes one frame, while no driver is running.
     pub(crate) async fn write_one(&mut self, frame: Frame<Block>) -> io::Result<()> {
         let mut batch = Batch::default();
         batch.push(frame);

@@ -187,14 +187,14 @@ impl<B> Connection<B> {
 
     fn on_head<R>(&mut self, id: StreamId, head: Bytes) -> Handled<R> {
         // T-15.
-        if self.hear(id, ReceiveState::Body)? == Some(ReceiveState::Body) {
+        if self.advance(id, ReceiveState::Body)? == Some(ReceiveState::Body) {
             return Err(Violation::UnexpectedFrame);
         }
         Ok(self.is_wanted(id).then_some(Event::Head { id, head }))
     }
 
     fn on_block<R>(&mut self, id: StreamId, checksum: u32, block: R) -> Handled<R> {
-        self.hear(id, ReceiveState::Body)?;
+        self.advance(id, ReceiveState::Body)?;
         let flow = self.streams.get_mut(&id).and_then(|stream| stream.inflow.as_mut());
         let wanted = flow.is_some();
         self.balance.receive(flow)?;
@@ -202,7 +202,7 @@ impl<B> Connection<B> {
     }
 
     fn on_end<R>(&mut self, id: StreamId, trailer: Bytes) -> Handled<R> {
-        self.hear(id, ReceiveState::End)?;
+        self.advance(id, ReceiveState::End)?;
         let flow = self.streams.get_mut(&id).and_then(|stream| stream.inflow.take());
         let wanted = flow.is_some();
         self.balance.close_inflow(flow);
@@ -248,8 +248,12 @@ impl<B> Connection<B> {
     }
 
     /// Records how far the peer has got, and returns how far it had. Nothing follows END (T-16).
-    fn hear(&mut self, id: StreamId, now: ReceiveState) -> Result<Option<ReceiveState>, Violation> {
-        match self.streams.get_mut(&id).map(|stream| std::mem::replace(&mut stream.heard, now)) {
+    fn advance(
+        &mut self,
+        id: StreamId,
+        now: ReceiveState,
+    ) -> Result<Option<ReceiveState>, Violation> {
+        match self.streams.get_mut(&id).map(|stream| std::mem::replace(&mut stream.received, now)) {
             Some(ReceiveState::End) => Err(Violation::UnexpectedFrame),
             before => Ok(before),
         }

@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// sweepInterval is how often holders are asked to shed while memory is short.
-const sweepInterval = 50 * time.Millisecond
+// shedInterval is how often holders are asked to shed while memory is short.
+const shedInterval = 50 * time.Millisecond
 
 // Holder is a transfer that may hold pages.
 type Holder interface {
@@ -24,12 +24,12 @@ type Holder interface {
 type Budget struct {
 	limit int
 
-	mu       sync.Mutex
-	used     int
-	peak     int
-	waiters  []chan struct{} // not empty only while every page is used
-	holders  map[Holder]struct{}
-	sweepDue bool
+	mu      sync.Mutex
+	used    int
+	peak    int
+	waiters []chan struct{} // not empty only while every page is used
+	holders map[Holder]struct{}
+	shedDue bool
 }
 
 // New makes a budget of so many pages.
@@ -50,7 +50,7 @@ func (b *Budget) Take(want, held int) int {
 		got = 1
 	}
 	if got < want {
-		b.scheduleSweep()
+		b.scheduleShed()
 	}
 	b.used += got
 	b.peak = max(b.peak, b.used)
@@ -66,22 +66,22 @@ func (b *Budget) Wait(cancel <-chan struct{}) bool {
 		b.mu.Unlock()
 		return true
 	}
-	turn := make(chan struct{})
-	b.waiters = append(b.waiters, turn)
-	b.scheduleSweep()
+	granted := make(chan struct{})
+	b.waiters = append(b.waiters, granted)
+	b.scheduleShed()
 	b.mu.Unlock()
 
 	select {
-	case <-turn:
+	case <-granted:
 		return true
 	case <-cancel:
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.Index(b.waiters, turn); i >= 0 {
+	if i := slices.Index(b.waiters, granted); i >= 0 {
 		b.waiters = slices.Delete(b.waiters, i, i+1)
 	} else {
-		b.release(1) // the turn came at the same moment
+		b.release(1) // the page came at the same moment
 	}
 	return false
 }
@@ -148,22 +148,22 @@ func (b *Budget) surplus() int { return b.limit - b.limit/4 }
 
 func (b *Budget) share() int { return max(1, b.surplus()/max(1, len(b.holders))) }
 
-func (b *Budget) scheduleSweep() {
-	if !b.sweepDue {
-		b.sweepDue = true
-		time.AfterFunc(sweepInterval, b.sweep)
+func (b *Budget) scheduleShed() {
+	if !b.shedDue {
+		b.shedDue = true
+		time.AfterFunc(shedInterval, b.askToShed)
 	}
 }
 
-func (b *Budget) sweep() {
+func (b *Budget) askToShed() {
 	b.mu.Lock()
 	holders := make([]Holder, 0, len(b.holders))
 	for h := range b.holders {
 		holders = append(holders, h)
 	}
-	b.sweepDue = false
+	b.shedDue = false
 	if len(b.waiters) > 0 {
-		b.scheduleSweep()
+		b.scheduleShed()
 	}
 	b.mu.Unlock()
 	for _, h := range holders {

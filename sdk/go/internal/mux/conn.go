@@ -85,11 +85,11 @@ type Conn struct {
 	wake   chan struct{} // to the writer
 	done   chan struct{}
 
-	mu      sync.Mutex
-	err     error
-	goodbye []byte // the last frame to write
-	retired bool   // it takes no more streams, and closes after the last
-	cutOff  bool   // T-53
+	mu         sync.Mutex
+	err        error
+	lastFrames []byte // written just before the socket is closed
+	retired    bool   // it takes no more streams, and closes after the last
+	cutOff     bool   // T-53
 
 	streams               map[uint32]*Stream
 	unopened              []*Stream // waiting for slots, in order
@@ -208,9 +208,9 @@ func (c *Conn) fail(cause error, code uint16) {
 	}
 	c.err = &Lost{cause}
 	for _, cancel := range c.closes {
-		c.goodbye = cancel.Append(c.goodbye)
+		c.lastFrames = cancel.Append(c.lastFrames)
 	}
-	c.goodbye = frame.Frame{Type: frame.GoAway, B: uint64(code)}.Append(c.goodbye)
+	c.lastFrames = frame.Frame{Type: frame.GoAway, B: uint64(code)}.Append(c.lastFrames)
 	c.refuseUnopened(c.err)
 	for id, s := range c.streams {
 		if c.goingAway && id > c.lastProcessed {

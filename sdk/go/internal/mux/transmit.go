@@ -30,7 +30,7 @@ func (c *Conn) transmit() {
 		c.mu.Lock()
 		if c.err != nil {
 			c.mu.Unlock()
-			_, _ = c.link.Write(c.goodbye) // a courtesy
+			_, _ = c.link.Write(c.lastFrames) // a courtesy
 			return
 		}
 		out = out[:0]

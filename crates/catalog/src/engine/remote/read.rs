@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use keelhaul_mux::Few;
+use keelhaul_mux::SmallUnordered;
 use tokio::time::{Instant, timeout};
 
 use super::batcher::Kind;
@@ -65,7 +65,7 @@ impl Reader {
         let Some((usual, others)) = candidates.split_at_checked(usual) else { return Ok(None) };
 
         let ask = |&index: &usize| async move { (index, members.send(index, question).await) };
-        let mut asked = Few::default();
+        let mut asked = SmallUnordered::default();
         asked.extend(usual.iter().map(ask));
         let (mut read, mut heard) = (std::pin::pin!(members.send(leader, request)), Vec::new());
         let response = loop {

@@ -2,7 +2,7 @@
 //!
 //! It goes by pings, since a slow shard or a hot name would make requests late on any gateway. There
 //! are two responses. The cheap one is prompt: small operations use the pool's other connections
-//! while a gateway is *ejected*. The dear one, a new connection, is for a gateway that is silent or
+//! while a gateway is *ejected*. The costly one, a new connection, is for a gateway that is silent or
 //! stays slow, because the old connection lingers for as long as it has uploads.
 //!
 //! A gateway that is cut off from the cluster answers pings promptly, so it has to say so itself.
@@ -32,9 +32,9 @@ pub(super) const SILENT_AFTER: Duration = Duration::from_millis(600);
 pub(super) const COOLDOWNS: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(64);
 
-/// What the pool makes of a connection. Better is less.
+/// The pool's judgement of a connection. Better is less.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
+pub(super) enum Status {
     #[default]
     Good,
     Ejected,
@@ -43,30 +43,31 @@ pub(super) enum Standing {
     Silent,
 }
 
-pub(super) async fn watch(pool: Arc<Pool>) {
+pub(super) async fn run(pool: Arc<Pool>) {
     let mut slow_since = HashMap::new();
     let mut cut_off_since = HashMap::new();
     loop {
         sleep(POLL_PERIOD).await;
         let now = Instant::now();
-        let retiring = pool.places.iter().flat_map(|place| place.retiring.lock().clone());
+        let retiring =
+            pool.subchannels.iter().flat_map(|subchannel| subchannel.retiring.lock().clone());
         let links: Vec<_> = pool.links().chain(retiring).collect();
         slow_since = since(judge_gateways(&links, now), &slow_since, now);
         for link in &links {
-            let standing = if link.connection.silence() >= SILENT_AFTER {
-                Standing::Silent
+            let status = if link.connection.silence() >= SILENT_AFTER {
+                Status::Silent
             } else if link.connection.is_cut_off() {
-                Standing::CutOff
+                Status::CutOff
             } else if slow_since.get(&link.address).is_some_and(|since| now >= *since + SETTLE_TIME)
             {
-                Standing::Slow
+                Status::Slow
             } else if link.health.is_ejected(now) {
-                Standing::Ejected
+                Status::Ejected
             } else {
-                Standing::Good
+                Status::Good
             };
-            if link.standing.send_if_modified(|old| std::mem::replace(old, standing) != standing) {
-                tracing::debug!(gateway = %link.gateway, ?standing, "a connection's standing changed");
+            if link.status.send_if_modified(|old| std::mem::replace(old, status) != status) {
+                tracing::debug!(gateway = %link.gateway, ?status, "a connection's status changed");
                 pool.changed.notify_waiters();
             }
         }
@@ -74,19 +75,18 @@ pub(super) async fn watch(pool: Arc<Pool>) {
         for link in links.iter().filter(|link| has_alternative && !link.is_good()) {
             link.connection.give_up(Repeatable::Small);
         }
-        let cut_off =
-            links.iter().filter(|it| has_alternative && it.standing() == Standing::CutOff);
+        let cut_off = links.iter().filter(|it| has_alternative && it.status() == Status::CutOff);
         cut_off_since = since(cut_off.map(|link| &link.address), &cut_off_since, now);
         // When all gateways are cut off they do not all notice at once, and a download that moved
         // could not resume. So another must have been in touch for a while.
         let is_cut_off_alone = |link: &Link| {
             cut_off_since.get(&link.address).is_some_and(|since| now >= *since + SETTLE_TIME)
         };
-        for (index, place) in pool.places.iter().enumerate() {
+        for (index, subchannel) in pool.subchannels.iter().enumerate() {
             let has_successor = pool.link(index).is_some_and(|link| link.is_good());
-            place.retiring.lock().retain(|link| {
-                let is_dead = has_successor
-                    && (link.standing() == Standing::Silent || is_cut_off_alone(link));
+            subchannel.retiring.lock().retain(|link| {
+                let is_dead =
+                    has_successor && (link.status() == Status::Silent || is_cut_off_alone(link));
                 if is_dead {
                     link.connection.abort();
                 }
@@ -96,7 +96,7 @@ pub(super) async fn watch(pool: Arc<Pool>) {
     }
 }
 
-/// Since when each of `gateways` has been in some state, given the same from the last look.
+/// Since when each of `gateways` has been in some state, given the same from the last check.
 fn since<'a>(
     gateways: impl Iterator<Item = &'a Address>,
     last: &HashMap<Address, Instant>,
@@ -105,7 +105,7 @@ fn since<'a>(
     gateways.map(|it| (it.clone(), *last.get(it).unwrap_or(&now))).collect()
 }
 
-/// Gives each gateway's health its worst ping since the last look, and returns those that are slow.
+/// Gives each gateway's health its worst ping since the last check, and returns those that are slow.
 fn judge_gateways(links: &[Arc<Link>], now: Instant) -> impl Iterator<Item = &Address> {
     let mut gateways = HashMap::new();
     for link in links {

@@ -1,5 +1,5 @@
-//! The task that keeps one place in the pool connected: it redials when the connection is lost,
-//! leaves a gateway that is silent, slow or cut off, and goes home when it can.
+//! The task that keeps one subchannel connected: it redials when the connection is lost,
+//! leaves a gateway that is silent, slow or cut off, and returns to its assigned gateway when it can.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::Refusal;
 use super::gateways::Address;
-use super::watch::{SILENT_AFTER, Standing};
+use super::monitor::{SILENT_AFTER, Status};
 use super::{Link, Pool};
 use crate::retry::{at_least, backoff};
 use crate::timing::{ANSWER_TIME, MEMBERSHIP_AGE, SETTLE_TIME};
@@ -25,10 +25,10 @@ const HEDGE_AFTER: Duration = ANSWER_TIME.saturating_mul(3);
 const MAX_RETIRING: usize = 3;
 
 pub(super) async fn keep_connected(pool: Arc<Pool>, index: usize) {
-    Connector { pool: &pool, index }.supply().await;
+    Connector { pool: &pool, index }.run().await;
 }
 
-/// Looks after the place at `index`.
+/// Looks after the subchannel at `index`.
 #[derive(Clone, Copy)]
 struct Connector<'a> {
     pool: &'a Pool,
@@ -36,7 +36,7 @@ struct Connector<'a> {
 }
 
 impl Connector<'_> {
-    async fn supply(self) {
+    async fn run(self) {
         self.pool.directory.look_up_names().await;
         let mut next = self.connect_first().await;
         let mut short_lives = 0;
@@ -63,14 +63,14 @@ impl Connector<'_> {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a gateway that is cut off");
                     Some(other)
                 }
-                home = self.go_home(&link) => Some(home),
+                assigned = self.return_to_assigned(&link) => Some(assigned),
             };
             // A connection that ends at once counts as a failed dial.
             let is_short_lived = link.welcomed_at.elapsed() < ANSWER_TIME;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
             self.retire(&link);
             // Stalled downloads would keep the old connection open for ever. Those on a gateway
-            // that is cut off are left to `watch`.
+            // that is cut off are left to the monitor.
             let has_moved = replacement.as_ref().is_some_and(|next| next.address != link.address);
             if has_moved && !link.connection.is_cut_off() {
                 link.connection.give_up(Repeatable::Download);
@@ -85,13 +85,13 @@ impl Connector<'_> {
         }
     }
 
-    /// The first place learns where all belong, and the others wait a little to hear it. A
-    /// connection made elsewhere would go home later, but its stalled streams would stay behind.
+    /// The first subchannel learns the assignments of all, and the others wait a little to hear it. A
+    /// connection made elsewhere would move later, but its stalled streams would stay behind.
     async fn connect_first(self) -> Arc<Link> {
-        let Pool { directory, dealt, .. } = self.pool;
+        let Pool { directory, assigned, .. } = self.pool;
         if directory.discover && self.index > 0 {
-            // With one gateway to ask, there is nowhere better to be than behind the first place.
-            while timeout(ANSWER_TIME, dealt.wait()).await.is_err()
+            // With one gateway to ask, there is nowhere better to be than behind the first subchannel.
+            while timeout(ANSWER_TIME, assigned.wait()).await.is_err()
                 && directory.gateways.lock().count() == 1
             {}
         }
@@ -99,32 +99,34 @@ impl Connector<'_> {
         if !directory.discover || self.index > 0 {
             return link;
         }
-        let _ = dealt.set(());
-        let home = directory.gateways.lock().home(self.index);
-        let Some(home) = home.filter(|home| *home != link.address) else { return link };
-        match timeout(HEDGE_AFTER, directory.dial(self.index, home)).await {
-            Ok(Ok(at_home)) if !at_home.was_cut_off => at_home,
+        let _ = assigned.set(());
+        let assigned = directory.gateways.lock().assigned(self.index);
+        let Some(assigned) = assigned.filter(|assigned| *assigned != link.address) else {
+            return link;
+        };
+        match timeout(HEDGE_AFTER, directory.dial(self.index, assigned)).await {
+            Ok(Ok(returned)) if !returned.was_cut_off => returned,
             _ => link,
         }
     }
 
     fn publish(self, link: Arc<Link>) -> Arc<Link> {
-        self.pool.places[self.index].retiring.lock().retain(|old| !Arc::ptr_eq(old, &link));
+        self.pool.subchannels[self.index].retiring.lock().retain(|old| !Arc::ptr_eq(old, &link));
         self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
         if let Some(observer) = &self.pool.observer {
             observer.connected(self.index, &link.gateway);
         }
-        *self.pool.places[self.index].link.lock() = Some(link.clone());
+        *self.pool.subchannels[self.index].link.lock() = Some(link.clone());
         *self.pool.dial_error.lock() = None;
         self.pool.changed.notify_waiters();
         link
     }
 
     fn retire(self, link: &Arc<Link>) {
-        let place = &self.pool.places[self.index];
-        *place.link.lock() = None;
+        let subchannel = &self.pool.subchannels[self.index];
+        *subchannel.link.lock() = None;
         if link.connection.open_streams() > 0 {
-            place.retiring.lock().push(link.clone());
+            subchannel.retiring.lock().push(link.clone());
         }
         if let Some(observer) = &self.pool.observer {
             observer.disconnected(self.index);
@@ -160,7 +162,7 @@ impl Connector<'_> {
         // Leaving a gateway is no storm, and others may have gone silent with it, so it starts eagerly.
         let mut hedge_after = if except.is_some() { HEDGE_AFTER / 10 } else { HEDGE_AFTER };
         loop {
-            // A cluster that says it is full gains nothing from being asked at every door.
+            // A cluster that says it is full gains nothing from being asked at every gateway.
             let is_full = refused.as_ref().is_some_and(|refusal| !refusal.retry_after.is_zero());
             let next = (!is_full).then(|| directory.gateways.lock().choose(self.index, &tried));
             let is_exhausted = match next.flatten() {
@@ -193,30 +195,32 @@ impl Connector<'_> {
     /// is still unanswered. With nowhere else to go, it is never given up here.
     async fn leave_silent(self, link: &Link) -> Arc<Link> {
         loop {
-            link.until(|standing| standing == Standing::Silent).await;
+            link.until(|status| status == Status::Silent).await;
             tokio::select! {
                 other = self.connect(Some(&link.address)) => {
                     if link.connection.silence() >= SILENT_AFTER {
                         self.pool.directory.gateways.lock().failed(&link.address);
                         return other;
                     }
-                    link.until(|standing| standing != Standing::Silent).await;
+                    link.until(|status| status != Status::Silent).await;
                 }
-                () = link.until(|standing| standing != Standing::Silent) => {}
+                () = link.until(|status| status != Status::Silent) => {}
             }
             self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
         }
     }
 
     /// Returns a connection to another gateway, once `link`'s has stayed far slower than the pool's
-    /// others. A place leaves only its home for this: its own bulk may be what delays its pings.
+    /// others. A subchannel leaves only its assigned gateway for this: its own bulk may be what
+    /// delays its pings.
     async fn leave_slow(self, link: &Link) -> Arc<Link> {
         loop {
-            link.until(|standing| standing == Standing::Slow).await;
-            let home = self.pool.directory.gateways.lock().home(self.index);
-            let retiring = self.pool.places[self.index].retiring.lock().len();
-            let other = self.recall(|address| *address != link.address);
-            if home.as_ref() == Some(&link.address) && (other.is_some() || retiring < MAX_RETIRING)
+            link.until(|status| status == Status::Slow).await;
+            let assigned = self.pool.directory.gateways.lock().assigned(self.index);
+            let retiring = self.pool.subchannels[self.index].retiring.lock().len();
+            let other = self.reusable(|address| *address != link.address);
+            if assigned.as_ref() == Some(&link.address)
+                && (other.is_some() || retiring < MAX_RETIRING)
             {
                 // It stays away for several times as long as it took to leave, so it cannot flap.
                 link.health.eject(4 * SETTLE_TIME, Instant::now());
@@ -233,10 +237,10 @@ impl Connector<'_> {
     /// If all are cut off, `link` is kept: it still serves whatever the outage has spared.
     async fn leave_cut_off(self, link: &Link) -> Arc<Link> {
         loop {
-            link.until(|standing| standing == Standing::CutOff).await;
+            link.until(|status| status == Status::CutOff).await;
             tokio::select! {
                 other = self.find_in_touch(&link.address) => return other,
-                () = link.until(|standing| standing != Standing::CutOff) => {}
+                () = link.until(|status| status != Status::CutOff) => {}
             }
             self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
         }
@@ -245,7 +249,7 @@ impl Connector<'_> {
     /// Dials the gateways other than `except`, one at a time, until one is not cut off. The pauses
     /// double, so an outage of the catalog costs each client a handshake every few seconds.
     async fn find_in_touch(self, except: &Address) -> Arc<Link> {
-        let (directory, _turn) = (&self.pool.directory, self.pool.search.lock().await);
+        let (directory, _searching) = (&self.pool.directory, self.pool.search.lock().await);
         let (mut tried, mut pause) = (vec![except.clone()], ANSWER_TIME / 4);
         loop {
             let next = directory.gateways.lock().choose(self.index, &tried);
@@ -264,17 +268,17 @@ impl Connector<'_> {
     }
 
     /// A retired connection that could be taken up again, to a gateway that is `wanted`.
-    fn recall(self, wanted: impl Fn(&Address) -> bool) -> Option<Arc<Link>> {
+    fn reusable(self, wanted: impl Fn(&Address) -> bool) -> Option<Arc<Link>> {
         let token = self.pool.directory.credentials.token();
         let is_fit =
             |link: &Link| link.token == token && link.connection.is_usable() && link.is_good();
-        let retiring = self.pool.places[self.index].retiring.lock();
+        let retiring = self.pool.subchannels[self.index].retiring.lock();
         retiring.iter().find(|link| wanted(&link.address) && is_fit(link)).cloned()
     }
 
-    /// Returns a connection to this place's home, once `link` is elsewhere or old, unless home is
-    /// ejected; or one that shows a new token, once there is one.
-    async fn go_home(self, link: &Link) -> Arc<Link> {
+    /// Returns a connection to this subchannel's assigned gateway, once `link` is elsewhere or old,
+    /// unless that gateway is ejected; or one that shows a new token.
+    async fn return_to_assigned(self, link: &Link) -> Arc<Link> {
         let directory = &self.pool.directory;
         // Only a welcome tells of gateways that have joined.
         let renew_at = link.welcomed_at + at_least(MEMBERSHIP_AGE);
@@ -285,24 +289,26 @@ impl Connector<'_> {
             {
                 return link;
             }
-            let Some(home) = directory.gateways.lock().home(self.index) else { continue };
-            if directory.gateways.lock().health(&home).is_ejected(Instant::now()) {
+            let Some(assigned) = directory.gateways.lock().assigned(self.index) else { continue };
+            if directory.gateways.lock().health(&assigned).is_ejected(Instant::now()) {
                 continue;
             }
-            if let Some(at_home) = self.recall(|address| *address == home && home != link.address) {
-                directory.gateways.lock().answered(&home);
-                return at_home;
+            if let Some(returned) =
+                self.reusable(|address| *address == assigned && assigned != link.address)
+            {
+                directory.gateways.lock().answered(&assigned);
+                return returned;
             }
             // A stalled stream can keep a connection for ever. One of those is enough.
-            if !self.pool.places[self.index].retiring.lock().is_empty() {
+            if !self.pool.subchannels[self.index].retiring.lock().is_empty() {
                 continue;
             }
             let is_old = Instant::now() >= renew_at;
             if is_old {
                 directory.look_up_names().await;
             }
-            if (is_old || home != link.address)
-                && let Ok(link) = directory.dial(self.index, home).await
+            if (is_old || assigned != link.address)
+                && let Ok(link) = directory.dial(self.index, assigned).await
                 && !link.was_cut_off
             {
                 return link;

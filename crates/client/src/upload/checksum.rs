@@ -55,23 +55,23 @@ impl RunningChecksum {
 mod tests {
     use super::*;
 
-    fn tally(blocks: &[&str]) -> RunningChecksum {
-        let mut tally = RunningChecksum::default();
-        blocks.iter().for_each(|block| _ = tally.add(block.as_bytes()).unwrap());
-        tally
+    fn sums(blocks: &[&str]) -> RunningChecksum {
+        let mut sums = RunningChecksum::default();
+        blocks.iter().for_each(|block| _ = sums.add(block.as_bytes()).unwrap());
+        sums
     }
 
     /// Resumes "aa bb cc" from a checkpoint of `saved`, with `rest` coming from the source.
     fn resume(saved: &[&str], rest: &[&str]) -> Result<BodySum, SourceChanged> {
-        let mut resumed = tally(&["aa", "bb", "cc"]);
-        resumed.restart(7, tally(saved).sent)?;
+        let mut resumed = sums(&["aa", "bb", "cc"]);
+        resumed.restart(7, sums(saved).sent)?;
         rest.iter().try_for_each(|block| resumed.add(block.as_bytes()).map(drop))?;
         resumed.finish()
     }
 
     #[test]
     fn a_resumed_body_sums_as_a_whole_one_does() {
-        let whole = Ok(tally(&["aa", "bb", "cc", "d"]).sent);
+        let whole = Ok(sums(&["aa", "bb", "cc", "d"]).sent);
         assert_eq!(resume(&["aa"], &["bb", "cc", "d"]), whole);
         assert_eq!(resume(&["aa", "bb", "cc"], &["d"]), whole);
     }

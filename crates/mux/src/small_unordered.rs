@@ -8,28 +8,28 @@ use std::task::{Context, Poll};
 /// It is for the two or three replicas that one request asks. `FuturesUnordered` is made for
 /// thousands: it allocates twice when it is made, and wakes its task again whenever it has polled
 /// every future that it has, which for so few is nearly always.
-pub struct Few<F>(Vec<Pin<Box<F>>>);
+pub struct SmallUnordered<F>(Vec<Pin<Box<F>>>);
 
-impl<F> Few<F> {
+impl<F> SmallUnordered<F> {
     /// Adds a future, which is first polled with the others.
     pub fn push(&mut self, future: F) {
         self.0.push(Box::pin(future));
     }
 }
 
-impl<F> Default for Few<F> {
+impl<F> Default for SmallUnordered<F> {
     fn default() -> Self {
         Self(Vec::new())
     }
 }
 
-impl<F> Extend<F> for Few<F> {
+impl<F> Extend<F> for SmallUnordered<F> {
     fn extend<I: IntoIterator<Item = F>>(&mut self, futures: I) {
         self.0.extend(futures.into_iter().map(Box::pin));
     }
 }
 
-impl<F: Future> futures::Stream for Few<F> {
+impl<F: Future> futures::Stream for SmallUnordered<F> {
     type Item = F::Output;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<F::Output>> {

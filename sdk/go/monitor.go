@@ -8,25 +8,25 @@ import (
 
 // The pool judges its gateways by their pings. Small operations leave an ejected gateway at once, and
 // the connection is replaced only if that gateway is silent, stays slow or says that it is cut off.
-// The policy and its numbers are those of crates/client/src/pool/watch.rs, which says what each trades.
+// The policy and its numbers are those of crates/client/src/pool/monitor.rs, which says what each trades.
 const (
 	lateLag   = 50 * time.Millisecond
 	lateRatio = 3
 )
 
-// standing is what the pool makes of a connection. Better is less.
-type standing int
+// status is the pool's judgement of a connection. Better is less.
+type status int
 
 const (
-	good standing = iota
+	good status = iota
 	ejected
 	slow
 	cutOff
 	silent
 )
 
-// watch runs from the first connection until the client is closed.
-func (p *pool) watch() {
+// monitor runs from the first connection until the client is closed.
+func (p *pool) monitor() {
 	ticker := time.NewTicker(pollPeriod)
 	defer ticker.Stop()
 	for {
@@ -37,12 +37,12 @@ func (p *pool) watch() {
 		}
 		p.mu.Lock()
 		p.judge(time.Now())
-		p.relieve(time.Now())
+		p.moveWork(time.Now())
 		p.mu.Unlock()
 	}
 }
 
-// judge gives each gateway's health its worst ping since the last look, and sets every standing.
+// judge gives each gateway's health its worst ping since the last check, and sets every status.
 func (p *pool) judge(now time.Time) {
 	const noPing = -1
 	lags := map[*gateway]time.Duration{}
@@ -74,35 +74,35 @@ func (p *pool) judge(now time.Time) {
 		}
 		switch state := c.State(); {
 		case state.Silent:
-			c.standing = silent
+			c.status = silent
 		case state.CutOff:
-			c.standing = cutOff
-		case now.Sub(c.promptAt) >= settleTime && !c.refuge:
-			c.standing = slow
+			c.status = cutOff
+		case now.Sub(c.promptAt) >= settleTime && !c.replacesSlow:
+			c.status = slow
 			health.Eject(4*settleTime, now)
 		case health.Ejected(now):
-			c.standing = ejected
+			c.status = ejected
 		default:
-			c.standing = good
+			c.status = good
 		}
 	}
 }
 
-// relieve takes work away from the connections that are not good, if there is somewhere better.
-func (p *pool) relieve(now time.Time) {
-	alternative := slices.ContainsFunc(p.open, func(c *connection) bool { return c.standing == good && c.State().Usable })
+// moveWork takes work away from the connections that are not good, if there is somewhere better.
+func (p *pool) moveWork(now time.Time) {
+	alternative := slices.ContainsFunc(p.open, func(c *connection) bool { return c.status == good && c.State().Usable })
 	for _, c := range p.open {
-		if !alternative || c.standing != cutOff {
+		if !alternative || c.status != cutOff {
 			c.usefulAt = now
 		}
-		dead := c.standing == silent || now.Sub(c.usefulAt) >= settleTime
+		dead := c.status == silent || now.Sub(c.usefulAt) >= settleTime
 		switch usable := c.State().Usable; {
 		case alternative && dead && !usable:
 			c.Close()
-		case alternative && c.standing != good:
+		case alternative && c.status != good:
 			c.GiveUp(false)
 		}
-		if c.standing >= slow && c.State().Usable {
+		if c.status >= slow && c.State().Usable {
 			p.grow(nil)
 		}
 	}

@@ -18,13 +18,13 @@ use crate::timing::POLL_PERIOD;
 /// reader pauses.
 const MANY_BLOCKS: u32 = 80;
 
-/// A download's stream, kept where both its reader and the sweep can reach it.
+/// A download's stream, kept where both its reader and the reclaiming task can reach it.
 pub(super) type StreamSlot = Mutex<SharedStream>;
 
 #[derive(Default)]
 pub(super) struct SharedStream {
     pub(super) exchange: Option<Exchange>,
-    /// Set by the sweep and cleared by each read, so that reading needs no clock.
+    /// Set by the reclaiming task and cleared by each read, so that reading needs no clock.
     pub(super) unread_since: Option<Instant>,
 }
 
@@ -45,15 +45,15 @@ impl Downloads {
     }
 
     /// Runs for as long as the client does.
-    pub(crate) async fn relieve(self: Arc<Self>, budget: Budget) {
+    pub(crate) async fn reclaim(self: Arc<Self>, budget: Budget) {
         loop {
             shortage(&budget).await;
-            self.sweep();
+            self.drop_stalled();
             sleep(POLL_PERIOD).await;
         }
     }
 
-    fn sweep(&self) {
+    fn drop_stalled(&self) {
         let stream_slots: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
         let now = Instant::now();
         for stream_slot in stream_slots {
