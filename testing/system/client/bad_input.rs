@@ -1,7 +1,5 @@
 //! Bad input gets a clear error, and changes nothing.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use keelhaul_client::{
     BLOCK_SIZE, Budget, Client, Config, DeleteOptions, ErrorKind, FileSource, GetOptions, Key,
@@ -207,7 +205,6 @@ async fn a_missing_forged_or_expired_token_is_turned_away() {
     let (good, other) = (farm.token(&["--grant", "all:*"]), farm.token(&["--admin"]));
     let forged =
         format!("{}.{}", good.rsplit_once('.').unwrap().0, other.rsplit_once('.').unwrap().1);
-    tokio::time::sleep(Duration::from_secs(1)).await;
     for token in [String::new(), forged, expired] {
         let (client, _) = connect(&farm.cluster, |config| config.token = token);
         assert_eq!(put_error(&client, "clip", keyed("k")).await, ErrorKind::Unauthenticated);

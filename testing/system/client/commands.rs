@@ -5,7 +5,6 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
-use std::time::Duration;
 
 use keelhaul_lab::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
@@ -212,14 +211,11 @@ fn p4_a_a_lookup_that_fails_does_not_pass_for_there_being_no_object() {
     let shell = Shell::new();
     shell.write("clip", "x");
     shell.ok("cp clip kh://farm/clip");
-    // The cluster is away for all of the lookup's time, and is back for a list that follows it.
+    // The list that would follow the lookup fails too, but its error names the folder.
     shell.cluster.pause("serve");
-    let mut removal = shell.spawn("rm -r --timeout 2s kh://farm/clip");
-    std::thread::sleep(Duration::from_secs(3));
+    shell.fails("rm -r --timeout 1s kh://farm/clip", 1, "kh://farm/clip: ");
+    shell.fails("rm -r --timeout 1s kh://farm/clip/", 1, "kh://farm/clip/: ");
     shell.cluster.resume("serve");
-    if removal.wait().unwrap().success() {
-        shell.fails("stat kh://farm/clip", 3, "not found");
-    }
 
     // Here the list would fail too, so the error has to be the lookup's.
     let too_long = format!("kh://farm/{}", "x".repeat(1025));

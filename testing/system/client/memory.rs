@@ -1,5 +1,6 @@
 //! Stalled streams, slots and the client's own budget.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -27,9 +28,36 @@ async fn stall_after(client: &Client, name: &str, size: usize) -> (Download, usi
     (download, read)
 }
 
-fn assert_within_budget(client: &Client) {
-    let usage = client.budget().usage();
-    assert!(usage.overhead + usage.granted + usage.held <= usage.limit, "{usage:?}");
+/// This process's resident memory, without the pages of its program's file.
+fn resident() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() * KIB
+}
+
+/// The budget's own counters cannot exceed it, so this goes by the kernel's count. That needs a process
+/// in which no other test runs.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p5_d_stalled_downloads_keep_real_memory_within_the_budget() {
+    const ALONE: &str = "KEELHAUL_TEST_ALONE";
+    if std::env::var_os(ALONE).is_none() {
+        let name = "memory::p5_d_stalled_downloads_keep_real_memory_within_the_budget";
+        let mut again = Command::new(std::env::current_exe().unwrap());
+        let output = again.args(["--exact", name]).env(ALONE, "1").output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        return assert!(report.contains("ok. 1 passed"), "{report}");
+    }
+    // The threads' buffers and the allocator's free lists are outside the budget.
+    let (budget, outside) = (16 * MIB, 4 * MIB);
+    let farm = one_connection(budget).await;
+    let body = random_bytes(1, 4 * MIB);
+    farm.put("master", &body).await;
+    let (before, mut stalled) = (resident(), Vec::new());
+    for _ in 1..SLOTS {
+        stalled.push(stall_after(&farm.client, "master", MIB).await);
+        let growth = resident().saturating_sub(before);
+        assert!(growth <= budget + outside, "{growth} bytes for {} downloads", stalled.len());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,7 +77,6 @@ async fn one_stream_among_stalled(memory: usize) {
     let mut stalled = Vec::new();
     for _ in 1..SLOTS {
         stalled.push(stall_after(&farm.client, "master", memory.min(32 * MIB) / 16).await);
-        assert_within_budget(&farm.client);
     }
     let other = random_bytes(2, 8 * MIB);
     farm.put("other", &other).await;

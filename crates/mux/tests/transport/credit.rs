@@ -1,7 +1,6 @@
 //! Credit and wake-ups where events cross.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -97,10 +96,18 @@ async fn p5_b_t_25_a_request_for_credit_outlives_a_take_back_that_came_too_late(
     assert_eq!(server.recv_many(&mut blocks, 100).await.unwrap() as u64, granted);
     let mut next = pin!(server.recv());
     assert!(poll!(&mut next).is_pending());
+    let mut is_granted = false;
     while blocks.pop().is_some() {
-        tokio::time::sleep(Duration::from_millis(2)).await;
+        // The answer to a ping shows that the driver has run since this page was freed.
+        raw.send([(0, Content::Ping(1))]).await;
+        while let frame = raw.next().await
+            && frame.content != Content::Pong(1)
+        {
+            is_granted |=
+                frame.stream.0 == 1 && matches!(frame.content, Content::WindowUpdate { .. });
+        }
     }
-    assert!(matches!(raw.next_on(1).await, Content::WindowUpdate { .. }));
+    assert!(is_granted || matches!(raw.next_on(1).await, Content::WindowUpdate { .. }));
 }
 
 #[tokio::test]
@@ -136,8 +143,14 @@ async fn retracting_the_last_block_ends_a_flush() {
     let server = std::sync::Arc::new(peer.accept().await.1);
     server.send(block(&peer.budget, b"stuck").await).unwrap();
     let flusher = server.clone();
-    let flush = tokio::spawn(async move { flusher.flushed().await });
-    tokio::time::sleep(Duration::from_millis(10)).await;
+    let (waits, is_waiting) = tokio::sync::oneshot::channel();
+    let flush = tokio::spawn(async move {
+        let mut flushed = pin!(flusher.flushed());
+        assert!(poll!(&mut flushed).is_pending());
+        waits.send(()).unwrap();
+        flushed.await
+    });
+    is_waiting.await.unwrap();
     assert_eq!(server.retract(), 5);
     within(flush).await.unwrap().unwrap();
 }
@@ -153,9 +166,9 @@ async fn a_limited_window_keeps_to_its_limit_and_delivers_everything() {
         (0..50).for_each(|_| served.send(block.clone()).unwrap());
         served.finish(Code::OK, Bytes::new());
 
-        for _ in 0..50 {
+        for left in (0..50).rev() {
             drop(within(download.recv()).await.unwrap().unwrap());
-            tokio::time::sleep(Duration::from_millis(1)).await;
+            eventually(|| download.unread() >= limit.min(left)).await;
             let usage = budget.usage();
             assert!(usage.granted + usage.held <= u64::from(limit) * PAGE, "{limit}: {usage:?}");
         }

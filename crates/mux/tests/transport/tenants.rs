@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -123,7 +122,10 @@ async fn p5_l_a_quota_covers_slots_and_pages_together() {
     }
     let peak = Peak::watch(&peer.budget, used);
     eventually(|| hoarded.load(Relaxed) >= 16).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    // Slots and their first pages stop at three quarters of the quota. Once the tenant is there, it is
+    // watched for eight of the server's ticks, at each of which it asks for more.
+    eventually(|| peak.bytes() >= 5 * MIB).await;
+    tokio::time::sleep(8 * keelhaul_wire::policy::TICK).await;
     assert!(peak.bytes() <= 8 * MIB, "the tenant held {} bytes", peak.bytes());
 }
 
