@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
 
@@ -15,6 +15,7 @@ use super::verdict::{FAULT, count};
 use super::world::World;
 use crate::kernel;
 
+const COUNTED_TIMES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 const SKEWS_MS: [i64; 4] = [2000, 40_000, 600_000, 2 * 86_400_000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +104,20 @@ pub(super) async fn storm(world: &World) {
     join_all((0..plan.together).map(one_after_another)).await;
 }
 
+/// Two storage nodes go silent for `time`, both at once or one shortly before the other returns.
+/// That is long enough for writes to go on without them, and for their groups to move.
+pub(super) async fn outage(world: &World, time: Duration) {
+    let mut nodes = world.with_role(Some(Role::Storage));
+    let first = kernel::pick(&nodes);
+    nodes.retain(|node| !Rc::ptr_eq(node, &first));
+    let (second, kind) = (kernel::pick(&nodes), kernel::pick(&[Kind::PowerCut, Kind::Isolation]));
+    let later = async {
+        sleep(time.mul_f64(kernel::pick(&[0.0, 0.7]))).await;
+        inflict(world, kind, &second, time).await;
+    };
+    join(inflict(world, kind, &first, time), later).await;
+}
+
 /// The role comes first, or storage nodes would get most of the faults by their number.
 fn choose_victim(world: &World, kind: Kind) -> Option<Rc<Machine>> {
     use Role::{Catalog, Gateway, Keeper, Storage};
@@ -119,6 +134,9 @@ fn choose_victim(world: &World, kind: Kind) -> Option<Rc<Machine>> {
 async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration) {
     tracing::info!("FAULT {kind:?} of {} for {time:.3?}", victim.name);
     count(kind.counted_as());
+    for least in COUNTED_TIMES.into_iter().filter(|least| time >= *least) {
+        count(format!("faults that lasted {least:?} or more"));
+    }
     victim.is_faulty.set(true);
     let others = || world.machines().into_iter().map(|it| it.ip).filter(|ip| *ip != victim.ip);
     let (outward, inward) = (|other| (victim.ip, other), |other| (other, victim.ip));

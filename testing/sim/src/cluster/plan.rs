@@ -78,6 +78,8 @@ pub(super) struct Faults {
     pub(super) longest: Duration,
     pub(super) destroy_chance: f64,
     pub(super) change_chance: f64,
+    /// That a round has a long outage of two storage nodes in place of its storm.
+    pub(super) outage_chance: f64,
     /// Whether it ends by losing more than the cluster can bear, to see if the report says so.
     pub(super) ends_in_disaster: bool,
     /// Who comes once the faults have stopped.
@@ -102,7 +104,7 @@ impl Plan {
                 memory_mib: dice.pick(&[4, 32]),
                 timeout: dice.millis(&[1000, 5000, 30_000]),
                 workers: dice.pick(&[2, 3, 6]),
-                rest: dice.millis(&[150, 500, 1000]),
+                rest: dice.millis(&[200, 600, 1500]),
                 names: dice.pick(&[2, 8, 64]),
                 large_share: dice.pick(&[0.01, 0.03, 0.1]),
             },
@@ -135,9 +137,9 @@ impl Settings {
             clock_period: dice.millis(&[250, 1000]),
             grace: dice.millis(&[500, 3000]),
             dead_after: dice.millis(&[1000, 3000, 60_000]),
-            abandon_after: dice.millis(&[1000, 4000]),
+            abandon_after: dice.millis(&[1000, 4000, 8000]),
             retry_window: dice.millis(&[5000, 900_000]),
-            scrub_pause: dice.millis(&[2000, 6000]),
+            scrub_pause: dice.millis(&[3000, 6000]),
             tuning: Tuning {
                 heap_file_slots: dice.pick(&[64, 1024]),
                 first_segment_bytes: 64 << 10,
@@ -155,11 +157,12 @@ impl Faults {
         kinds.push(dice.pick(&Kind::PASSING));
         Self {
             kinds,
-            rounds: dice.pick(&[2, 3, 5]),
-            storm: dice.millis(&[3000, 8000, 15_000]),
-            together: dice.pick(&[1, 2, 2, 3, 5]),
-            longest: dice.millis(&[300, 1000, 1000, 4000, 15_000]),
+            rounds: dice.pick(&[2, 3, 4]),
+            storm: dice.millis(&[4000, 10_000, 20_000]),
+            together: dice.pick(&[1, 2, 3, 3, 5]),
+            longest: dice.millis(&[200, 300, 1000, 1000, 4000, 15_000]),
             destroy_chance: dice.pick(&[0.0, 0.5, 1.0]),
+            outage_chance: dice.pick(&[0.0, 0.1, 0.5]),
             change_chance: dice.pick(&[0.0, 0.3, 0.8]),
             ends_in_disaster: dice.0.f64() < 0.2,
             neighbour: (dice.0.f64() < 0.1).then(|| dice.pick(&Neighbour::ALL)),

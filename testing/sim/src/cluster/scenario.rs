@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join3;
+use futures::future::{join, join3};
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,8 @@ use crate::kernel;
 
 /// How soon the service manager starts a process that has ended.
 const RESTART_WITHIN: Duration = Duration::from_millis(200);
+/// More than twice `dead_after`, in most histories.
+const OUTAGE: Duration = Duration::from_secs(8);
 /// Clients get this long to notice that the cluster is healthy.
 const CLIENTS_RETURN: Duration = Duration::from_secs(2);
 /// What an empty storage node may take beyond its garbage allowance, in its largest segments: each of
@@ -94,9 +96,24 @@ impl Scenario<'_> {
             destruction = Some((kind, self.one_failure_domain()));
         }
         load::enter(Phase::Faults);
+        let is_outage = kernel::chance(plan.outage_chance);
+        let time = if is_outage { OUTAGE } else { plan.storm };
+        let disturb = async {
+            if is_outage {
+                // Some stripes are saved before it, and some are on their way when it begins.
+                load::put_large_objects(&self.operator.client).await;
+                join(
+                    load::put_large_objects(&self.operator.client),
+                    faults::outage(self.world, time),
+                )
+                .await;
+            } else {
+                faults::storm(self.world).await;
+            }
+        };
         let destroy = async {
             // At once it tests the last report, and later it meets the writes that the storm left short.
-            sleep(plan.storm.mul_f64(kernel::fraction() * kernel::pick(&[0.0, 1.0, 1.0]))).await;
+            sleep(time.mul_f64(kernel::fraction() * kernel::pick(&[0.0, 1.0, 1.0]))).await;
             destruction.inspect(|(kind, victims)| faults::destroy(*kind, victims));
             faults::remember_disks(self.world);
         };
@@ -112,7 +129,7 @@ impl Scenario<'_> {
             }
         };
         tokio::select! {
-            _ = join3(destroy, change, faults::storm(self.world)) => load::enter(Phase::Lull),
+            _ = join3(destroy, change, disturb) => load::enter(Phase::Lull),
             () = read_reports => unreachable!("it never ends"),
         }
         has_damage

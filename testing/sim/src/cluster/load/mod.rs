@@ -15,11 +15,13 @@ use std::error::Error;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_client::{Client, Config, DeleteOptions, GetOptions, ListOptions};
+use keelhaul_client::{Client, Config, DeleteOptions, GetOptions, ListOptions, PutOptions};
 use keelhaul_node::Shutdown;
 use tokio::task::JoinSet;
 
+use self::body::{Body, content};
 use self::calls::Worker;
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
 pub(super) use self::neighbours::Neighbour;
@@ -30,6 +32,8 @@ use super::verdict::{Check, require};
 pub(super) const TENANT: &str = "farm";
 /// The one that the history is about.
 const BUCKET: &str = "recorded";
+/// Of the widest scheme.
+const STRIPE_BYTES: usize = 3 << 19;
 const PARALLEL_CALLS: usize = 8;
 
 static PHASE: AtomicU8 = AtomicU8::new(Phase::Faults as u8);
@@ -87,6 +91,15 @@ pub(super) async fn make_buckets(client: &Client) {
         let made = client.create_bucket(bucket).await;
         require!(made.is_ok(), Check::Recovery, "a new cluster makes no bucket: {made:?}");
     }
+}
+
+/// Writes a few objects that are large enough to be coded, and that stay until the end.
+pub(super) async fn put_large_objects(client: &Client) {
+    let put = async |write| {
+        let (name, body) = (format!("large-{write}"), Body::plain(content(write, STRIPE_BYTES)));
+        let _ = client.put(scripts::BUCKET, &name, body, PutOptions::default()).await;
+    };
+    join_all([(); 3].map(|()| put(history::next_number()))).await;
 }
 
 /// Reads every name that the history has written.
