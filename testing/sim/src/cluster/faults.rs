@@ -97,7 +97,9 @@ pub(super) async fn storm(world: &World) {
                 continue;
             }
             if let Some(victim) = choose_victim(world, kind) {
+                victim.is_faulty.set(true);
                 inflict(world, kind, &victim, time()).await;
+                victim.is_faulty.set(false);
             }
         }
     };
@@ -116,6 +118,13 @@ pub(super) async fn outage(world: &World, time: Duration) {
         inflict(world, kind, &second, time).await;
     };
     join(inflict(world, kind, &first, time), later).await;
+}
+
+/// About half of all wall clocks are wrong for `time`, whatever else befalls their machines.
+pub(super) async fn wrong_clocks(world: &World, time: Duration) {
+    let machines = world.machines().into_iter().filter(|_| kernel::chance(0.5));
+    let skew = async |machine| inflict(world, Kind::ClockSkew, &machine, time).await;
+    join_all(machines.map(skew)).await;
 }
 
 /// The role comes first, or storage nodes would get most of the faults by their number.
@@ -137,7 +146,6 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
     for least in COUNTED_TIMES.into_iter().filter(|least| time >= *least) {
         count(format!("faults that lasted {least:?} or more"));
     }
-    victim.is_faulty.set(true);
     let others = || world.machines().into_iter().map(|it| it.ip).filter(|ip| *ip != victim.ip);
     let (outward, inward) = (|other| (victim.ip, other), |other| (other, victim.ip));
     let both_ways = |other| [outward(other), inward(other)];
@@ -169,9 +177,11 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
             on_link(victim, time, |link, is_on| link.loss = if is_on { loss } else { 0.0 }).await;
         }
         Kind::ClockSkew => {
-            victim.skew_clock(kernel::pick(&SKEWS_MS) * kernel::pick(&[-1, 1]));
+            let ms = kernel::pick(&SKEWS_MS) * kernel::pick(&[-1, 1]);
+            tracing::info!("the clock of {} moves by {ms} ms", victim.name);
+            victim.skew_clock(ms);
             sleep(time).await;
-            victim.skew_clock(0);
+            victim.skew_clock(-ms);
         }
         Kind::SlowDisk => {
             on_disk(victim, time, |disk, is_on| disk.is_slow_by = slowness * is_on.into()).await;
@@ -182,7 +192,6 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
             unreachable!("it does not pass")
         }
     }
-    victim.is_faulty.set(false);
     tracing::info!("UNDONE {kind:?} of {}", victim.name);
 }
 

@@ -35,7 +35,7 @@ pub(super) struct Machine {
     pub(super) has_bad_sectors: Cell<bool>,
     /// How many faults keep it from being started.
     pub(super) held_down: Cell<u32>,
-    /// A fault is in force on it.
+    /// A fault of a storm is in force on it.
     pub(super) is_faulty: Cell<bool>,
     /// Its disk has failed its present process, which may therefore stop.
     pub(super) may_stop: Cell<bool>,
@@ -149,9 +149,10 @@ impl Machine {
         self.disk.replace_with(|disk| disk.as_ref().map(Disk::after_power_cut));
     }
 
+    /// Moves its wall clock on, or back.
     pub(super) fn skew_clock(&self, ms: i64) {
-        self.skew_ms.set(ms);
-        self.process().inspect(|process| process.skew_clock(ms));
+        self.skew_ms.update(|skew| skew + ms);
+        self.process().inspect(|process| process.skew_clock(self.skew_ms.get()));
     }
 
     pub(super) fn memory(&self) -> Option<Usage> {

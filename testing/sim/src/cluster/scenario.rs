@@ -107,6 +107,8 @@ impl Scenario<'_> {
                     faults::outage(self.world, time),
                 )
                 .await;
+            } else if kernel::chance(0.15) {
+                join(faults::wrong_clocks(self.world, time), faults::storm(self.world)).await;
             } else {
                 faults::storm(self.world).await;
             }

@@ -53,7 +53,10 @@ impl Worker {
             if is_in(Phase::Ending) {
                 return;
             }
-            let name = format!("name-{}", (kernel::fraction() * f64::from(load.names)) as u32);
+            let name = match &self.last_seen {
+                Some((name, _)) if kernel::chance(0.3) => name.clone(),
+                _ => format!("name-{}", (kernel::fraction() * f64::from(load.names)) as u32),
+            };
             let patience = if kernel::chance(0.03) { draw_stall() / 100 } else { Duration::MAX };
             let result = timeout(patience, self.call(name.clone(), load)).await.unwrap_or_default();
             self.last_seen = result["object"]["version"].as_u64().map(|version| (name, version));
@@ -83,11 +86,12 @@ impl Worker {
 
     /// Some are sent again later, when other writes may have come between.
     async fn write(&self, name: String, size: Option<usize>) -> Value {
-        let (name, condition) = match (&self.last_seen, kernel::chance(0.2)) {
-            (Some((name, version)), true) => (name.clone(), Some(Condition::Version(*version))),
-            (None, true) if size.is_some() => (name, Some(Condition::Absent)),
-            _ => (name, None),
+        // The checker cannot place a condition on a version that nobody has seen.
+        let condition = match &self.last_seen {
+            Some((seen, version)) if *seen == name => Some(Condition::Version(*version)),
+            _ => size.map(|_| Condition::Absent),
         };
+        let condition = condition.filter(|_| kernel::chance(0.3));
         let (id, is_resent) = (next_number(), kernel::chance(0.15));
         let key = match is_resent {
             true if kernel::chance(0.5) => self.client.new_key().await.ok(),
