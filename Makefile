@@ -34,7 +34,7 @@ dist: build
 	scripts/dist $(TARGET)/release/keelhaul $(TARGET)/python-release/wheel/*.whl dist
 
 ## Packs the crates as for a registry, and builds each from its package. It publishes nothing.
-UNPUBLISHED := $(addprefix --exclude keelhaul-,bare-relay fill lab python sim)
+UNPUBLISHED := $(addprefix --exclude keelhaul-,bare-relay fill lab python sim wake)
 CARGO_PACKAGE := $(CARGO) package --locked --allow-dirty --workspace $(UNPUBLISHED)
 crates: setup
 	$(CARGO_PACKAGE)

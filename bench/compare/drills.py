@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import sizes, usage
+from .feeds import feed, waiting
 from .figures import MIB
 from .health import lost_machine, noisy, slow_link
 from .overload import greedy, overload
@@ -143,4 +144,6 @@ DRILLS = {
     "slow-link": slow_link,
     "lost-machine": lost_machine,
     "noisy": noisy,
+    "waiting": waiting,
+    "feed": feed,
 }

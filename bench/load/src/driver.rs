@@ -185,6 +185,7 @@ impl Driver {
             },
             unknown_length: class.unknown_length,
             conditional: class.conditional.is_some_and(|it| rng.random_bool(it.chance)),
+            wait: class.wait.map_or(Duration::ZERO, |wait| wait.0),
             after: None,
             resend: resend.map(|resend| resend.after.map_or(Duration::ZERO, |after| after.0)),
         })

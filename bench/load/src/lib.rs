@@ -8,6 +8,7 @@
 //!   `metronome` says that one has arrived.
 //! - An `operation` asks the `store`, judges its answer, and tells the class's `meter`.
 //! - A `witness` records what the `peers`, which are the other parts, say of clocks and of puts.
+//! - The readers of a `feed` follow the bucket beside all that.
 //! - A `body` makes or checks the `content`, as fast as its `flow` allows.
 
 mod body;
@@ -15,6 +16,7 @@ mod content;
 mod driver;
 mod error;
 mod failure;
+mod feed;
 mod flow;
 mod gather;
 mod history;

@@ -37,6 +37,8 @@ pub(crate) struct Operation<'a> {
     pub conditional: bool,
     /// Send the write again, this long after its answer.
     pub resend: Option<Duration>,
+    /// For how long a get waits for its name to exist.
+    pub wait: Duration,
     /// Another part has said that this put has succeeded.
     pub after: Option<OpId>,
 }
@@ -76,6 +78,7 @@ impl<'a> Operation<'a> {
             unknown_length: false,
             conditional: false,
             resend: None,
+            wait: Duration::ZERO,
             after: None,
         }
     }
@@ -235,7 +238,7 @@ impl<'a> Operation<'a> {
     fn call(&self) -> Call<'_> {
         let trace = self.session.history.as_ref().map(|_| Arc::default());
         Call {
-            request: Request { name: &self.key.name, trace, ..Request::default() },
+            request: Request { name: &self.key.name, wait: self.wait, trace, ..Request::default() },
             resend: false,
             started: Instant::now(),
             answer: Answer::default(),
@@ -265,6 +268,7 @@ impl<'a> Operation<'a> {
             prefix: (self.op == Op::List).then_some(&self.key.set().prefix),
             condition: call.request.condition,
             after: self.after,
+            wait_ns: (!self.wait.is_zero()).then_some(self.wait.as_nanos() as u64),
             intended_ns: if call.resend { call.started } else { self.intended }.into(),
         };
         let mut attempts = trace.take();

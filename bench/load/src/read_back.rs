@@ -1,4 +1,4 @@
-//! Ends a history by reading every key that it touched.
+//! Ends a history by reading every key that it touched, and the bucket's feed if it has one.
 
 use std::fmt;
 use std::fs::File;
@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 
 use crate::content::OpId;
 use crate::failure::Failure;
+use crate::feed::Readers;
 use crate::operation::Operation;
 use crate::session::{Bucket, Session};
 use crate::store::Target;
@@ -62,6 +63,7 @@ pub fn read_back(
             let (name, result) = ended?;
             summary.count(&name, result);
         }
+        Readers::start(&session).finish().await?;
         session.close()?;
         Ok(summary)
     })

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout_at};
 
 use crate::driver::{Driver, Traffic};
+use crate::feed::Readers;
 use crate::peers::{Endpoint, Neighbours};
 use crate::report::{ReconnectReport, Recorder, Report};
 use crate::session::{Bucket, Session, bucket_name};
@@ -73,7 +74,9 @@ pub fn run(workload: Workload, mut target: Target, options: &Options) -> Result<
         });
         let (warmup, duration) = (session.workload.warmup, session.workload.duration);
         (options.progress)(&format!("warming up for {warmup}, then measuring for {duration}"));
+        let readers = Readers::start(&session);
         let report = load(&session, timeline, &runtimes).await?;
+        readers.finish().await?;
         if let Some(witness) = witness {
             witness.stop().await?;
         }

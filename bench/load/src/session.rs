@@ -78,7 +78,10 @@ impl Session {
         let first = &clients[0].connections[0];
         let (new_bucket, follows) = match &bucket {
             Bucket::Make(_) => (
-                first.make_bucket().await.map_err(Error::store("make the bucket"))?,
+                first
+                    .make_bucket(workload.feed.is_some())
+                    .await
+                    .map_err(Error::store("make the bucket"))?,
                 BTreeSet::new(),
             ),
             Bucket::Existing { follows, .. } => (false, follows.clone()),
@@ -92,6 +95,7 @@ impl Session {
             workload: workload.text.clone(),
             clock: clock_name(),
             follows,
+            feed_readers: workload.feed.map_or(0, |feed| feed.readers),
         };
         Ok(Self {
             part,

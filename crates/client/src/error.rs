@@ -41,7 +41,7 @@ impl Error {
     }
 
     /// Whether another attempt would end the same way.
-    pub(crate) fn is_lasting(&self) -> bool {
+    pub fn is_lasting(&self) -> bool {
         self.kind.code().outcome() == model::Outcome::Failed
     }
 

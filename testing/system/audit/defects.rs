@@ -73,6 +73,17 @@ fn p3_a_a_commit_that_ignores_receipts_is_caught() {
 }
 
 #[test]
+fn f_a_a_feed_that_leaves_out_deletes_is_caught() {
+    let workload = include_str!("../../../bench/workloads/feed.toml").replace("\"10s\"", "\"3s\"");
+    catches("no-delete-in-feed", "F.a", |builder| {
+        let cluster = builder.start();
+        let mut trial = Trial::on(&cluster);
+        trial.run(&workload);
+        Some(trial.judge())
+    });
+}
+
+#[test]
 fn p4_f_a_skipped_checksum_is_caught() {
     catches("no-checksum", "P4.f", |builder| {
         Lab::run(builder, |lab| {

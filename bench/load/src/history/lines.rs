@@ -26,6 +26,7 @@ pub(crate) enum Line<'a> {
         result: Option<&'a Verdict<'a>>,
     },
     Clock(ClockBounds),
+    Feed(&'a FeedPage<'a>),
     End,
 }
 
@@ -45,6 +46,31 @@ pub(crate) struct Header {
     /// The clocks of the sections that had ended before this one began.
     #[serde(default)]
     pub follows: BTreeSet<String>,
+    /// How many readers follow the bucket's feed in this section.
+    #[serde(default)]
+    pub feed_readers: u32,
+}
+
+/// One answer to a reader of the feed.
+#[derive(Serialize)]
+pub(crate) struct FeedPage<'a> {
+    pub reader: u32,
+    pub prefix: &'a str,
+    pub start_ns: Moment,
+    pub end_ns: Moment,
+    pub changes: Vec<Change>,
+    pub more: bool,
+    /// The reader was refused for good.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Change {
+    pub name: String,
+    pub kind: &'static str,
+    pub version: u64,
+    pub size: u64,
 }
 
 /// When this process's clock showed `at_ns`, it was ahead of the first part's by at least `low_ns`,
@@ -88,6 +114,9 @@ pub(crate) struct Subject<'a> {
     /// Word of this put's success had come before the call began.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<OpId>,
+    /// For how long a get was to wait for its name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wait_ns: Option<u64>,
     pub intended_ns: Moment,
 }
 

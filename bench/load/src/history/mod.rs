@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 
 pub(crate) use self::lines::{
-    Answer, Attempt, ClockBounds, Header, Line, Outcome, Subject, Verdict,
+    Answer, Attempt, Change, ClockBounds, FeedPage, Header, Line, Outcome, Subject, Verdict,
 };
 use crate::Error;
 

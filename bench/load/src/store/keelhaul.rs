@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use keelhaul_client as client;
@@ -84,11 +84,24 @@ impl Connection {
         self.client.drop_connections();
     }
 
-    pub(super) async fn make_bucket(&self) -> Result<bool, Failure> {
-        match self.client.create_bucket(&self.bucket).await {
+    pub(super) async fn make_bucket(&self, feed: bool) -> Result<bool, Failure> {
+        let options = client::BucketOptions { feed, key: None };
+        match self.client.create_bucket_with(&self.bucket, options).await {
             Ok(_) => Ok(true),
             Err(error) if error.kind() == ErrorKind::BucketExists => Ok(false),
             Err(error) => Err(error.into()),
+        }
+    }
+
+    pub(super) async fn changes(
+        &self,
+        prefix: &str,
+        from: &client::WatchFrom,
+        wait: Duration,
+    ) -> Result<client::ChangePage, Failure> {
+        match self.client.changes(&self.bucket, prefix, from, wait).await {
+            Err(error) if error.is_lasting() => Err(Failure::Wrong(error.to_string())),
+            page => Ok(page?),
         }
     }
 
@@ -126,7 +139,8 @@ impl Connection {
         range: Option<Range<u64>>,
         body: &mut Consumer<'_>,
     ) -> Result<(), Failure> {
-        let options = client::GetOptions { range: range.map(Into::into), ..Default::default() };
+        let (range, wait) = (range.map(Into::into), request.wait);
+        let options = client::GetOptions { range, wait, ..Default::default() };
         let mut client = self.view(request);
         if body.is_slow() {
             client = Cow::Owned(client.with_read_ahead(self.read_ahead));

@@ -5,9 +5,10 @@ mod s3;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use keelhaul_client::{ChangePage, WatchFrom};
 
 pub use self::s3::S3Config;
 use crate::Error;
@@ -16,6 +17,8 @@ use crate::failure::Failure;
 use crate::history::Trace;
 use crate::meter::StreamGauge;
 use crate::object::{Condition, Object, Page};
+
+const NO_FEED: &str = "S3 has no feed of changes";
 
 /// What to run against.
 #[derive(Clone)]
@@ -27,12 +30,13 @@ pub enum Target {
     S3(S3Config),
 }
 
-/// What every operation tells the store. S3 has no use for `key` and `condition`.
+/// What every operation tells the store. S3 has no use for `key`, `condition` and `wait`.
 #[derive(Clone, Default)]
 pub(crate) struct Request<'a> {
     pub name: &'a str,
     pub key: Option<keelhaul_client::Key>,
     pub condition: Option<Condition>,
+    pub wait: Duration,
     pub trace: Option<Arc<Trace>>,
 }
 
@@ -143,8 +147,25 @@ impl Connection {
     }
 
     /// Says whether the bucket is new.
-    pub(crate) async fn make_bucket(&self) -> Result<bool, Failure> {
-        on_backend!(self.make_bucket())
+    pub(crate) async fn make_bucket(&self, feed: bool) -> Result<bool, Failure> {
+        match &self.backend {
+            Backend::Keelhaul(keelhaul) => keelhaul.make_bucket(feed).await,
+            Backend::S3(_) if feed => Err(Failure::error(NO_FEED)),
+            Backend::S3(s3) => s3.make_bucket().await,
+        }
+    }
+
+    /// One page of the bucket's feed. A refusal that another try would not mend counts as wrong.
+    pub(crate) async fn changes(
+        &self,
+        prefix: &str,
+        from: &WatchFrom,
+        wait: Duration,
+    ) -> Result<ChangePage, Failure> {
+        match &self.backend {
+            Backend::Keelhaul(keelhaul) => keelhaul.changes(prefix, from, wait).await,
+            Backend::S3(_) => Err(Failure::Wrong(NO_FEED.to_owned())),
+        }
     }
 
     /// An idempotency key to use twice, if the store has such things.

@@ -71,6 +71,8 @@ impl Workload {
             "`clients` x `connections_per_client`",
             "from 1 to 16 million",
         )?;
+        let readers = self.feed.map_or(0, |feed| feed.readers);
+        require(readers <= 10_000, "`feed.readers`", "10,000 at most")?;
         distinct(self.sets.iter().map(|set| &set.name))?;
         distinct(self.classes.iter().map(|class| &class.name))?;
         self.sets.iter().try_for_each(KeySet::check)?;
@@ -110,6 +112,12 @@ impl Class {
         require(self.pace.is_none_or(|pace| pace.0 > 0), &field("pace"), "above 0")?;
         let has_range = self.range.is_some_and(|range| range.0 > 0);
         require(self.op != Op::Range || has_range, &field("range"), "given, and above 0")?;
+        let can_wait = matches!(self.op, Op::Get | Op::Range);
+        require(
+            can_wait || self.wait.is_none(),
+            &field("wait"),
+            "given only for a get or a range",
+        )?;
         let in_order = self.active.is_none_or(|[from, to]| from <= to);
         require(in_order, &field("active"), "given with the earlier time first")?;
         let fractions = [

@@ -37,6 +37,7 @@ pub struct Workload {
     pub(crate) classes: Vec<Class>,
     #[serde(default, rename = "event")]
     pub(crate) events: Vec<Event>,
+    pub(crate) feed: Option<Feed>,
     /// The file as it was written, for the header of a history.
     #[serde(skip)]
     pub(crate) text: String,
@@ -71,6 +72,7 @@ pub(crate) struct Class {
     pub abort: Option<Chance>,
     pub resend: Option<Resend>,
     pub conditional: Option<Chance>,
+    pub wait: Option<Time>,
     #[serde(default = "all")]
     pub on_clients: f64,
     pub active: Option<[Time; 2]>,
@@ -80,6 +82,14 @@ pub(crate) struct Class {
     /// A class that is left out keeps its place, so the others' random choices do not change.
     #[serde(skip)]
     pub left_out: bool,
+}
+
+/// The bucket has a feed.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Feed {
+    /// In each process.
+    pub readers: u32,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

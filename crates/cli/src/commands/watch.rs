@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use anyhow::Context;
-use keelhaul_client::{Change, ChangeKind, ErrorKind, WatchFrom};
+use keelhaul_client::{Change, ChangeKind, WatchFrom};
 use serde_json::json;
 
 use crate::remote::output::{self, printable};
@@ -31,15 +31,10 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         match watch.next().await {
             Ok(change) => output::line(show(&change, json))?,
             // The watch keeps its place, so it can outlast any outage.
-            Err(error) if is_passing(error.kind()) => tracing::warn!(%error, "trying again"),
+            Err(error) if !error.is_lasting() => tracing::warn!(%error, "trying again"),
             Err(error) => return Err(error).context(url),
         }
     }
-}
-
-fn is_passing(kind: ErrorKind) -> bool {
-    use ErrorKind::{Busy, Draining, TimedOut, Unavailable};
-    matches!(kind, Busy | Draining | TimedOut | Unavailable)
 }
 
 fn show(change: &Change, as_json: bool) -> String {

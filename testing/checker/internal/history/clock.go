@@ -17,6 +17,7 @@ type Clock struct {
 	// follows are the clocks of sections that had ended before this clock's first began.
 	follows []*Clock
 	calls   []*Call
+	readers []*Reader
 	lastEnd int64
 }
 
@@ -84,8 +85,17 @@ func (c *Clock) align() {
 			attempt := &call.Attempts[i]
 			attempt.Start, attempt.End = earliest(attempt.Start), latest(attempt.End)
 		}
+		if call.WaitsUntil != 0 {
+			call.WaitsUntil = earliest(call.WaitsUntil)
+		}
 		call.Result.End = latest(call.Result.End)
 		c.lastEnd = max(c.lastEnd, call.Result.End)
 	}
-	c.calls = nil
+	for _, reader := range c.readers {
+		for i := range reader.Pages {
+			page := &reader.Pages[i]
+			page.Start, page.End = earliest(page.Start), latest(page.End)
+		}
+	}
+	c.calls, c.readers = nil, nil
 }

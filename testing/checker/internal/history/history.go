@@ -20,13 +20,16 @@ type History struct {
 	NewBucket  bool
 	Attempts   int
 	Operations []*Operation
+	Readers    []*Reader
 
 	byID      map[string]*Operation
 	byKey     map[scopedKey]*Operation
 	inSection bool
 	clocks    map[string]*Clock
-	// clock is that of the section which is being read.
-	clock *Clock
+	sections  int
+	// clock and readers are those of the section which is being read.
+	clock   *Clock
+	readers []*Reader
 }
 
 // Operation is every call that shares an id, or an identity, a name and an idempotency key.
@@ -42,6 +45,8 @@ type Call struct {
 	Resend   bool
 	Attempts []Attempt
 	Result   *Result
+	// WaitsUntil is 0, or the earliest that a get may give up waiting for its name.
+	WaitsUntil int64
 }
 
 // Start is the time before which nothing of the call was sent.
@@ -124,6 +129,7 @@ func (h *History) add(line *Line) error {
 		h.Bucket, h.NewBucket, h.inSection = line.Bucket, h.NewBucket || line.NewBucket, true
 		h.clock = h.clockNamed(line.Clock)
 		h.clock.Part = max(h.clock.Part, line.Part.Index)
+		h.beginReaders(max(line.FeedReaders, 0))
 		// A process that reads its own history back has one clock for both sections.
 		if !slices.Contains(line.Follows, line.Clock) {
 			for _, name := range line.Follows {
@@ -132,6 +138,8 @@ func (h *History) add(line *Line) error {
 		}
 	case line.Type == "clock" && h.inSection:
 		h.clock.Bounds = append(h.clock.Bounds, line.Bounds)
+	case line.Type == "feed" && h.inSection:
+		return h.addFeedPage(line)
 	case line.Type == "end" && h.inSection:
 		h.inSection = false
 	case line.Type == "attempt" && h.inSection:
@@ -163,6 +171,9 @@ func (h *History) addAttempt(line *Line) error {
 	same := func(call *Call) bool { return call.ID == line.ID && call.Resend == line.Resend }
 	if !slices.ContainsFunc(operation.Calls, same) {
 		call := &Call{ID: line.ID, Resend: line.Resend}
+		if line.Wait > 0 {
+			call.WaitsUntil = line.Intended + line.Wait
+		}
 		operation.Calls, h.clock.calls = append(operation.Calls, call), append(h.clock.calls, call)
 	}
 	call := operation.Calls[slices.IndexFunc(operation.Calls, same)]

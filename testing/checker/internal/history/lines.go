@@ -17,7 +17,13 @@ type Line struct {
 	Clock     string              `json:"clock"`
 	Follows   []string            `json:"follows"`
 
+	FeedReaders int `json:"feed_readers"`
+
 	Bounds
+
+	Reader  int      `json:"reader"`
+	Changes []Change `json:"changes"`
+	More    bool     `json:"more"`
 
 	ID     string `json:"id"`
 	Resend bool   `json:"resend"`
@@ -38,6 +44,9 @@ type Request struct {
 	Condition Condition  `json:"condition"`
 	// After names a put. Word of its success had come before the request began.
 	After string `json:"after"`
+	// Wait is for how long a get was to wait for its name, from no earlier than Intended.
+	Wait     int64 `json:"wait_ns"`
+	Intended int64 `json:"intended_ns"`
 }
 
 // IsWrite says whether the request may change its key.

@@ -84,7 +84,11 @@ func (j *judge) addRead(operation *history.Operation) {
 			}
 			j.addSighting(k, j.event(register.Saw, operation, call.Start(), end), call.Result.Object)
 		} else if call.Result.Status == "not_found" {
-			k.events = append(k.events, j.event(register.SawNothing, operation, call.Start(), call.Result.End))
+			if call.Result.End < call.WaitsUntil {
+				j.find("F.e", k.name, fmt.Sprintf("%s %s did not wait for as long as it was to", operation.Op, call.ID), operation)
+			}
+			start := max(call.Start(), call.WaitsUntil)
+			k.events = append(k.events, j.event(register.SawNothing, operation, start, call.Result.End))
 		}
 	}
 }

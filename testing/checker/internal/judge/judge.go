@@ -1,8 +1,8 @@
 // Package judge holds a history against the promises in docs/spec/guarantees.md.
 //
 // Plain rules come first, since they can name the case that was broken: those about one call
-// (calls.go), one write (writes.go), one key (key.go, clocks.go) and the whole run (service.go). A key that
-// passes them must then be linearizable.
+// (calls.go), one write (writes.go), one key (key.go, clocks.go, feed.go) and the whole run
+// (service.go). A key that passes them must then be linearizable.
 package judge
 
 import (
@@ -47,6 +47,8 @@ type Report struct {
 	Answered    int     `json:"answered"`
 	SuccessRate float64 `json:"success_rate"`
 	Violations  int     `json:"violations"`
+	// Changes counts those that readers of the feed were given.
+	Changes int `json:"changes"`
 	// Witnesses counts the reads that were judged with no clock.
 	Witnesses int `json:"witnesses"`
 	// Clocks has each part but the first, whose clock is the reference.
@@ -71,6 +73,7 @@ type judge struct {
 	history *history.History
 	options Options
 	keys    map[string]*key
+	readers []*reader
 
 	mutex  sync.Mutex
 	report Report
@@ -81,6 +84,7 @@ func Judge(h *history.History, options Options) Report {
 	j := &judge{history: h, options: options, keys: map[string]*key{}}
 	j.report = Report{Cases: map[string]int{}, Findings: []Finding{}, Undecided: []string{}}
 	j.gather()
+	j.gatherFeed()
 	j.checkKeys()
 	j.checkAvailability()
 	j.checkReadBacks()

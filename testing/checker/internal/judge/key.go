@@ -17,7 +17,9 @@ type key struct {
 	name     string
 	events   []register.Event
 	versions map[uint64]*version
-	written  bool
+	// deliveries are the changes to it that each reader of the feed was given.
+	deliveries map[*reader][]delivery
+	written    bool
 	// broken says that a rule has named what is wrong, so a search would add nothing.
 	broken bool
 }
@@ -48,6 +50,7 @@ func (j *judge) checkKey(k *key, deadline time.Time) {
 		j.report.Witnesses += witnesses
 		j.mutex.Unlock()
 	}
+	j.checkFeed(k, find)
 	k.checkFreshness(find)
 	if k.broken {
 		return

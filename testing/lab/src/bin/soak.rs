@@ -49,7 +49,7 @@ struct Args {
     /// Do not grow or shrink. --together=0 implies it
     #[arg(long, conflicts_with = "reshard")]
     fixed: bool,
-    /// Workloads by name, or recorders by their full path [default: contention,mixed]
+    /// Workloads by name, or recorders by their full path [default: contention,mixed,feed]
     #[arg(long, value_name = "LOAD,...", value_delimiter = ',')]
     load: Vec<String>,
     /// How long each round of load lasts

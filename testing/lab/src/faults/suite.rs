@@ -18,7 +18,7 @@ use crate::faults::load::{Load, reasons};
 use crate::faults::watch::Watch;
 use crate::faults::{Fault, Kind, Trends};
 
-const WORKLOADS: [&str; 2] = ["contention", "mixed"];
+const WORKLOADS: [&str; 3] = ["contention", "mixed", "feed"];
 
 const CHANGE_POLL: Duration = Duration::from_millis(200);
 const LONGEST_CHANGE: Duration = Duration::from_secs(300);
