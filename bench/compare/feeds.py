@@ -45,6 +45,9 @@ def waiting(rig: Rig) -> dict[str, float]:
                 idle = at_rest(groups)
                 print(file=client.stdin, flush=True)
                 client.stdout.readline()
+                pinged = at_rest(groups)
+                print(file=client.stdin, flush=True)
+                client.stdout.readline()
                 while subscriptions(members) < PARKED and client.poll() is None:
                     time.sleep(0.1)
                 parked = at_rest(groups)
@@ -53,10 +56,9 @@ def waiting(rig: Rig) -> dict[str, float]:
         raise Failed("keelhaul-wake failed")
     figures = {}
     for group in groups:
-        (idle_cores, idle_bytes), (cores, held_bytes) = idle[group], parked[group]
-        figures[f"{group}_idle_millicores"] = 1000 * idle_cores
-        figures[f"{group}_parked_millicores"] = 1000 * cores
-        figures[f"{group}_bytes_each"] = (held_bytes - idle_bytes) / PARKED
+        for phase, used in (("idle", idle), ("pinged", pinged), ("parked", parked)):
+            figures[f"{group}_{phase}_millicores"] = 1000 * used[group][0]
+        figures[f"{group}_bytes_each"] = (parked[group][1] - pinged[group][1]) / PARKED
     figures |= {key: float(value) for key, value in (word.split("=") for word in words)}
     return figures | {"load": os.getloadavg()[0], "wrong": 0}
 

@@ -101,6 +101,27 @@ func ExampleClient_List() {
 	// films/stills/ true
 }
 
+func ExampleClient_Watch() {
+	ctx, client := connect()
+	defer client.Close()
+	must(client.CreateBucket(ctx, "masters", &keelhaul.BucketOptions{Feed: true}))
+	must(client.PutBytes(ctx, "masters", "film.mov", nil, nil))
+	must(client.Delete(ctx, "masters", "film.mov", nil))
+
+	for change, err := range client.Watch(ctx, "masters", &keelhaul.WatchOptions{From: keelhaul.FromStart}) {
+		if err != nil {
+			log.Panic(err)
+		}
+		fmt.Println(change.Name, change.Deleted)
+		if change.Deleted {
+			break
+		}
+	}
+	// Output:
+	// film.mov false
+	// film.mov true
+}
+
 func ExampleError() {
 	ctx, client := connect()
 	defer client.Close()

@@ -14,14 +14,12 @@ use crate::failure::Failure;
 use crate::history::{Change, FeedPage, Line};
 use crate::rng::SplitMix;
 use crate::session::Session;
+use crate::timers::{OPERATION_TIMEOUT, POLL};
 
 /// How long one request waits for a change.
 const WAIT: Duration = Duration::from_secs(2);
 /// The share of the pages of which only a part is kept, as by a reader that crashes on the way.
 const CUT_SHORT: f64 = 0.2;
-/// Once the load has ended, a reader tries for this long to reach the end of the feed.
-const LAST_TRIES: Duration = Duration::from_secs(60);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// The readers of one section of a history. Each begins at the start of the feed.
 pub(crate) struct Readers {
@@ -54,7 +52,7 @@ async fn read(session: Arc<Session>, reader: u32, load_has_ended: CancellationTo
     // Each request goes on another connection, and so often to another gateway.
     for turn in reader as usize.. {
         let (started, is_last) = (Instant::now(), load_has_ended.is_cancelled());
-        if is_last && started >= *give_up_at.get_or_insert(started + LAST_TRIES) {
+        if is_last && started >= *give_up_at.get_or_insert(started + OPERATION_TIMEOUT) {
             return;
         }
         let wait = if is_last { Duration::ZERO } else { WAIT };
@@ -73,7 +71,7 @@ async fn read(session: Arc<Session>, reader: u32, load_has_ended: CancellationTo
                 return record(Vec::new(), true, Some(why));
             }
             Err(_) => {
-                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                tokio::time::sleep(POLL).await;
                 continue;
             }
         };

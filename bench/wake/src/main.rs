@@ -39,14 +39,20 @@ async fn main() -> Result<()> {
     let Args { config, parked, samples } = Args::parse();
     let config = Config::load(config)?;
     let connect = |connections| Client::new(Config { connections, ..config.clone() });
-    let crowd = connect(parked.div_ceil(STREAMS_PER_CONNECTION).max(1))?;
+    let connections = parked.div_ceil(STREAMS_PER_CONNECTION);
+    let crowd = connect(connections.max(1))?;
     let (writer, reader) = (connect(2)?, connect(2)?);
     writer.create_bucket_with(BUCKET, BucketOptions { feed: true, key: None }).await?;
     crowd.ready().await?;
     checkpoint("connected").await?;
 
-    let park = |number| read(crowd.clone(), format!("parked/{number}"), WAIT);
-    let mut gets: JoinSet<_> = (0..parked).map(park).collect();
+    let park = |number: usize| {
+        read(crowd.on_connection(number % connections), format!("parked/{number}"), WAIT)
+    };
+    // A connection that has any stream open is pinged. That cost is not the streams'.
+    let mut gets: JoinSet<_> = (0..connections).map(park).collect();
+    checkpoint("one on each connection").await?;
+    (connections..parked).for_each(|number| _ = gets.spawn(park(number)));
     checkpoint("parked").await?;
 
     let mut figures = time_wakes(&writer, &reader, samples).await?;

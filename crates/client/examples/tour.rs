@@ -1,11 +1,14 @@
-//! The code in docs/guide/rust.md. It makes the bucket `films`.
+//! The code in docs/guide/rust.md. It makes the buckets `films` and `masters`.
 
 use std::error::Error;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_client::store::Store;
-use keelhaul_client::{Client, Condition, Config, GetOptions, Key, PutOptions};
+use keelhaul_client::{
+    BucketOptions, ChangeKind, Client, Condition, Config, GetOptions, Key, PutOptions, WatchFrom,
+};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 
@@ -40,6 +43,16 @@ pub(crate) async fn tour(client: &Client) -> Result<(), Box<dyn Error>> {
     let second = client.put("films", "index.m3u8", Bytes::from("v2"), options.clone()).await?;
     let replay = client.put("films", "index.m3u8", Bytes::from("v2"), options).await?;
     assert_eq!(replay, second);
+
+    let options = BucketOptions { feed: true, ..BucketOptions::default() };
+    client.create_bucket_with("masters", options).await?;
+    let mut watch = client.watch("masters", "in/", WatchFrom::Now).await?;
+    client.put("masters", "in/film.mov", Bytes::from("frames"), PutOptions::default()).await?;
+    let change = watch.next().await?;
+    assert_eq!((&*change.name, change.kind()), ("in/film.mov", ChangeKind::Put));
+
+    let patient = GetOptions { wait: Duration::from_secs(60), ..GetOptions::default() };
+    assert_eq!(client.get("masters", "in/film.mov", patient).await?.bytes().await?, "frames");
 
     let store: Arc<dyn ObjectStore> = Arc::new(Store::new(client.clone(), "films"));
     let path = Path::from("stats/day-1.csv");

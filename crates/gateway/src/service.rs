@@ -180,10 +180,11 @@ fn decode(request: Bytes) -> (u64, u32, Result<Operation, Error>) {
 }
 
 /// Each operation's future is boxed, so that a parked stream pays only for its own. The four common
-/// ones take their working memory only while they need it, and the rest are charged for it at once.
+/// ones and a watch take their working memory only while they need it. The rest are charged at once.
 fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer>, Error> {
     match operation {
         Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
+        Operation::Watch(_) => {}
         Operation::Copy(_) => call.hold(WORK_BYTES + COPY_SOURCE_BYTES)?,
         _ => call.hold(WORK_BYTES)?,
     }

@@ -14,6 +14,7 @@ use prost::Message;
 use tokio::time::{Instant, sleep_until};
 
 use crate::call::{Answer, Call, gone};
+use crate::cpu_queue::Step;
 use crate::{body, get, validate};
 
 /// A get that waits for its name to exist (O-100).
@@ -83,12 +84,21 @@ async fn park(
     until: Instant,
     changed: impl Future<Output = Result<(), keelhaul_catalog::Error>>,
 ) -> Result<(), Error> {
+    let woken = async {
+        tokio::select! {
+            biased;
+            changed = changed => changed?,
+            () = sleep_until(until) => {}
+        }
+        // One write can wake many requests, and their tenant pays for each read that follows.
+        call.gateway.cpu.spend(call.context, Step::Lookup).await;
+        Ok(())
+    };
     tokio::select! {
         biased;
         error = call.stream.closed() => Err(gone(error)),
         // It has done nothing yet, so it can as well wait on another gateway.
         () = call.gateway.shutdown.cancelled() => Err(ErrorKind::Draining.into()),
-        changed = changed => Ok(changed?),
-        () = sleep_until(until) => Ok(()),
+        woken = woken => woken,
     }
 }

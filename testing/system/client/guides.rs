@@ -19,8 +19,17 @@ fn code_blocks<'a>(guide: &'a str, language: &str) -> Vec<&'a str> {
 
 #[test]
 fn the_command_line_guide_runs() {
+    run_commands_of(include_str!("../../../docs/guide/cli.md"));
+}
+
+#[test]
+fn the_guide_to_feeds_runs() {
+    run_commands_of(include_str!("../../../docs/guide/feeds.md"));
+}
+
+fn run_commands_of(guide: &str) {
     let shell = Shell::new();
-    let script = code_blocks(include_str!("../../../docs/guide/cli.md"), "sh\n").concat();
+    let script = code_blocks(guide, "sh\n").concat();
     let programs = keelhaul().with_file_name("");
     let path = format!("{}:{}", programs.display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");

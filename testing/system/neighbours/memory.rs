@@ -17,6 +17,8 @@ const STALLED_BY_THE_CLIENT: &[&str] = &[
     "put",
     "put-part",
     "get",
+    "waiting-get",
+    "watch",
     "list",
     "list-parts",
     "list-multiparts",

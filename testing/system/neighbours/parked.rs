@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use keelhaul_client::PutOptions;
 use keelhaul_lab::Cluster;
 use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{Get, IdempotencyKey, Metadata, Put, Request};
+use keelhaul_model::object::{Get, IdempotencyKey, Metadata, Put, Request, Watch};
 use keelhaul_mux::{ClientStream, Connection, Credit, Open};
 use prost::Message;
 
@@ -55,7 +55,19 @@ async fn park_an_upload(rude: &Rude, connection: &Connection) -> ClientStream {
     stream
 }
 
-async fn assert_cheap(park: impl AsyncFn(&Rude, &Connection) -> ClientStream) {
+async fn park_a_waiting_get(_: &Rude, connection: &Connection) -> ClientStream {
+    let name = format!("{NAME}.{:x}", rand::random::<u64>());
+    let get = Get { bucket: BUCKET.into(), name, wait_ms: u32::MAX, ..Get::default() };
+    connection.open(open(Operation::Get(get))).await.unwrap()
+}
+
+async fn park_a_watch(_: &Rude, connection: &Connection) -> ClientStream {
+    let (bucket, prefix) = (BUCKET.into(), NAME.into());
+    let watch = Watch { bucket, prefix, from: None, wait_ms: u32::MAX };
+    connection.open(open(Operation::Watch(watch))).await.unwrap()
+}
+
+async fn assert_cheap(most_bytes: usize, park: impl AsyncFn(&Rude, &Connection) -> ClientStream) {
     // With seven nodes, an upload is ready to be erasure-coded, which costs it a little more.
     // Each thread keeps free pages and an allocator's cache, which no stream makes more of.
     let cluster = Cluster::builder().gateways(1).storage(7).catalog_shards(1).busy();
@@ -91,15 +103,25 @@ async fn assert_cheap(park: impl AsyncFn(&Rude, &Connection) -> ClientStream) {
     // Rounded up, because a connection has been charged for a few slots while it was idle.
     let charged = ((after.1 - before.1) / measured.len()).next_multiple_of(KIB);
     println!("a parked stream takes {real} bytes, and is charged {charged}");
-    assert!(real <= charged && charged <= MOST_BYTES, "it takes {real}, and is charged {charged}");
+    assert!(real <= charged && charged <= most_bytes, "it takes {real}, and is charged {charged}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_parked_download_costs_at_most_4_kib_and_is_charged_for_it() {
-    assert_cheap(park_a_download).await;
+    assert_cheap(MOST_BYTES, park_a_download).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_parked_upload_costs_at_most_4_kib_and_is_charged_for_it() {
-    assert_cheap(park_an_upload).await;
+    assert_cheap(MOST_BYTES, park_an_upload).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_waiting_get_costs_at_most_6_kib_and_is_charged_for_it() {
+    assert_cheap(6 * KIB, park_a_waiting_get).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_parked_watch_costs_at_most_8_kib_and_is_charged_for_it() {
+    assert_cheap(8 * KIB, park_a_watch).await;
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use keelhaul_client::{Client, Config, PutOptions};
+use keelhaul_client::{BucketOptions, Client, Config, PutOptions};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::Position;
 use keelhaul_model::limits::{MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES};
@@ -133,6 +133,14 @@ impl Rude {
                 Operation::Put(Put { bucket, name, key, part, ..Put::default() })
             }
             "get" => Operation::Get(Get { bucket, name, ..Get::default() }),
+            "waiting-get" => {
+                let name = longest_name(2 * OBJECTS + rand::random::<u32>() as usize);
+                Operation::Get(Get { bucket, name, wait_ms: u32::MAX, ..Get::default() })
+            }
+            "watch" => {
+                let from = Some(watch::From::Start(true));
+                Operation::Watch(Watch { bucket, from, ..Watch::default() })
+            }
             "head" => Operation::Head(Head { bucket, name, condition: None }),
             "delete" => {
                 let name = longest_name(OBJECTS);
@@ -182,6 +190,13 @@ impl Rude {
                 Operation::DeleteBucket(DeleteBucket { bucket: "x".repeat(63), key })
             }
             "list-buckets" => Operation::ListBuckets(ListBuckets { start_after: "0".repeat(1024) }),
+            _ => self.admin_operation(verb),
+        }
+    }
+
+    fn admin_operation(&self, verb: &str) -> Operation {
+        use object::*;
+        match verb {
             "admin-status" => Operation::AdminStatus(AdminStatus {}),
             "admin-view" => Operation::AdminView(AdminView { text: String::new() }),
             "admin-policy" => Operation::AdminPolicy(AdminPolicy::default()),
@@ -200,7 +215,8 @@ impl Stalled {
 }
 
 async fn fill_bucket(client: &Client) {
-    client.create_bucket(BUCKET).await.unwrap();
+    let options = BucketOptions { feed: true, ..BucketOptions::default() };
+    client.create_bucket_with(BUCKET, options).await.unwrap();
     let put = async |number| {
         let body = random_bytes(1, if number == 0 { 300 * KIB } else { 1 });
         let options = PutOptions { metadata: largest_metadata(), ..PutOptions::default() };
