@@ -56,8 +56,8 @@ pub(super) struct Known {
 /// A bucket is a record in the root shard that gives a name an id, which no other name will have.
 ///
 /// A delete must stop writes on every shard, with no command that spans them. So it marks the
-/// root's record, puts a *closure* in every range, looks for objects, and only then removes or
-/// unmarks the record. Any writer that meets a closure finishes that work, so a crash at any step
+/// root's record, closes its state in every range, looks for objects, and only then removes or
+/// unmarks the record. Any writer that meets such a *closure* finishes that work, so a crash at any step
 /// strands nobody. A deleted bucket's closures stay, which is how a stale cache is noticed.
 ///
 /// A bucket that is made again gets its old id, and with that its receipts and its versions. So a

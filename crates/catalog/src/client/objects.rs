@@ -134,7 +134,7 @@ impl Objects<'_> {
         buckets.router.admit(Work::Read, &position, retry).await?;
         let query = |range: &Range| {
             let mut keys = Vec::with_capacity(4);
-            keys.extend([keys::closure(&range.start, bucket.id), position.object()]);
+            keys.extend([keys::bucket_state(&range.start, bucket.id), position.object()]);
             keys.extend(version.map(|version| position.garbage(Note::Version(version))));
             Query { keys, span: None }
         };

@@ -190,7 +190,10 @@ impl Router {
         let query = |range: &Range| {
             let end = cut(range).as_deref().or(until).map_or(space.end(), |end| space.key(end));
             Query {
-                keys: bucket_id.map(|id| keys::closure(&range.start, id)).into_iter().collect(),
+                keys: bucket_id
+                    .map(|id| keys::bucket_state(&range.start, id))
+                    .into_iter()
+                    .collect(),
                 span: Some(Span { start: space.key(from), end, limit: Some(limit as u32) }),
             }
         };

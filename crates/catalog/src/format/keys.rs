@@ -64,7 +64,7 @@ pub(crate) enum Space {
     Guard = b'e',
     /// By the start of its range, and bucket id. With the suffix `g`, the bucket's generation, and
     /// with `f` and a number, an entry of its feed. Both halves of a range that is split get them all.
-    Closure = b'x',
+    BucketState = b'x',
 
     // These belong to one shard, and never move.
     /// What has changed in a range that is departing: see [`MoveKeys`].
@@ -113,32 +113,32 @@ pub(crate) fn guard(range_start: &[u8], epoch: Epoch) -> Bytes {
     if epoch == Epoch(0) { ROOT_GUARD } else { Space::Guard.key(range_start) }
 }
 
-/// What the keys of a range's closures and generations begin with.
-pub(crate) fn closures(range_start: &[u8]) -> Vec<u8> {
+/// What the keys of a range's bucket states, generations and feeds begin with.
+pub(crate) fn bucket_states(range_start: &[u8]) -> Vec<u8> {
     let mut prefix = Vec::with_capacity(range_start.len() + 16);
-    prefix.push(Space::Closure as u8);
+    prefix.push(Space::BucketState as u8);
     escape(range_start, &mut prefix);
     prefix.push(0);
     prefix
 }
 
-pub(crate) fn closure(range_start: &[u8], bucket_id: BucketId) -> Bytes {
-    let mut key = closures(range_start);
+pub(crate) fn bucket_state(range_start: &[u8], bucket_id: BucketId) -> Bytes {
+    let mut key = bucket_states(range_start);
     key.put_u64(bucket_id.0);
     key.into()
 }
 
-/// It lies beside the closure's key, so that a move carries both.
+/// It lies beside the state's key, so that a move carries both.
 pub(crate) fn generation(range_start: &[u8], bucket_id: BucketId) -> Bytes {
-    [&closure(range_start, bucket_id)[..], b"g"].concat().into()
+    [&bucket_state(range_start, bucket_id)[..], b"g"].concat().into()
 }
 
 /// It lies there too.
 pub(crate) fn feed_entry(range_start: &[u8], bucket_id: BucketId, number: u64) -> Bytes {
-    [&closure(range_start, bucket_id)[..], b"f", &number.to_be_bytes()].concat().into()
+    [&bucket_state(range_start, bucket_id)[..], b"f", &number.to_be_bytes()].concat().into()
 }
 
-/// The bucket's id and the entry's number, if what follows [`closures`] in a key is a feed's.
+/// The bucket's id and the entry's number, if what follows [`bucket_states`] in a key is a feed's.
 pub(crate) fn parse_feed_entry(suffix: &[u8]) -> Option<(BucketId, u64)> {
     let (bucket_id, rest) = suffix.split_first_chunk()?;
     let number = rest.strip_prefix(b"f")?.try_into().ok()?;

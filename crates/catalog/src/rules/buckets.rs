@@ -1,4 +1,4 @@
-//! Buckets' records in the root shard, and their closures in each range.
+//! Buckets' records in the root shard, and their states in each range.
 //!
 //! [`crate::Buckets`] says how these steps make up a delete.
 

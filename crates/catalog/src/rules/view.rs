@@ -97,7 +97,7 @@ impl<'a> View<'a> {
     }
 
     pub(super) fn bucket_state_key(&self, bucket_id: BucketId) -> Bytes {
-        keys::closure(self.range_start(), bucket_id)
+        keys::bucket_state(self.range_start(), bucket_id)
     }
 
     pub(super) fn generation_key(&self, bucket_id: BucketId) -> Bytes {

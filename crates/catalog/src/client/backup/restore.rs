@@ -165,7 +165,7 @@ impl NewFeeds<'_> {
         let (name, kind) = (owner.name, ChangeKind::Put.into());
         let (stamp_ms, version) = (Stamp(START_MS), Version(version));
         let entry = FeedEntry { stamp_ms, name, kind, version, size, modified_ms };
-        let state_key = keys::closure(&range.start, owner.bucket_id);
+        let state_key = keys::bucket_state(&range.start, owner.bucket_id);
         let end = self.ends.entry(state_key.clone()).or_insert(self.leap);
         let entry_key = keys::feed_entry(&range.start, owner.bucket_id, *end);
         *end += 1;

@@ -198,7 +198,7 @@ impl FeedReader {
         };
         for Fetched { index, .. } in &fetched {
             let Log { range, waiter, .. } = &mut self.logs[*index];
-            waiter.follow(range, keys::closure(&range.start, self.bucket.id));
+            waiter.follow(range, keys::bucket_state(&range.start, self.bucket.id));
         }
 
         let mut has_feed = fetched.iter().all(|it| it.state.has_feed || it.state.is_closed());
@@ -220,7 +220,7 @@ impl FeedReader {
     ) -> Result<Option<Fetched>> {
         let (known, id) = (&self.logs[index].range, self.bucket.id);
         let query = |Range { start, .. }: &Range| Query {
-            keys: vec![keys::closure(start, id)],
+            keys: vec![keys::bucket_state(start, id)],
             span: (limit > 0).then(|| Span {
                 start: keys::feed_entry(start, id, self.cursor.numbers[index]),
                 end: keys::feed_entry(start, id, u64::MAX),

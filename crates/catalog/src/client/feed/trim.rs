@@ -25,7 +25,7 @@ pub(super) async fn trim(router: &Router, retention: Duration) -> Result<u64> {
 
 /// A log is in order of age, so this reads about one page of each beyond what it removes.
 async fn trim_range(router: &Router, range: Arc<Range>, retention: Duration) -> Result<u64> {
-    let prefix = keys::closures(&range.start);
+    let prefix = keys::bucket_states(&range.start);
     let end = keys::successor(&prefix).unwrap_or_default();
     let (mut next, mut removed) = (Some(prefix.clone().into()), 0);
     while let Some(start) = next {

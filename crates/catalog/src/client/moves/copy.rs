@@ -10,7 +10,7 @@ use crate::format::keys::{self, MoveKeys, Space};
 use crate::format::records::{Arrival, Counter};
 use crate::{Error, Result, format};
 
-/// The most log entries or closures in one delivery. The shard bounds their bytes.
+/// The most log entries or rows in one delivery. The shard bounds their bytes.
 const PAGE_ROWS: u32 = 4096;
 /// Small files share a delivery, until they come to this much.
 const DELIVERY_BYTES: usize = 1 << 20;
@@ -37,25 +37,25 @@ impl MovingKeys {
         Space::BY_POSITION.map(span).into()
     }
 
-    /// The keys of their range's closures. They come after all those of the records.
-    pub(super) fn closures(&self) -> KeySpan {
-        let start = keys::closures(&self.range);
+    /// The keys of their range's bucket states and feeds. They come after all those of the records.
+    pub(super) fn bucket_states(&self) -> KeySpan {
+        let start = keys::bucket_states(&self.range);
         let end = keys::successor(&start).unwrap_or_default();
         KeySpan { start: start.into(), end: end.into() }
     }
 
-    /// A closure is keyed by its range, so the new range gets copies under its own start.
+    /// A bucket's state and feed are keyed by their range, so the new range gets its own copies.
     fn on_arrival(&self, entry: Entry) -> Entry {
-        if entry.key.first() != Some(&(Space::Closure as u8)) {
+        if entry.key.first() != Some(&(Space::BucketState as u8)) {
             return entry;
         }
-        let bucket = entry.key.get(keys::closures(&self.range).len()..).unwrap_or_default();
-        Entry { key: [&keys::closures(&self.start), bucket].concat().into(), ..entry }
+        let bucket = entry.key.get(keys::bucket_states(&self.range).len()..).unwrap_or_default();
+        Entry { key: [&keys::bucket_states(&self.start), bucket].concat().into(), ..entry }
     }
 }
 
 impl Mover<'_> {
-    /// Makes the next delivery of the copy: files of records, and after those the closures.
+    /// Makes the next delivery of the copy: files of records, and after those the bucket states.
     pub(super) async fn copy(&self, arrival: Option<Arrival>) -> Result<()> {
         let (mut swap, from) = match &arrival {
             None => (self.claim_destination().await?, Bytes::new()),
@@ -63,7 +63,7 @@ impl Mover<'_> {
         };
         let mut next = self.add_files(&mut swap, &from).await?;
         if next.is_none() {
-            let KeySpan { start, end } = self.moving.closures();
+            let KeySpan { start, end } = self.moving.bucket_states();
             let answer = self.read_source(start.max(from), end, Some(PAGE_ROWS)).await?;
             next = answer.next;
             let rows =

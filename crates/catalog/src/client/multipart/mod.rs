@@ -187,8 +187,8 @@ impl Multiparts<'_> {
         let (bucket, at) = buckets.locate(upload.bucket, upload.name, retry).await?;
         let key = at.multipart(parse_id(upload.id)?);
         let query = |Range { start, .. }: &Range| {
-            let (closure, generation) = (keys::closure, keys::generation);
-            Query::keys([closure(start, bucket.id), generation(start, bucket.id), key.clone()])
+            let (state, generation) = (keys::bucket_state, keys::generation);
+            Query::keys([state(start, bucket.id), generation(start, bucket.id), key.clone()])
         };
         loop {
             let (.., answer) =
