@@ -29,6 +29,7 @@ that were wrong. Each describes the code as it was then, and names the commits o
 | [Multipart uploads](multipart.md) | A part is an ordinary write, and completing moves no bytes. |
 | [Copying an object onto itself](self-copies.md) | It commits only over the version that it read, and that version is no part of the request's identity. |
 | [What a deleted bucket leaves behind](bucket-generations.md) | Uploads and checkpoints name their bucket's generation, and each range knows the current one. |
+| [A feed that loses nothing, and gets that wait](feed.md) | One log for each range, which a split copies whole. A shard reports that a key may have changed, and the gateway reads again. |
 
 ## The S3 front
 

@@ -26,6 +26,8 @@ pub(crate) const STREAMS_PER_CONNECTION: usize = 128;
 pub(crate) const OBJECTS: usize = 1000;
 pub(crate) const UPLOADS: usize = 256;
 
+const START: object::watch::From = object::watch::From::Start(true);
+
 pub(crate) struct Rude {
     /// The same tenant, when it behaves.
     pub(crate) client: Client,
@@ -133,14 +135,8 @@ impl Rude {
                 Operation::Put(Put { bucket, name, key, part, ..Put::default() })
             }
             "get" => Operation::Get(Get { bucket, name, ..Get::default() }),
-            "waiting-get" => {
-                let name = longest_name(2 * OBJECTS + rand::random::<u32>() as usize);
-                Operation::Get(Get { bucket, name, wait_ms: u32::MAX, ..Get::default() })
-            }
-            "watch" => {
-                let from = Some(watch::From::Start(true));
-                Operation::Watch(Watch { bucket, from, ..Watch::default() })
-            }
+            "waiting-get" => Operation::Get(Get { bucket, ..waiting_get() }),
+            "watch" => Operation::Watch(Watch { bucket, from: Some(START), ..Watch::default() }),
             "head" => Operation::Head(Head { bucket, name, condition: None }),
             "delete" => {
                 let name = longest_name(OBJECTS);
@@ -223,6 +219,11 @@ async fn fill_bucket(client: &Client) {
         client.put(BUCKET, &longest_name(number), body, options).await.unwrap();
     };
     stream::iter(0..OBJECTS).for_each_concurrent(16, put).await;
+}
+
+fn waiting_get() -> object::Get {
+    let name = longest_name(2 * OBJECTS + rand::random::<u32>() as usize);
+    object::Get { name, wait_ms: u32::MAX, ..object::Get::default() }
 }
 
 fn longest_name(number: usize) -> String {

@@ -25,7 +25,7 @@ pub struct Waiter {
 
 impl Waiter {
     /// What one holds while it waits: in this process, and at the shard.
-    pub const BYTES: u64 = 1024;
+    pub const BYTES: u64 = 1536;
 
     /// Notes that `key` has just been read from `range`. It costs nothing until the caller waits.
     pub(super) fn follow(&mut self, range: &Arc<Range>, key: Bytes) {
