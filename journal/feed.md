@@ -66,7 +66,25 @@ time in microseconds, which puts every earlier cursor below the log's start.
 
 ## Figures
 
-FIGURES
+`python3 -m bench.compare drill waiting`, on two gateways, two shards of three and seven storage nodes. The machine has 32 cores and was shared, with a load average of 27 to 30.
+
+| CPU, in thousandths of a core | Gateways | Catalog members | Client |
+|---|---|---|---|
+| 80 connections, with no stream | 11 | 56 | 9 |
+| One waiting get on each | 34 | 60 | 35 |
+| 10,000 waiting gets on them | 38 | 59 | 47 |
+
+We expected the last row to equal the first. A profile showed that the difference is the pings that a connection sends while it has any stream open, so the middle row was added.
+
+| With those 10,000 still waiting | p50 | p99 |
+|---|---|---|
+| A get of 4 KiB | 0.90 ms | 4.9 ms |
+| From a put's answer until a waiting get has its 4 KiB | 0.56 ms | 4.1 ms |
+| From a put's answer until a watcher has its change | 0.40 ms | 3.6 ms |
+
+A client cannot see the commit, which comes before the put's answer by less than a head's round trip (0.62 ms). With that added, the p99s are 0.97 and 0.87 of a get's. The aim was 2.
+
+A waiting get takes 4.6 KB of its gateway, and a parked watch 3.7 KB.
 
 ## Limits
 

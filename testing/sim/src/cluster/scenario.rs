@@ -52,7 +52,7 @@ impl Scenario<'_> {
         load::make_buckets(&operator.client).await;
         for number in 0..world.plan.load.clients {
             let config = world.client_config(load::TENANT, format!("client-{number}"));
-            world.add_client(Application::new(number, config, world.plan.load));
+            world.add_client(Application::new(number, config, &world.plan));
         }
         let mut has_damage = false;
         for round in 0..world.plan.faults.rounds {

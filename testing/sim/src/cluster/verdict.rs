@@ -31,6 +31,8 @@ pub(crate) enum Check {
     NoLoss,
     /// What the checker's histories cannot express holds too: see `load/scripts.rs`.
     Script,
+    /// A feed has exactly the changes that were made, and a cursor lasts as long as it should.
+    Feed,
     /// The report does not say "healthy" while a node is down or an object is lost.
     Health,
     /// Nothing panics, aborts or hangs.

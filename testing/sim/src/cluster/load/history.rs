@@ -58,6 +58,15 @@ impl Call {
         (Self(number), client.with_observer(Arc::new(Attempts(number))))
     }
 
+    /// One that the checker is not told of, and that must only end.
+    pub(super) fn unrecorded(description: String) -> Self {
+        let (number, process, start_ns) = (next_number(), Pid::current(), now_ns());
+        let call =
+            OpenCall { process, request: description.into(), start_ns, attempts: Vec::new() };
+        history().open.insert(number, call);
+        Self(number)
+    }
+
     /// `result` has the `status`, and whatever else the application has learnt.
     pub(super) fn end(&self, result: Value) {
         history().end(self.0, result);
@@ -106,6 +115,9 @@ impl History {
         else {
             return;
         };
+        if request.is_string() {
+            return;
+        }
         count(format!("call: {}", result["status"].as_str().unwrap_or_default()));
         tracing::debug!("CALL {request} {result} {}", json!(attempts));
         if attempts.is_empty() {

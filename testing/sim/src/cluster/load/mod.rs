@@ -2,11 +2,13 @@
 //!
 //! - `calls` makes random calls on a few shared names, and `history` records them for the checker.
 //! - `scripts` are short sequences that check their own results.
+//! - `feeds` follows the changes to its own names, and waits for them.
 //! - `neighbours` are rude on purpose.
 //! - `body` makes and checks the bytes.
 
 mod body;
 mod calls;
+mod feeds;
 mod history;
 mod neighbours;
 mod scripts;
@@ -14,10 +16,13 @@ mod scripts;
 use std::error::Error;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_client::{Client, Config, DeleteOptions, GetOptions, ListOptions, PutOptions};
+use keelhaul_client::{
+    BucketOptions, Client, Config, DeleteOptions, GetOptions, ListOptions, PutOptions,
+};
 use keelhaul_node::Shutdown;
 use tokio::task::JoinSet;
 
@@ -26,7 +31,7 @@ use self::calls::Worker;
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
 pub(super) use self::neighbours::Neighbour;
 use super::machine::watch_budget;
-use super::plan::Load;
+use super::plan::{Load, Plan};
 use super::verdict::{Check, require};
 
 pub(super) const TENANT: &str = "farm";
@@ -63,13 +68,15 @@ pub(super) struct Application {
     number: usize,
     config: Config,
     load: Load,
+    feed_retention: Duration,
 }
 
 impl Application {
-    pub(super) fn new(number: usize, config: Config, load: Load) -> Self {
+    pub(super) fn new(number: usize, config: Config, plan: &Plan) -> Self {
+        let (load, feed_retention) = (plan.load, plan.settings.retry_window);
         let Load { connections, timeout, memory_mib, .. } = load;
         let config = Config { connections, timeout, memory: memory_mib << 20, ..config };
-        Self { number, config, load }
+        Self { number, config, load, feed_retention }
     }
 
     /// Runs until `stop`, which cancels its calls.
@@ -79,6 +86,7 @@ impl Application {
         for _ in 0..self.load.workers {
             tasks.spawn(Worker::new(client.clone(), self.number).work(self.load));
         }
+        tasks.spawn(feeds::run(client.clone(), self.load.rest, self.feed_retention));
         tasks.spawn(scripts::run(client, self.load));
         stop.cancelled().await;
         tasks.shutdown().await;
@@ -87,8 +95,9 @@ impl Application {
 }
 
 pub(super) async fn make_buckets(client: &Client) {
-    for bucket in [BUCKET, scripts::BUCKET] {
-        let made = client.create_bucket(bucket).await;
+    for bucket in [BUCKET, scripts::BUCKET, feeds::BUCKET] {
+        let options = BucketOptions { feed: bucket == feeds::BUCKET, key: None };
+        let made = client.create_bucket_with(bucket, options).await;
         require!(made.is_ok(), Check::Recovery, "a new cluster makes no bucket: {made:?}");
     }
 }
