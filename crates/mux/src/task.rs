@@ -12,26 +12,20 @@
 //! These tasks use their runtime's sockets and timers like any other, and end just after it does. One
 //! that blocks holds up those behind it, since no other thread can take them during a slice.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tokio::runtime::{self, Handle};
 use tokio::task::coop;
 
 /// No task is started later than this in a slice. Longer saves wake-ups. Shorter makes a small
 /// request wait less behind bulk, and behind a thread that is not polling the sockets.
 const SLICE: Duration = Duration::from_micros(100);
-
-/// How many tasks that are woken outside any slice, as by one poll of the sockets, share a batch.
-/// More than this are worth a second thread from the start.
-const BATCH_TASKS: usize = 4;
 
 /// For a runtime's `event_interval`. Tokio counts a whole slice as one task, so with its default a
 /// busy thread would not poll the sockets for 6 ms.
@@ -46,8 +40,6 @@ type Ready = async_task::Runnable<Handle>;
 
 thread_local! {
     static SLICE_HERE: RefCell<Option<Slice>> = const { RefCell::new(None) };
-    /// The last batch that this thread gave to a runtime. More can join it until it starts.
-    static POSTED: Cell<Option<(runtime::Id, Weak<Mutex<Batch>>)>> = const { Cell::new(None) };
 }
 
 /// Starts a task on the current runtime, and lets it run to its end.
@@ -128,28 +120,14 @@ fn schedule(ready: Ready) {
     ready.into_iter().for_each(post);
 }
 
-/// Gives a task to its runtime.
+/// Gives a task to its runtime, to begin a slice of its own. Tasks that one look at the sockets has
+/// woken belong to different requests, so a small one would gain nothing by waiting behind bulk.
 fn post(ready: Ready) {
     let runtime = ready.metadata().clone();
-    if let Ok(Some((id, posted))) = POSTED.try_with(Cell::take)
-        && id == runtime.id()
-        && let Some(batch) = posted.upgrade()
-        && let Batch(queue) = &mut *batch.lock()
-        && (1..BATCH_TASKS).contains(&queue.len())
-    {
-        queue.push_back(ready);
-        return POSTED.set(Some((id, posted)));
-    }
-    let batch = Arc::new(Mutex::new(Batch(VecDeque::from([ready]))));
-    let _ = POSTED.try_with(|posted| posted.set(Some((runtime.id(), Arc::downgrade(&batch)))));
-    runtime.spawn(async move {
-        let batch = mem::take(&mut *batch.lock());
-        batch.run().await;
-    });
+    runtime.spawn(Batch(VecDeque::from([ready])).run());
 }
 
 /// Tasks of one runtime that wait for one of its threads.
-#[derive(Default)]
 struct Batch(VecDeque<Ready>);
 
 impl Batch {
