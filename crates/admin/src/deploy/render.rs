@@ -14,6 +14,9 @@ use super::{Node, Topology};
 
 const HEADER: &str = "# Generated from the cluster's topology file. Make changes there.\n\n";
 
+/// The whole farm fits in a gateway of 4 GiB. It keeps 8 threads all but full, and 16 halve its waits.
+const MEMORY_PER_GATEWAY_THREAD: Size = Size::mib(256);
+
 /// The text of `node`'s config file, which its server is known to accept.
 pub(super) fn config(
     topology: &Topology,
@@ -142,11 +145,19 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
 fn thread_share(topology: &Topology, node: &Node) -> Option<usize> {
     let cores = topology.machine(node).cores?;
     let cap = match node.role {
-        Role::Gateway => 8,
+        // One that was given more memory is meant for more streams, and they need more cores.
+        Role::Gateway => chosen_memory(topology, node)
+            .map_or(8, |memory| (memory.0 / MEMORY_PER_GATEWAY_THREAD.0).max(8) as usize),
         Role::Storage | Role::Catalog => 4,
         Role::Keeper => 2,
     };
     Some((cores / neighbours(topology, node, node.role)).clamp(2, cap).min(cores))
+}
+
+/// The budget that the operator has set for `node`, if any.
+fn chosen_memory(topology: &Topology, node: &Node) -> Option<Size> {
+    let mut settings = node.settings.iter().chain(topology.settings.get(&node.role));
+    settings.find_map(|it| it.get("node")?.get("memory"))?.clone().try_into().ok()
 }
 
 /// How many nodes of `role` are on `node`'s machine.
@@ -176,5 +187,17 @@ mod tests {
         let member = topology.of(Role::Catalog).next().unwrap();
         let memory = memory_share(&topology, member).unwrap();
         assert!(memory.0 / 2 > 2000 * keelhaul_mux::CONNECTION_BYTES, "{memory}");
+    }
+
+    #[test]
+    fn a_gateway_that_is_given_more_memory_gets_more_of_its_machines_cores() {
+        let example = include_str!("../../../../deploy/topology.toml");
+        let mut topology: Topology = toml::from_str(example).unwrap();
+        topology.machines.values_mut().for_each(|machine| machine.cores = Some(24));
+        let mut gateway = topology.of(Role::Gateway).next().unwrap().clone();
+        for (memory, threads) in [("256MiB", 8), ("1GiB", 8), ("4GiB", 16), ("64GiB", 24)] {
+            gateway.settings = Some(format!("node.memory = '{memory}'").parse().unwrap());
+            assert_eq!(thread_share(&topology, &gateway), Some(threads));
+        }
     }
 }
