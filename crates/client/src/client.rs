@@ -33,6 +33,7 @@ pub(crate) struct Shared {
     /// The parent of each replayable upload's account.
     pub(crate) uploads: Account,
     pub(crate) downloads: Arc<Downloads>,
+    pub(crate) release_after: Option<Duration>,
     pub(crate) retry_budget: SharedBudget,
     /// Stops the background work when it is dropped.
     _tasks: JoinSet<()>,
@@ -42,6 +43,7 @@ pub(crate) struct Shared {
 pub struct Builder {
     config: Config,
     budget: Option<Budget>,
+    release_after: Option<Duration>,
     observer: Option<Arc<dyn Observer>>,
 }
 
@@ -50,6 +52,15 @@ impl Builder {
     #[must_use]
     pub fn budget(self, budget: Budget) -> Self {
         Self { budget: Some(budget), ..self }
+    }
+
+    /// Has a transfer that is stalled for `time` give up its memory, even if there is plenty.
+    ///
+    /// It is for a proxy, whose own clients may stall in any number. A download that goes on fetches
+    /// its read-ahead again, and an upload costs a checkpoint.
+    #[must_use]
+    pub fn release_stalled_after(self, time: Duration) -> Self {
+        Self { release_after: Some(time), ..self }
     }
 
     /// Tells `observer` of every connection, stream and attempt.
@@ -64,7 +75,7 @@ impl Builder {
     ///
     /// Outside a tokio runtime.
     pub fn build(self) -> Result<Client> {
-        let Self { config, budget, observer } = self;
+        let Self { config, budget, release_after, observer } = self;
         config.check()?;
         let budget = budget.unwrap_or_else(|| Budget::new(config.memory));
         let least = MEMORY_PER_CONNECTION * config.connections as u64;
@@ -78,12 +89,13 @@ impl Builder {
         let mut tasks = JoinSet::new();
         let pool = Pool::start(&config, budget.clone(), observer.clone(), &mut tasks)?;
         let downloads = Arc::new(Downloads::default());
-        tasks.spawn(downloads.clone().reclaim(budget.clone()));
+        tasks.spawn(downloads.clone().reclaim(budget.clone(), release_after));
         let shared = Shared {
             pool,
             uploads: budget.account(""),
             budget,
             downloads,
+            release_after,
             retry_budget: SharedBudget::new(),
             _tasks: tasks,
         };
@@ -113,7 +125,7 @@ impl Client {
 
     /// Starts to make a client with a shared budget or an observer.
     pub fn builder(config: Config) -> Builder {
-        Builder { config, budget: None, observer: None }
+        Builder { config, budget: None, release_after: None, observer: None }
     }
 
     /// Waits until every connection is up. Operations need no such wait: they start on the first.

@@ -1,7 +1,9 @@
 //! How a client's streams share its memory, and when they should give some back (P5.d).
 
+use std::time::Duration;
+
 use keelhaul_mux::{Account, Budget, Quota};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::timing::POLL_PERIOD;
 
@@ -25,8 +27,16 @@ pub(crate) fn slow_upload_account(budget: &Budget) -> Account {
     budget.account(SLOW_UPLOADS)
 }
 
+/// Resolves at a shortage, or after `time` if there is one.
+pub(crate) async fn shortage_or(budget: &Budget, time: Option<Duration>) {
+    match time {
+        Some(time) => _ = timeout(time, shortage(budget)).await,
+        None => shortage(budget).await,
+    }
+}
+
 /// Resolves when some stream lacks memory that others hold.
-pub(crate) async fn shortage(budget: &Budget) {
+async fn shortage(budget: &Budget) {
     loop {
         budget.pressure().await;
         // A fast stream that has reached its own share is refused too, with memory to spare.

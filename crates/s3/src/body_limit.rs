@@ -18,7 +18,8 @@ use s3s::{Body, S3Error, S3Result, s3_error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::server::BUFFER_BYTES;
+/// What a request may hold without any shared memory: enough for the usual signed chunk of 64 KiB.
+const OWN_BYTES: usize = 128 << 10;
 
 /// The most that is read whole: an uploaded form, or one chunk.
 pub(crate) const MAX_HELD_BYTES: usize = 32 << 20;
@@ -27,7 +28,8 @@ pub(crate) const MAX_HELD_BYTES: usize = 32 << 20;
 /// that come before its file, and S3 allows those 20 KB.
 const MAX_UNSIGNED_BYTES: usize = 64 << 10;
 
-/// How long a request waits for memory, or holds some while it waits for its client.
+/// How long a request waits for shared memory, or holds some while it waits for its client. It trades
+/// a slow client's one request against the others that need that memory. S3 too allows 20 s.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 tokio::task_local! {
@@ -63,7 +65,7 @@ impl BodyLimit {
         let (count, permit) = &mut *self.held.lock();
         *count = count.saturating_sub(bytes);
         if let Some(permit) = permit {
-            let needed = count.saturating_sub(BUFFER_BYTES);
+            let needed = count.saturating_sub(OWN_BYTES);
             drop(permit.split(permit.num_permits().saturating_sub(needed)));
         }
     }
@@ -107,7 +109,7 @@ impl BodyLimit {
         if held > MAX_UNSIGNED_BYTES && !self.is_signed.load(Ordering::Relaxed) {
             return Err(s3_error!(AccessDenied, "There is no signature in the first 64 KiB."));
         }
-        let frame = match held > BUFFER_BYTES {
+        let frame = match held > OWN_BYTES {
             true => timeout(TIMEOUT, body.frame()).await.map_err(|_| s3_error!(RequestTimeout))?,
             false => body.frame().await,
         };
@@ -123,7 +125,7 @@ impl BodyLimit {
         let (count, covered) = {
             let (count, permit) = &mut *self.held.lock();
             *count += bytes;
-            (*count, BUFFER_BYTES + permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits))
+            (*count, OWN_BYTES + permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits))
         };
         if count > MAX_HELD_BYTES {
             return Err(s3_error!(EntityTooLarge, "A form or a chunk may not exceed 32 MiB."));

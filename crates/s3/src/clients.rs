@@ -6,12 +6,18 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelhaul_client::{Budget, Client, Config, Result};
 use parking_lot::Mutex;
 
 /// The other 32 streams are for requests that use several at once: copies and multi-deletes.
 const REQUESTS_PER_CONNECTION: usize = 96;
+
+/// A transfer gives up its pages when its HTTP client has not moved for this long, or up to twice as
+/// long. With less, a player that pauses has the same bytes fetched more often, and an encoder's
+/// stripes are cut short. With more, clients that have stalled keep memory from the others.
+const STALL_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Clients {
     config: Config,
@@ -42,8 +48,8 @@ impl Clients {
         if let Some(client) = clients.iter().find(|client| requests(client) < capacity) {
             return Ok(ClientLease(client.clone()));
         }
-        let client = Client::builder(self.config.clone()).budget(self.budget.clone()).build()?;
-        let client = Arc::new(client);
+        let builder = Client::builder(self.config.clone()).budget(self.budget.clone());
+        let client = Arc::new(builder.release_stalled_after(STALL_TIME).build()?);
         clients.push(client.clone());
         Ok(ClientLease(client))
     }

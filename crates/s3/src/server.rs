@@ -30,17 +30,23 @@ use crate::handler::Handler;
 use crate::overwrites::Arrival;
 use crate::{Config, Error};
 
-/// The most that a connection buffers in each direction.
-pub(crate) const BUFFER_BYTES: usize = 128 << 10;
+// A stalled client costs what these three allow, and some 20 KiB of tasks. Smaller ones would cost
+// more system calls for each byte. journal/stalled-http-clients.md has the measurements.
 
-/// How long a connection may take over its handshake, or go without a request.
+/// hyper reads this much at a time, and asks for more of a download while it has less.
+const BUFFER_BYTES: usize = 64 << 10;
+/// How much of a download it is then given.
+pub(crate) const PIECE_BYTES: usize = 32 << 10;
+/// What the kernel may hold that it cannot send yet. Bytes in flight are not limited.
+const MAX_UNSENT_BYTES: usize = 16 << 10;
+
+/// How long a connection may go without a request, or be silent before the kernel probes it. It
+/// trades a new handshake for a client that comes back, against the place of one that never will.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 
-/// How long requests get to end after a request to shut down.
-const DRAIN_TIME: Duration = Duration::from_secs(10);
-
-/// How long to go on reading from a connection that has had its last answer.
-const LINGER_TIME: Duration = Duration::from_secs(5);
+/// How long requests get to end after a request to shut down, and how long a refused body is read
+/// so that its client can learn why. It trades their chance to end against a restart's delay.
+const CLOSING_TIME: Duration = Duration::from_secs(10);
 
 /// A front that has its address, and is ready to serve.
 pub struct Server {
@@ -95,7 +101,7 @@ impl Server {
         });
         shutdown.run_until_cancelled(accepting).await;
         connections.close();
-        _ = timeout(DRAIN_TIME, connections.wait()).await;
+        _ = timeout(CLOSING_TIME, connections.wait()).await;
     }
 }
 
@@ -127,12 +133,14 @@ async fn serve_connection(
     // A stalled client may stay for as long as it likes, but a dead one must be found.
     _ = socket.keep_alive(IDLE_TIME);
     _ = socket.set_nodelay(true);
+    _ = socket.limit_unsent(MAX_UNSENT_BYTES);
     let permit = Arc::new(permit);
     let serve = async {
         let Some(tls) = tls else {
             return serve_http(socket, accepted, &permit, handler, shutdown).await;
         };
-        if let Ok(Ok(socket)) = timeout(IDLE_TIME, tls.accept(socket)).await {
+        let handshake = tls.accept_with(socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
+        if let Ok(Ok(socket)) = timeout(IDLE_TIME, handshake).await {
             serve_http(socket, accepted, &permit, handler, shutdown).await;
         }
     };
@@ -181,5 +189,5 @@ async fn serve_http<S>(
     }
     // Closing on a client that is still sending a refused body would reset the connection, and
     // the client would never read why.
-    _ = timeout(LINGER_TIME, io::copy(&mut socket, &mut io::sink())).await;
+    _ = timeout(CLOSING_TIME, io::copy(&mut socket, &mut io::sink())).await;
 }

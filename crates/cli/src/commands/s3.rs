@@ -32,12 +32,12 @@ pub(crate) struct Args {
     /// The memory for bodies on their way through [default: 256MiB, or as in the config]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
-    /// Connections to the cluster, for each key. Each carries 128 requests at a time
+    /// Connections to the cluster, for each key. More are opened when these are full
     /// [default: 4, or as in the config]
     #[arg(long, value_name = "N")]
     connections: Option<usize>,
     /// How many HTTP connections to serve at once
-    #[arg(long, value_name = "N", default_value_t = 4096)]
+    #[arg(long, value_name = "N", default_value_t = 16_384)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     max_clients: u32,
     #[command(flatten)]

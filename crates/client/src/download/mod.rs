@@ -119,12 +119,20 @@ impl Download {
 
     /// The remaining bytes as a stream. They are copies, so they can be kept for any time.
     pub fn into_stream(self) -> impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static {
-        Box::pin(stream::try_unfold(self, |mut download| async {
+        self.into_pieces(PIECE_BYTES)
+    }
+
+    /// Like [`into_stream`](Self::into_stream), in pieces of up to `max_bytes`, or of one block.
+    pub fn into_pieces(
+        self,
+        max_bytes: usize,
+    ) -> impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static {
+        Box::pin(stream::try_unfold(self, move |mut download| async move {
             let Some(first) = download.next().await? else { return Ok(None) };
-            let capacity = (first.len() as u64 + download.remaining()).min(PIECE_BYTES as u64);
+            let capacity = (first.len() as u64 + download.remaining()).min(max_bytes as u64);
             let mut piece = BytesMut::with_capacity(capacity as usize);
             piece.extend_from_slice(&first);
-            while piece.len() + BLOCK_SIZE <= PIECE_BYTES
+            while piece.len() + BLOCK_SIZE <= max_bytes
                 && let Some(chunk) = download.try_next()
             {
                 piece.extend_from_slice(&chunk);

@@ -5,13 +5,14 @@
 //! Nobody is polling such a download, which is why this takes a task: one for each client.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use keelhaul_mux::Budget;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::exchange::Exchange;
-use crate::memory::shortage;
+use crate::memory::shortage_or;
 use crate::timing::POLL_PERIOD;
 
 /// So many unread blocks, more than a slow reader is given, are worth taking back as soon as their
@@ -45,9 +46,9 @@ impl Downloads {
     }
 
     /// Runs for as long as the client does.
-    pub(crate) async fn reclaim(self: Arc<Self>, budget: Budget) {
+    pub(crate) async fn reclaim(self: Arc<Self>, budget: Budget, release_after: Option<Duration>) {
         loop {
-            shortage(&budget).await;
+            shortage_or(&budget, release_after).await;
             self.drop_stalled();
             sleep(POLL_PERIOD).await;
         }

@@ -264,7 +264,7 @@ async fn idle(client: &Client, is_gathering: bool) -> Wake {
     let idle_after = 5 * SLOW_AFTER;
     sleep(idle_after).await;
     tokio::select! {
-        () = memory::shortage(client.budget()) => Wake::ShortOfMemory,
+        () = memory::shortage_or(client.budget(), client.shared.release_after) => Wake::ShortOfMemory,
         () = sleep(STOPPED_AFTER - idle_after), if is_gathering => Wake::Stopped,
     }
 }

@@ -21,6 +21,7 @@ use crate::detail::{Detail, checksum_of};
 use crate::error::{custom, to_s3};
 use crate::etag;
 use crate::metadata::{self, describe};
+use crate::server::PIECE_BYTES;
 
 /// What a GET or a HEAD asks about the version that it finds.
 struct Reading {
@@ -77,7 +78,7 @@ impl Caller {
         let output = reading.answer(download.info())?;
         // An error in mid-body closes the connection short of its Content-Length (P4.g).
         let lease = self.client;
-        let pieces = download.into_stream().inspect(move |_| _ = &lease);
+        let pieces = download.into_pieces(PIECE_BYTES).inspect(move |_| _ = &lease);
         let body = StreamingBlob::wrap(SyncStream::new(pieces));
         Ok(GetObjectOutput { body: Some(body), ..output })
     }
