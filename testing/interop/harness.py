@@ -182,10 +182,12 @@ class RawCase(Case):
             "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--method", method
         ).strip()
 
-    def sign(self, method, target, headers=None, payload="UNSIGNED-PAYLOAD") -> AWSRequest:
+    def sign(
+        self, method, target, headers=None, payload="UNSIGNED-PAYLOAD", region="us-east-1"
+    ) -> AWSRequest:
         """Signs whatever `payload` says about the body, true or not."""
         request = AWSRequest(method, f"{self.front.endpoint}/{self.bucket}{target}", headers)
-        auth = S3SigV4Auth(Credentials(*self.front.keys), "s3", "us-east-1")
+        auth = S3SigV4Auth(Credentials(*self.front.keys), "s3", region)
         auth.payload = lambda _: payload
         auth.add_auth(request)
         return request

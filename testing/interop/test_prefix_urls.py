@@ -124,7 +124,7 @@ class Attacks(PrefixCase):
 
     def test_a_url_allows_only_its_methods(self):
         for granted, others in {
-            "GET": "PUT DELETE POST PATCH",
+            "GET": "PUT DELETE POST",
             "PUT": "GET HEAD DELETE POST",
         }.items():
             url = self.prefix_url("out/", granted) + "own"

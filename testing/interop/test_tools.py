@@ -1,6 +1,7 @@
-"""The aws CLI, rclone and minio-go; and the examples in the guide."""
+"""The aws CLI, rclone, s3cmd and minio-go; and the examples in the guide."""
 
 import filecmp
+import os
 import re
 
 from .harness import MIB, ROOT, Case, noise
@@ -42,6 +43,26 @@ class Tools(Case):
             ["purge", remote],
         ]:
             self.tool("rclone", *options, *command)
+        self.assert_tree_came_back()
+
+    def test_s3cmd_with_its_default_region(self):
+        self.make_tree()
+        host, url = self.front.endpoint.removeprefix("http://"), f"s3://{self.bucket}-made"
+        options = [f"--config={os.devnull}", "--no-ssl", f"--host={host}", f"--host-bucket={host}"]
+        (self.folder / "down").mkdir()
+        for command in [
+            ["mb", url],
+            ["ls"],
+            ["sync", "up/", f"{url}/one/"],
+            ["cp", "--recursive", f"{url}/one/", f"{url}/two/"],
+            ["sync", f"{url}/two/", "down/"],
+            ["setacl", "--acl-public", url],
+            ["put", "--acl-public", "up/empty", url],
+            ["expire", "--expiry-days=3", "--expiry-prefix=one/", url],
+            ["info", f"{url}/empty"],
+            ["rb", "--recursive", "--force", url],
+        ]:
+            self.tool("s3cmd", *options, *command)
         self.assert_tree_came_back()
 
     def test_minio_go(self):

@@ -32,7 +32,7 @@ pub(crate) struct ByPrefixUrl {
 
 #[derive(Clone)]
 pub(crate) struct Access {
-    accounts: Arc<Accounts>,
+    pub(crate) accounts: Arc<Accounts>,
     overwrites: Arc<Overwrites>,
 }
 

@@ -3,16 +3,19 @@
 //! Every digest is checked when the body ends, and a source that fails never sends its end mark. So
 //! a body that is damaged, cut short or wrongly signed is never committed (P2.c).
 
-use std::io;
 use std::sync::Arc;
+use std::{io, mem};
 
+use aws_lc_rs::digest;
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use http::{HeaderMap, StatusCode, Uri};
+use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
+use http::{HeaderMap, Method, Request, StatusCode, Uri};
 use keelhaul_client::{Download, Pages, Source, Tag};
 use md5::{Digest, Md5};
+use parking_lot::Mutex;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, TrailingHeaders, s3_error};
 
@@ -28,6 +31,8 @@ use crate::unsupported::parameters;
 #[derive(Default)]
 pub(crate) struct Claims {
     md5: Option<Vec<u8>>,
+    /// In hexadecimal, with the hash so far. `s3s` checks it unless the body was set aside.
+    sha256: Option<(String, digest::Context)>,
     checksum: Option<Checksum>,
     /// The checksum to compute. It may be one that no header has given a value for.
     algorithm: Option<Algorithm>,
@@ -67,7 +72,7 @@ impl Claims {
             md5.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not valid."))
         });
         let algorithm = checksum.as_ref().map(Checksum::algorithm);
-        Ok(Self { md5: md5.transpose()?, checksum, algorithm, trailer: None })
+        Ok(Self { md5: md5.transpose()?, sha256: None, checksum, algorithm, trailer: None })
     }
 
     /// No claims, about a body whose checksum may be wanted all the same.
@@ -88,6 +93,10 @@ impl Claims {
     fn verify(&self, md5: &[u8], checksum: Option<&Checksum>) -> S3Result<()> {
         if self.md5.as_ref().is_some_and(|claimed| claimed != md5) {
             return Err(s3_error!(BadDigest, "Content-MD5 does not match the body."));
+        }
+        if self.sha256.as_ref().is_some_and(|(it, hash)| *it != hex(hash.clone().finish().as_ref()))
+        {
+            return Err(sha256_mismatch());
         }
         let Some(checksum) = checksum else { return Ok(()) };
         if let Some(trailer) = &self.trailer {
@@ -122,6 +131,31 @@ pub(crate) fn check_whole(headers: &HeaderMap, body: &[u8]) -> S3Result<()> {
     claims.verify(&Md5::digest(body), hasher.map(|hasher| hasher.checksum()).as_ref())
 }
 
+/// The body of a put or a part that `s3s` has been told is empty.
+#[derive(Clone)]
+struct SetAside {
+    body: Arc<Mutex<Option<s3s::Body>>>,
+    sha256: Option<String>,
+}
+
+/// `s3s` refuses a body of unknown length that has `x-amz-content-sha256`, unless it is `aws-chunked`.
+/// So such a body goes round it. The signature covers only that header, and is checked as ever.
+pub(crate) fn set_aside_if_chunked(request: &mut Request<s3s::Body>) {
+    let payload = request.headers().get("x-amz-content-sha256").and_then(|it| it.to_str().ok());
+    let Some(payload) = payload.filter(|it| !it.starts_with("STREAMING-")) else { return };
+    let is_of_put =
+        |name: &str| name.starts_with("x-") || ["partnumber", "uploadid"].contains(&name);
+    if request.method() == Method::PUT
+        && request.headers().contains_key(TRANSFER_ENCODING)
+        && !request.headers().contains_key(CONTENT_LENGTH)
+        && parameters(request.uri()).all(|(name, _)| is_of_put(&name))
+    {
+        let sha256 = (payload != "UNSIGNED-PAYLOAD").then(|| payload.to_ascii_lowercase());
+        let body = Arc::new(Mutex::new(Some(mem::take(request.body_mut()))));
+        request.extensions_mut().insert(SetAside { body, sha256 });
+    }
+}
+
 /// A body on its way to the cluster.
 pub(crate) struct Body {
     pieces: BoxStream<'static, S3Result<Bytes>>,
@@ -149,9 +183,13 @@ impl Body {
     /// The body that came with `request`.
     pub(crate) fn received<T>(
         request: &S3Request<T>,
-        (blob, size): (Option<StreamingBlob>, Option<i64>),
-        claims: Claims,
+        (mut blob, size): (Option<StreamingBlob>, Option<i64>),
+        mut claims: Claims,
     ) -> S3Result<Self> {
+        if let Some(SetAside { body, sha256 }) = request.extensions.get() {
+            blob = body.lock().take().map(StreamingBlob::from);
+            claims.sha256 = sha256.clone().map(|it| (it, digest::Context::new(&digest::SHA256)));
+        }
         if size.is_none() && !request.headers.contains_key("transfer-encoding") {
             return Err(s3_error!(MissingContentLength, "Content-Length is missing."));
         }
@@ -209,6 +247,7 @@ impl Body {
 
     fn digest(&mut self, piece: &[u8]) {
         self.md5.update(piece);
+        self.claims.sha256.iter_mut().for_each(|(_, hash)| hash.update(piece));
         self.hasher.iter_mut().for_each(|hasher| hasher.update(piece));
     }
 
@@ -278,11 +317,13 @@ impl Source for &mut Body {
 /// The types of these errors are private to `s3s`, so only their text tells them apart.
 fn undecodable(error: StdError) -> S3Error {
     match error.to_string() {
-        text if text.ends_with("Sha256Mismatch") => {
-            let message = "x-amz-content-sha256 does not match the body.".into();
-            custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message)
-        }
+        text if text.ends_with("Sha256Mismatch") => sha256_mismatch(),
         text if text.ends_with("SignatureMismatch") => s3_error!(SignatureDoesNotMatch),
         text => s3_error!(IncompleteBody, "{text}"),
     }
+}
+
+fn sha256_mismatch() -> S3Error {
+    let message = "x-amz-content-sha256 does not match the body.".into();
+    custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message)
 }

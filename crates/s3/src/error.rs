@@ -2,7 +2,42 @@
 
 use http::StatusCode;
 use keelhaul_client::{Error, ErrorKind};
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use s3s::{S3Error, S3ErrorCode as Code};
+
+const NOT_IN_XML: &AsciiSet = &CONTROLS.add(b'&').add(b'<').add(b'>');
+
+/// `s3s` calls all of these `InvalidRequest`, and only the start of its message tells them apart.
+const S3S_MESSAGES: &[(&str, Code)] = &[
+    ("invalid amz date", Code::AccessDenied),
+    ("invalid credential region", Code::AuthorizationHeaderMalformed),
+    ("invalid header: authorization", Code::AuthorizationHeaderMalformed),
+    ("invalid header: x-amz-date", Code::AccessDenied),
+    ("missing date", Code::AccessDenied),
+    ("missing header: x-amz-date", Code::AccessDenied),
+    ("missing presigned url v2", Code::AccessDenied),
+    ("missing presigned url v4", Code::AuthorizationQueryParametersError),
+    ("missing required multipart fields", Code::InvalidArgument),
+];
+
+/// Gives an error that `s3s` has written the code and the fields that S3's would have.
+pub(crate) fn complete(
+    mut status: StatusCode,
+    xml: &str,
+    (id, path): (u64, &str),
+) -> (StatusCode, String) {
+    let mut xml = xml.to_owned();
+    let is_meant = |start| xml.contains(&format!("<Code>InvalidRequest</Code><Message>{start}"));
+    if let Some((_, code)) = S3S_MESSAGES.iter().find(|(start, _)| is_meant(start)) {
+        status = code.status_code().unwrap_or(status);
+        xml = xml.replacen("InvalidRequest", code.as_str(), 1);
+    }
+    let reason = status.canonical_reason().filter(|_| !xml.contains("<Message>"));
+    let message = reason.map(|it| format!("<Message>{it}</Message>")).unwrap_or_default();
+    let path = utf8_percent_encode(path, NOT_IN_XML);
+    let end = format!("{message}<Resource>{path}</Resource><RequestId>{id}</RequestId></Error>");
+    (status, xml.replace("</Error>", &end))
+}
 
 /// An error that S3 has, and `s3s` has no name for.
 pub(crate) fn custom(status: StatusCode, code: &'static str, message: String) -> S3Error {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::stream;
 use http::header::{
-    ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_RANGE, EXPECT, HOST, ORIGIN, SERVER, VARY,
+    ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_RANGE, EXPECT, HOST, ORIGIN,
+    RANGE, SERVER, VARY,
 };
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::StreamBody;
@@ -21,10 +22,10 @@ use crate::accounts::Accounts;
 use crate::api::Api;
 use crate::body_limit::{BODY_LIMIT, BodyLimit, MAX_HELD_BYTES};
 use crate::cors::CrossOrigin;
-use crate::error::custom;
+use crate::error::{self, custom};
 use crate::prefix_url::{self, PrefixUrl};
 use crate::unsupported::parameters;
-use crate::{Config, MAX_PRESIGN_TIME, body};
+use crate::{Config, MAX_PRESIGN_TIME, body, region};
 
 /// Enough for a completion of 10,000 parts, with checksums.
 const MAX_XML_BYTES: usize = 4 << 20;
@@ -88,14 +89,17 @@ impl Handler {
         };
         let outcome = match method {
             Method::OPTIONS => preflight(request.headers(), cors.is_some()),
-            _ => self.call(request, url, &limit).await,
+            Method::GET | Method::HEAD | Method::PUT | Method::POST | Method::DELETE => {
+                self.call(request, url, &limit).await
+            }
+            _ => Err(s3_error!(MethodNotAllowed)),
         };
         // `s3s` does not know why a body failed, and would blame the wrong party.
         let answer = limit.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
         let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
 
         let id: u64 = rand::random();
-        amend(&mut answer, &uri, id);
+        amend(&mut answer, &uri, (id, &path));
         answer.headers_mut().extend(cors.unwrap_or_default());
         // A client that sends no body, or not all of it, may lose track of where answers begin.
         let is_out_of_step = if is_empty { waits_to_send } else { !limit.has_ended() };
@@ -116,6 +120,8 @@ impl Handler {
             self.access.admit(&url, &mut request).await?;
             limit.note_signature();
         }
+        region::normalize(&mut request, &self.access.accounts)?;
+        ignore_bad_range(request.headers_mut());
         let is_post = request.method() == Method::POST;
         let max_piece = if is_post { MAX_FORM_PIECE_BYTES } else { usize::MAX };
         let mut request = request.map(|body| limit.clone().wrap(body, max_piece));
@@ -123,8 +129,18 @@ impl Handler {
         if is_post && has_parameter(request.uri(), "delete") {
             request = check_deletes(request, limit.clone());
         }
+        body::set_aside_if_chunked(&mut request);
         let answer = BODY_LIMIT.scope(limit.clone(), self.service.call(request)).await;
         answer.map_err(|_| s3_error!(InternalError))
+    }
+}
+
+/// S3 answers a `Range` that is malformed, or is a list, with the whole object. `s3s` refuses it.
+fn ignore_bad_range(headers: &mut HeaderMap) {
+    let text = |name| headers.get(name).map(|it: &HeaderValue| it.to_str().unwrap_or_default());
+    let is_signed = || text(AUTHORIZATION).is_some_and(|it| it.contains(";range"));
+    if text(RANGE).is_some_and(|it| s3s::dto::Range::parse(it).is_err()) && !is_signed() {
+        headers.remove(RANGE);
     }
 }
 
@@ -142,7 +158,7 @@ fn preflight(headers: &HeaderMap, is_allowed: bool) -> S3Result<HttpResponse> {
 }
 
 /// Makes an answer what S3's would be, where `s3s` gives no way to.
-fn amend(answer: &mut HttpResponse, uri: &Uri, id: u64) {
+fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
     answer.headers_mut().insert("x-amz-request-id", id.into());
     answer.headers_mut().insert(SERVER, HeaderValue::from_static("Keelhaul"));
     // Even with no Origin: a cache must not give this answer to a request that has one.
@@ -156,10 +172,8 @@ fn amend(answer: &mut HttpResponse, uri: &Uri, id: u64) {
     let Some(xml) = answer.body().bytes() else { return };
     let xml = String::from_utf8_lossy(&xml);
     if status.is_client_error() || status.is_server_error() {
-        let reason = status.canonical_reason().filter(|_| !xml.contains("<Message>"));
-        let message = reason.map(|it| format!("<Message>{it}</Message>")).unwrap_or_default();
-        let end = format!("{message}<RequestId>{id}</RequestId></Error>");
-        *answer.body_mut() = xml.replace("</Error>", &end).into();
+        let (status, xml) = error::complete(status, &xml, (id, path));
+        (*answer.status_mut(), *answer.body_mut()) = (status, xml.into());
     } else if has_parameter(uri, "attributes") {
         *answer.body_mut() =
             xml.replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>").into();

@@ -28,6 +28,7 @@ mod overwrites;
 mod policy;
 mod prefix_url;
 mod presign;
+mod region;
 mod server;
 mod settings;
 mod signed;

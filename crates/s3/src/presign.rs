@@ -13,7 +13,8 @@ use crate::{AccessKey, Error, REGION};
 /// The longest that a presigned URL can work: a week, as in S3.
 pub const MAX_PRESIGN_TIME: Duration = Duration::from_secs(7 * 86_400);
 
-const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+pub(crate) const IN_QUERY: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 pub(crate) const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
 
 /// A URL with which anyone can do `method` to `path` (`BUCKET/NAME`) at the front `endpoint`, from
@@ -39,6 +40,12 @@ pub fn presign(
         lifetime.as_secs(),
     );
     let request = format!("{method}\n/{path}\n{query}\nhost:{host}\n\nhost\nUNSIGNED-PAYLOAD");
+    let signature = signature(key, &time, &scope, &request);
+    Ok(format!("{scheme}://{host}/{path}?{query}&X-Amz-Signature={signature}"))
+}
+
+/// Version 4's signature of a request in its canonical form.
+pub(crate) fn signature(key: &AccessKey, time: &str, scope: &str, request: &str) -> String {
     let hash = hex(digest::digest(&digest::SHA256, request.as_bytes()).as_ref());
     let statement = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}");
     let mut signature = format!("AWS4{}", key.secret_key).into_bytes();
@@ -46,7 +53,7 @@ pub fn presign(
         let key = hmac::Key::new(hmac::HMAC_SHA256, &signature);
         signature = hmac::sign(&key, text.as_bytes()).as_ref().to_vec();
     }
-    Ok(format!("{scheme}://{host}/{path}?{query}&X-Amz-Signature={}", hex(&signature)))
+    hex(&signature)
 }
 
 pub(crate) fn check_lifetime(lifetime: Duration) -> Result<(), Error> {
