@@ -37,6 +37,8 @@ that were wrong. Each describes the code as it was then, and names the commits o
 |---|---|
 | [URLs for a prefix](prefix-urls.md) | An HMAC in the path. ffmpeg waits for no answer, so its puts of one name commit in order. |
 | [A bucket's settings](bucket-settings.md) | One record in the root shard. A change waits out the fronts' lease, so none has to be told. |
+| [Stalled HTTP clients](stalled-http-clients.md) | A key opens connections as it needs them, and a transfer that has stopped gives up its pages. |
+| [The front as a role](front-as-a-role.md) | It is in the topology, but has a token and no certificate. |
 
 ## Surviving failures
 

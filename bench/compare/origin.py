@@ -21,7 +21,7 @@ from .usage import cpu_seconds, socket_bytes, status_bytes
 
 WORKLOAD = Path("bench/workloads/beside-stalls.toml")
 MIB = 1 << 20
-MASTER_BYTES = 256 * MIB
+MASTER_BYTES = 128 * MIB
 # A front takes up to 4 s to notice a stall, and its allocator 1 s more to give the pages back.
 SETTLE_S = 8
 

@@ -128,12 +128,9 @@ fn hex(bytes: &[u8]) -> String {
 
 async fn start() -> String {
     let config = Config {
-        listen: "127.0.0.1:0".into(),
-        client: crate::server::start().await,
         keys: vec![AccessKey { access_key: "key".into(), secret_key: SECRET.into(), token: None }],
-        tls: None,
         domain: "h".into(),
-        max_clients: 64,
+        ..Config::new("127.0.0.1:0".into(), crate::server::start().await)
     };
     let server = Server::bind(config).await.unwrap();
     let address = server.endpoint().replace("http://", "");

@@ -5,7 +5,7 @@ import socket
 import time
 import urllib.parse
 
-from .harness import Front, RawCase, exchange, fetch, needs_ffmpeg, noise, run
+from .harness import TIMEOUT_S, Front, RawCase, exchange, fetch, needs_ffmpeg, noise, run
 
 
 class PrefixCase(RawCase):
@@ -43,21 +43,17 @@ class Use(PrefixCase):
         for name, expected in (types | {"bare": "video/mp4", "d.ts": "a/b"}).items():
             self.assertEqual(self.s3.head_object(**self.at(name))["ContentType"], expected)
 
-    def test_puts_of_one_name_that_do_not_wait_for_answers_commit_in_order(self):
-        url = urllib.parse.urlsplit(self.prefix_url("", "PUT"))
-        for name in map(str, range(10)):
-            connections = []
-            # The earlier ones are larger, and so would commit later.
-            for size in [200_000, 100_000, 1]:
-                connections.append(socket.create_connection((url.hostname, url.port)))
-                head = f"PUT {url.path}{name} HTTP/1.1\r\nHost: h\r\nContent-Length: {size}\r\n\r\n"
-                connections[-1].sendall(head.encode() + bytes(size - 1))
-            for connection in connections:
-                connection.sendall(b"\0")
-            for connection in connections:
-                with connection:
-                    self.assertEqual(connection.recv(12), b"HTTP/1.1 200")
-            self.assert_holds(name, b"\0")
+    def test_an_earlier_put_of_a_name_neither_holds_up_a_later_one_nor_replaces_it(self):
+        target = self.prefix_url("", "PUT") + "index.m3u8"
+        url = urllib.parse.urlsplit(target)
+        earlier = self.enterContext(socket.create_connection((url.hostname, url.port), TIMEOUT_S))
+        head = f"PUT {url.path} HTTP/1.1\r\nContent-Length: 7\r\nExpect: 100-continue\r\n\r\n"
+        earlier.sendall(head.encode())
+        self.assertEqual(earlier.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
+        self.assertEqual(fetch("PUT", target, b"later")[0], 200)
+        earlier.sendall(b"earlier")
+        self.assertEqual(earlier.recv(12), b"HTTP/1.1 200")
+        self.assert_holds("index.m3u8", b"later")
 
     @needs_ffmpeg
     def test_ffmpeg_writes_hls_and_reads_it_back(self):

@@ -2,7 +2,7 @@
 
 import json
 
-from .harness import Front, RawCase, exchange, fetch
+from .harness import Front, RawCase, exchange, fetch, key_entry
 
 
 class PublicCase(RawCase):
@@ -117,6 +117,20 @@ class Attacks(PublicCase):
                 s3.put_bucket_lifecycle_configuration(
                     Bucket=self.bucket, LifecycleConfiguration={"Rules": [rule]}
                 )
+
+    def test_another_tenants_settings_open_nothing(self):
+        (self.folder / "keys.toml").write_text(
+            key_entry("guest", "--tenant=other", "--grant=all:*")
+        )
+        front = Front("--keys", self.folder / "keys.toml")
+        self.addCleanup(front.stop)
+        guest = front.client(("guest", "secret"))
+        guest.create_bucket(Bucket=self.bucket, ACL="public-read")
+        self.publish(s3=guest)
+        options = ["--prefix", "--keys=keys.toml", "--endpoint", front.endpoint]
+        url = self.tool("keelhaul", "presign", f"kh://{self.bucket}", *options).strip()
+        self.assertEqual(fetch("GET", url + "secret")[0], 404)
+        self.assertEqual(fetch("GET", f"{front.endpoint}/{self.bucket}/hls/a.ts")[0], 403)
 
     def test_a_later_bucket_of_the_same_name_is_private(self):
         self.publish()

@@ -87,7 +87,7 @@ pub async fn restart_in_turn(
 }
 
 /// A domain has at most one copy of a chunk and a minority of a shard, so its nodes of those
-/// roles go together. Nothing keeps gateways or keepers apart, so they go one by one. Keepers are
+/// roles go together. Nothing keeps gateways, fronts or keepers apart, so they go one by one. Keepers are
 /// last, as they are the ones that begin to use a new format.
 fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
     let mut batches = Vec::new();
@@ -97,6 +97,8 @@ fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
         let domains = nodes.chunk_by(|a, b| topology.domain(a) == topology.domain(b));
         batches.extend(domains.map(<[_]>::to_vec));
     }
-    batches.extend(topology.of(Role::Gateway).chain(topology.of(Role::Keeper)).map(|it| vec![it]));
+    for role in [Role::Gateway, Role::S3, Role::Keeper] {
+        batches.extend(topology.of(role).map(|it| vec![it]));
+    }
     batches
 }

@@ -39,6 +39,8 @@ pub struct Incoming {
     pub socket: TcpStream,
     /// Where the peer is.
     pub address: SocketAddr,
+    /// When it was accepted. Connections come in the order of their first bytes, which may differ.
+    pub accepted: Instant,
     /// Keep this for as long as the connection counts against the limit.
     pub permit: Permit,
 }
@@ -56,10 +58,8 @@ pub fn accept(
     let speaking = Limit::new(permits);
     let accepted = stream::unfold((listener, silent), |(listener, silent)| async {
         let (socket, address) = next_socket(&listener).await;
-        Some((
-            Incoming { socket, address, permit: silent.clone().admit().await },
-            (listener, silent),
-        ))
+        let (accepted, permit) = (Instant::now(), silent.clone().admit().await);
+        Some((Incoming { socket, address, accepted, permit }, (listener, silent)))
     });
     accepted
         // Tokio would put off some of these whenever the task has been busy, and so shuffle them.
@@ -67,9 +67,9 @@ pub fn accept(
         .map(move |incoming| coop::unconstrained(first_bytes(incoming, timeout)))
         .buffer_unordered(usize::MAX)
         .filter_map(ready)
-        .then(move |(socket, address)| {
+        .then(move |(socket, address, accepted)| {
             let permit = speaking.clone().admit();
-            async move { Incoming { socket, address, permit: permit.await } }
+            async move { Incoming { socket, address, accepted, permit: permit.await } }
         })
 }
 
@@ -86,11 +86,14 @@ async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
-async fn first_bytes(incoming: Incoming, timeout: Duration) -> Option<(TcpStream, SocketAddr)> {
-    let Incoming { socket, address, permit } = incoming;
+async fn first_bytes(
+    incoming: Incoming,
+    timeout: Duration,
+) -> Option<(TcpStream, SocketAddr, Instant)> {
+    let Incoming { socket, address, accepted, permit } = incoming;
     tokio::select! {
         biased;
-        readable = socket.readable() => readable.ok().map(|()| (socket, address)),
+        readable = socket.readable() => readable.ok().map(|()| (socket, address, accepted)),
         () = permit.evicted() => None,
         () = sleep(timeout) => None,
     }

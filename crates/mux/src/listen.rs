@@ -151,7 +151,7 @@ impl Server {
 
     async fn handshake<S: Service>(
         &self,
-        Incoming { socket, address, permit }: Incoming,
+        Incoming { socket, address, permit, .. }: Incoming,
         service: &S,
     ) -> Option<Accepted<S::Session>> {
         let result = tokio::select! {

@@ -8,6 +8,7 @@ pub mod files;
 pub mod http;
 pub mod machine;
 pub mod metrics;
+mod monitor;
 mod node;
 pub mod pki;
 pub mod process;
@@ -17,6 +18,7 @@ pub mod token;
 
 pub use config::{CatalogConfig, Config, ConfigPath};
 pub use error::Error;
+pub use monitor::Monitor;
 pub use node::{Node, listen};
 pub use pki::Pem;
 pub use process::Shutdown;

@@ -7,13 +7,10 @@ use std::sync::Arc;
 use keelhaul_env::net::TcpListener;
 use keelhaul_model::units::Size;
 use keelhaul_mux::{Budget, Dialer, tls};
-use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::endpoint::{self, EndpointState};
-use crate::metrics::Basics;
-use crate::{Config, Error, Peer, Pem, Role, machine, reload};
+use crate::{Config, Error, Monitor, Peer, Pem, Role, machine, reload};
 
 /// Deep enough for every client of a dead neighbour to arrive at once. The kernel caps it at
 /// `net.core.somaxconn`.
@@ -28,8 +25,7 @@ struct Shared {
     server_tls: Arc<rustls::ServerConfig>,
     client_tls: Arc<rustls::ClientConfig>,
     budget: Budget,
-    endpoint_state: Arc<EndpointState>,
-    _endpoint: Option<AbortOnDropHandle<()>>,
+    monitor: Monitor,
     _rotation: AbortOnDropHandle<()>,
 }
 
@@ -52,31 +48,12 @@ impl Node {
         let memory = config.memory.unwrap_or_else(machine::default_budget);
         let budget = Budget::new(memory.max(Size::mib(1)).0);
         let version = env!("CARGO_PKG_VERSION");
-        let labels = [("role", role.as_str()), ("name", &config.name), ("version", version)];
-        let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
-        let endpoint_state = Arc::new(EndpointState::default());
-        endpoint_state.registry.lock().register("keelhaul_node", "Which node this is", info);
-        endpoint_state.registry.lock().register(
-            "keelhaul_ready",
-            "1 if it serves",
-            endpoint_state.ready.clone(),
-        );
-        endpoint_state.registry.lock().register_collector(Box::new(Basics::new(budget.clone())));
-        let endpoint = config.metrics.map(listen).transpose()?.map(|listener| {
-            AbortOnDropHandle::new(tokio::spawn(endpoint::serve(listener, endpoint_state.clone())))
-        });
+        let monitor = Monitor::start((role, &config.name), config.metrics, &budget)?;
 
         tracing::info!(%role, name = config.name, listen = %config.listen, %memory, tls_records = ?config.tls_records, version, "starting");
         let config = config.clone();
-        let shared = Shared {
-            config,
-            server_tls,
-            client_tls,
-            budget,
-            endpoint_state,
-            _endpoint: endpoint,
-            _rotation: rotation,
-        };
+        let shared =
+            Shared { config, server_tls, client_tls, budget, monitor, _rotation: rotation };
         Ok(Self(Arc::new(shared)))
     }
 
@@ -117,21 +94,17 @@ impl Node {
 
     /// Adds metrics. Their names get the prefix `keelhaul_`.
     pub fn register<T>(&self, add: impl FnOnce(&mut Registry) -> T) -> T {
-        add(self.0.endpoint_state.registry.lock().sub_registry_with_prefix("keelhaul"))
+        self.0.monitor.register(add)
     }
 
     /// What it last [said](Self::set_ready).
     pub fn is_ready(&self) -> bool {
-        self.0.endpoint_state.ready.get() == 1
+        self.0.monitor.is_ready()
     }
 
     /// Tells `/readyz`, and systemd, whether the node serves.
     pub fn set_ready(&self, ready: bool) {
-        let was_ready = self.0.endpoint_state.ready.set(ready.into()) == 1;
-        if ready && !was_ready {
-            tracing::info!(name = self.name(), "ready");
-            sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();
-        }
+        self.0.monitor.set_ready(ready);
     }
 }
 

@@ -20,11 +20,14 @@ pub enum Role {
     Catalog,
     /// Repairs, collects and places.
     Keeper,
+    /// An S3 front. To the cluster it is a client, so it has a token and no certificate.
+    S3,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 4] = [Self::Gateway, Self::Storage, Self::Catalog, Self::Keeper];
+    pub const ALL: [Self; 5] =
+        [Self::Gateway, Self::Storage, Self::Catalog, Self::Keeper, Self::S3];
 
     /// Its name in configs, certificates and reports.
     pub fn as_str(self) -> &'static str {
@@ -33,6 +36,7 @@ impl Role {
             Self::Storage => "storage",
             Self::Catalog => "catalog",
             Self::Keeper => "keeper",
+            Self::S3 => "s3",
         }
     }
 
@@ -58,7 +62,7 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let role = Self::ALL.into_iter().find(|role| role.as_str() == text);
-        role.ok_or_else(|| format!("{text:?} is not gateway, storage, catalog or keeper"))
+        role.ok_or_else(|| format!("{text:?} is not gateway, storage, catalog, keeper or s3"))
     }
 }
 
@@ -78,7 +82,10 @@ impl Peer {
             webpki::EndEntityCert::try_from(certificate).map_err(Error::credentials)?;
         let peer = certificate.valid_dns_names().find_map(|dns_name| {
             let (name, role) = dns_name.strip_suffix(".keelhaul")?.split_once('.')?;
-            Some(Self { role: role.parse().ok()?, name: name.to_owned() })
+            Some(Self {
+                role: role.parse().ok().filter(|it| *it != Role::S3)?,
+                name: name.to_owned(),
+            })
         });
         peer.ok_or_else(|| Error::credentials("the certificate names no Keelhaul node"))
     }

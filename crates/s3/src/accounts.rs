@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_client::Budget;
+use keelhaul_client::{Budget, Client};
 use keelhaul_model::limits::is_bucket_name;
 use parking_lot::RwLock;
 use s3s::{S3Result, s3_error};
@@ -15,7 +16,7 @@ use crate::settings::{Settings, SettingsCache};
 use crate::{AccessKey, Error};
 
 /// The keys that a front accepts. They can be replaced while it serves.
-pub struct Accounts {
+pub(crate) struct Accounts {
     config: keelhaul_client::Config,
     budget: Budget,
     by_key: RwLock<HashMap<String, Arc<Account>>>,
@@ -31,17 +32,19 @@ pub(crate) struct Account {
 }
 
 impl Accounts {
-    pub(crate) fn new(config: keelhaul_client::Config) -> Self {
+    pub(crate) fn new(config: keelhaul_client::Config) -> Result<Self, Error> {
         let budget = Budget::new(config.memory);
+        // Clients are made when they are needed, but a config that they would refuse is refused now.
+        drop(Client::builder(config.clone()).budget(budget.clone()).build()?);
         let nobody =
             AccessKey { access_key: String::new(), secret_key: String::new(), token: None };
         let anonymous = Account::new(nobody, &config, &budget);
-        Self { config, budget, by_key: RwLock::default(), anonymous }
+        Ok(Self { config, budget, by_key: RwLock::default(), anonymous })
     }
 
     /// Accepts these keys from now on, and no others. Requests that are under way run to their end,
     /// and a key that has not changed keeps its connections.
-    pub fn replace(&self, keys: &[AccessKey]) -> Result<(), Error> {
+    pub(crate) fn replace(&self, keys: &[AccessKey]) -> Result<(), Error> {
         let mut by_key = self.by_key.write();
         let mut next = HashMap::new();
         for key in keys {
@@ -58,12 +61,21 @@ impl Accounts {
         Ok(())
     }
 
-    /// Says of each key whether a gateway accepts its token, once that is known.
-    pub async fn check(&self) -> Vec<(String, keelhaul_client::Result<()>)> {
+    /// Says of each key whether a gateway accepts its token within `time`.
+    pub(crate) async fn check(&self, time: Duration) -> Vec<(String, keelhaul_client::Result<()>)> {
         let accounts: Vec<_> = self.by_key.read().values().cloned().collect();
-        // This waits for one connection, so a gateway that is down delays nothing.
-        let check = async |account: &Account| account.clients.lease()?.new_key().await.map(drop);
-        join_all(accounts.iter().map(async |it| (it.key.access_key.clone(), check(it).await))).await
+        let check =
+            |it: Arc<Account>| async move { (it.key.access_key.clone(), it.check(time).await) };
+        join_all(accounts.into_iter().map(check)).await
+    }
+
+    /// Whether a gateway accepts the front's own token within `time`.
+    pub(crate) async fn serves_public(&self, time: Duration) -> bool {
+        self.anonymous.check(time).await.is_ok()
+    }
+
+    pub(crate) fn budget(&self) -> &Budget {
+        &self.budget
     }
 
     pub(crate) fn get(&self, access_key: &str) -> S3Result<Arc<Account>> {
@@ -86,6 +98,12 @@ impl Account {
         config.label = format!("{}/s3/{}", config.label, key.access_key);
         let clients = Clients::new(config, budget.clone());
         Arc::new(Self { key, clients, settings: SettingsCache::default() })
+    }
+
+    /// This waits for one connection, so a gateway that is down delays nothing.
+    async fn check(&self, time: Duration) -> keelhaul_client::Result<()> {
+        let client = self.clients.lease()?.with_timeout(time);
+        client.new_key().await.map(drop)
     }
 
     /// A client that has a stream to spare for one request.

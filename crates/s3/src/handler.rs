@@ -16,6 +16,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
 use s3s::{Body, HttpError, HttpResponse, S3Result, s3_error};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::access::Access;
 use crate::accounts::Accounts;
@@ -23,6 +24,7 @@ use crate::api::Api;
 use crate::body_limit::{BODY_LIMIT, BodyLimit, MAX_HELD_BYTES};
 use crate::cors::CrossOrigin;
 use crate::error::{self, custom};
+use crate::metrics::Metrics;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::unsupported::parameters;
 use crate::{Config, MAX_PRESIGN_TIME, body, region};
@@ -39,12 +41,13 @@ pub(crate) struct Handler {
     service: S3Service,
     access: Access,
     domain: Domain,
+    metrics: Metrics,
     /// Bytes, for what requests hold beyond their connections' own buffers.
     memory: Arc<Semaphore>,
 }
 
 impl Handler {
-    pub(crate) fn new(accounts: Arc<Accounts>, config: &Config) -> Self {
+    pub(crate) fn new(accounts: Arc<Accounts>, metrics: Metrics, config: &Config) -> Self {
         let (access, domain) = (Access::new(accounts), Domain(format!(".{}", config.domain)));
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES;
@@ -57,14 +60,21 @@ impl Handler {
         service.set_host(domain.clone());
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
         let memory = MAX_HELD_BYTES.max((config.client.memory / 4) as usize);
-        Self { service: service.build(), access, domain, memory: Arc::new(Semaphore::new(memory)) }
+        Self {
+            service: service.build(),
+            access,
+            domain,
+            metrics,
+            memory: Arc::new(Semaphore::new(memory)),
+        }
     }
 
     pub(crate) async fn answer(
         &self,
         request: Request<Incoming>,
     ) -> Result<HttpResponse, HttpError> {
-        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let (method, uri, began) =
+            (request.method().clone(), request.uri().clone(), Instant::now());
         let waits_to_send = request.headers().contains_key(EXPECT);
         let is_empty = request.body().is_end_stream();
         let limit = Arc::new(BodyLimit::new(self.memory.clone()));
@@ -106,6 +116,7 @@ impl Handler {
         if is_out_of_step {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
+        self.metrics.count(&method, answer.status(), began.elapsed());
         tracing::debug!(id, %method, path, status = answer.status().as_u16());
         Ok(answer)
     }

@@ -33,6 +33,15 @@ impl AccessKey {
         }
     }
 
+    /// The lines of shell that point S3 clients at `endpoint` with this pair.
+    pub fn exports(&self, endpoint: &str) -> [String; 3] {
+        [
+            format!("export AWS_ENDPOINT_URL={endpoint}"),
+            format!("export AWS_ACCESS_KEY_ID={}", self.access_key),
+            format!("export AWS_SECRET_ACCESS_KEY={}", self.secret_key),
+        ]
+    }
+
     /// Reads a TOML file that has a `[[key]]` table for each pair.
     pub fn load(path: &Path) -> Result<Vec<Self>, Error> {
         #[derive(Deserialize)]

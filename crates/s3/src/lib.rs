@@ -15,6 +15,7 @@ mod body_limit;
 mod checksum;
 mod clients;
 mod conditions;
+mod config;
 mod content_type;
 mod cors;
 mod detail;
@@ -24,6 +25,7 @@ mod ffmpeg;
 mod handler;
 mod keys;
 mod metadata;
+mod metrics;
 mod overwrites;
 mod policy;
 mod prefix_url;
@@ -34,10 +36,9 @@ mod settings;
 mod signed;
 mod tags;
 mod unsupported;
+mod upkeep;
 
-use std::path::PathBuf;
-
-pub use accounts::Accounts;
+pub use config::{Config, ConfigFile};
 pub use content_type::content_type_of;
 pub use keys::AccessKey;
 pub use prefix_url::{presign_prefix, revocation_of};
@@ -46,23 +47,6 @@ pub use server::Server;
 
 /// The region that the front says it is in. Requests may be signed for any.
 const REGION: &str = "us-east-1";
-
-/// What a front needs to know.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Where to listen, as `host:port`.
-    pub listen: String,
-    /// How to reach the cluster. Each key has its own connections, and all share `memory`.
-    pub client: keelhaul_client::Config,
-    /// Who may send requests.
-    pub keys: Vec<AccessKey>,
-    /// The files of a certificate chain and its key, in PEM, to serve HTTPS with.
-    pub tls: Option<(PathBuf, PathBuf)>,
-    /// A request to the host `BUCKET.DOMAIN` is for that bucket.
-    pub domain: String,
-    /// How many HTTP connections to serve at once. More wait to be accepted.
-    pub max_clients: u32,
-}
 
 /// Why a front could not start, or a URL could not be made.
 #[derive(Debug, thiserror::Error)]
@@ -73,6 +57,12 @@ pub enum Error {
     /// Its address is taken, or is not this machine's.
     #[error("cannot listen on {0}")]
     Listen(String, #[source] std::io::Error),
+    /// Its metrics cannot be served.
+    #[error(transparent)]
+    Monitor(#[from] keelhaul_node::Error),
+    /// The client's config will not do, or the cluster accepts no key.
+    #[error(transparent)]
+    Cluster(#[from] keelhaul_client::Error),
 }
 
 impl Error {

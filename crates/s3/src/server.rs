@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use http::Request;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelhaul_env::net::TcpListener;
 use keelhaul_mux::{Incoming, Permit, accept};
+use keelhaul_node::{Monitor, Role};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{self, AsyncRead, AsyncWrite};
@@ -27,8 +28,9 @@ use tokio_util::task::TaskTracker;
 use crate::accounts::Accounts;
 use crate::ffmpeg::{self, MutedSocket};
 use crate::handler::Handler;
+use crate::metrics::Metrics;
 use crate::overwrites::Arrival;
-use crate::{Config, Error};
+use crate::{Config, Error, upkeep};
 
 // A stalled client costs what these three allow, and some 20 KiB of tasks. Smaller ones would cost
 // more system calls for each byte. journal/stalled-http-clients.md has the measurements.
@@ -55,25 +57,31 @@ pub struct Server {
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
     accounts: Arc<Accounts>,
-    max_clients: u32,
+    monitor: Monitor,
+    metrics: Metrics,
+    config: Config,
 }
 
 impl Server {
-    /// Starts to listen. It connects to the cluster when a key is first used, or checked.
+    /// Starts to listen. It connects to the cluster when it serves, or is asked to wait for it.
     pub async fn bind(config: Config) -> Result<Self, Error> {
         let tls = config.tls.as_ref().map(|(chain, key)| acceptor(chain, key)).transpose()?;
         let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
         let listener = listen(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
-        let accounts = Arc::new(Accounts::new(config.client.clone()));
+        let accounts = Arc::new(Accounts::new(config.client.clone())?);
         accounts.replace(&config.keys)?;
-        let handler = Arc::new(Handler::new(accounts.clone(), &config));
-        Ok(Self { listener, address, tls, handler, accounts, max_clients: config.max_clients })
+        let monitor = Monitor::start((Role::S3, &config.name), config.metrics, accounts.budget())?;
+        let metrics = monitor.register(Metrics::new);
+        let handler = Arc::new(Handler::new(accounts.clone(), metrics.clone(), &config));
+        Ok(Self { listener, address, tls, handler, accounts, monitor, metrics, config })
     }
 
-    /// The keys that it accepts.
-    pub fn accounts(&self) -> Arc<Accounts> {
-        self.accounts.clone()
+    /// Succeeds if the cluster accepts any of the keys. One that it refuses stops no other.
+    pub async fn await_cluster(&self) -> Result<(), Error> {
+        let results = self.accounts.check(self.config.client.timeout).await.into_iter();
+        let best = results.map(|(_, result)| result).reduce(Result::or);
+        Ok(best.unwrap_or(Ok(()))?)
     }
 
     /// The URL at which a program on this machine reaches the front.
@@ -87,19 +95,23 @@ impl Server {
 
     /// Serves until `shutdown`, and then lets the requests under way end.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let Self { listener, tls, handler, max_clients, .. } = self;
+        let Self { listener, tls, handler, accounts, monitor, metrics, config, .. } = self;
         let connections = TaskTracker::new();
-        let accepting = accept(listener, max_clients, IDLE_TIME).for_each(|incoming| {
-            connections.spawn(serve_connection(
-                incoming,
-                Arrival(Instant::now()),
-                tls.clone(),
-                handler.clone(),
-                shutdown.clone(),
-            ));
+        let accepting = accept(listener, config.max_clients, IDLE_TIME).for_each(|incoming| {
+            let open = metrics.connections.clone();
+            let serving =
+                serve_connection(incoming, tls.clone(), handler.clone(), shutdown.clone());
+            open.inc();
+            connections.spawn(serving.map(move |()| open.dec()));
             ready(())
         });
-        shutdown.run_until_cancelled(accepting).await;
+        tokio::select! {
+            () = accepting => {}
+            () = upkeep::follow_keys(&accounts, config.keys_file, config.keys) => {}
+            () = upkeep::watch_health(&accounts, &monitor, &metrics) => {}
+            () = shutdown.cancelled() => {}
+        }
+        monitor.set_ready(false);
         connections.close();
         _ = timeout(CLOSING_TIME, connections.wait()).await;
     }
@@ -124,8 +136,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 
 /// Until it has sent a signed request, a connection may have to make room for a newer one.
 async fn serve_connection(
-    Incoming { socket, permit, .. }: Incoming,
-    accepted: Arrival,
+    Incoming { socket, permit, accepted, .. }: Incoming,
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
     shutdown: CancellationToken,
@@ -153,7 +164,7 @@ async fn serve_connection(
 
 async fn serve_http<S>(
     mut socket: S,
-    accepted: Arrival,
+    accepted: Instant,
     permit: &Arc<Permit>,
     handler: Arc<Handler>,
     shutdown: CancellationToken,
@@ -167,7 +178,7 @@ async fn serve_http<S>(
     let (is_first, is_muted) = (AtomicBool::new(true), &AtomicBool::new(false));
     let service = service_fn(|mut request: Request<_>| {
         let is_first = is_first.swap(false, Ordering::Relaxed);
-        request.extensions_mut().insert(if is_first { accepted } else { Arrival(Instant::now()) });
+        request.extensions_mut().insert(Arrival(if is_first { accepted } else { Instant::now() }));
         request.extensions_mut().insert(permit.clone());
         let is_ignored = ffmpeg::ignores_answer(&request);
         handler.answer(request).inspect_ok(move |answer| {

@@ -18,14 +18,9 @@ struct Front {
 impl Front {
     async fn start(farm: &Farm) -> Self {
         let key = AccessKey { access_key: "id".into(), secret_key: "secret".into(), token: None };
-        let config = keelhaul_s3::Config {
-            listen: "127.0.0.1:0".into(),
-            client: Config::load(farm.cluster.client_config()).unwrap(),
-            keys: vec![key.clone()],
-            tls: None,
-            domain: "localhost".into(),
-            max_clients: 8,
-        };
+        let client = Config::load(farm.cluster.client_config()).unwrap();
+        let defaults = keelhaul_s3::Config::new("127.0.0.1:0".into(), client);
+        let config = keelhaul_s3::Config { keys: vec![key.clone()], ..defaults };
         let server = Server::bind(config).await.unwrap();
         let endpoint = server.endpoint();
         tokio::spawn(server.serve(CancellationToken::new()));

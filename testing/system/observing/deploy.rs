@@ -26,6 +26,7 @@ fn the_reference_configs_name_every_field_and_its_true_default() {
     check_reference::<keelhaul_storage::Config>("storage");
     check_reference::<keelhaul_keeper::Config>("keeper");
     check_reference::<keelhaul_shard::Config>("catalog");
+    check_reference::<keelhaul_s3::ConfigFile>("s3");
     check_reference::<keelhaul_client::Config>("client");
 }
 
@@ -36,9 +37,17 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
 
     // The machine decides these, or they have no default.
     let is_fixed = |line: &str| {
-        !["#memory", "#threads", "#capacity", "#quota", "#token_file"]
-            .iter()
-            .any(|it| line.starts_with(it))
+        ![
+            "#memory",
+            "#threads",
+            "#capacity",
+            "#quota",
+            "#token_file",
+            "#tls_certificate",
+            "#tls_key",
+        ]
+        .iter()
+        .any(|it| line.starts_with(it))
     };
     let describe = |text: &str| format!("{:#?}", parse(text).expect("a valid config"));
     let (stated, default) = (describe(&uncomment(&plain, is_fixed)), describe(&plain));
@@ -97,7 +106,7 @@ fn systemd_finds_no_fault_with_the_units() {
     let programs = keelhaul().parent().unwrap().to_string_lossy();
     let mut verify = Command::new("systemd-analyze");
     verify.arg("verify");
-    for (role, name) in NODES {
+    for (role, name) in NODES.into_iter().chain([("s3", "s3-0")]) {
         let unit = fs::read_to_string(deployed(&format!("systemd/keelhaul-{role}@.service")));
         let path = dir.path().join(format!("keelhaul-{role}@{name}.service"));
         fs::write(&path, unit.unwrap().replace("/usr/local/bin", &programs)).unwrap();

@@ -91,10 +91,16 @@ fn the_s3_front_logs_no_signature() {
         socket.read_exact(&mut status).unwrap();
         status
     });
+    let for_prefix = cluster.run(&["presign", "--prefix", "kh://media", "--endpoint", endpoint]);
+    let capability = for_prefix.split('/').nth(4).unwrap();
+    let mut socket = TcpStream::connect(host).unwrap();
+    write!(socket, "GET /_/{capability}/media/b HTTP/1.1\r\n\r\n").unwrap();
+    socket.read_exact(&mut [0; 12]).unwrap();
     front.kill().and_then(|()| front.wait()).unwrap();
     assert_eq!(statuses, [*b"HTTP/1.1 403", *b"HTTP/1.1 404"]);
     let log = fs::read_to_string(log).unwrap();
     assert!(log.contains("/media/a") && !log.contains(signature), "{log}");
+    assert!(log.contains("/media/b") && !log.contains(capability), "{log}");
 }
 
 #[test]

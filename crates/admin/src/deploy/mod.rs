@@ -11,6 +11,7 @@
 //! ```
 
 mod bundle;
+mod front;
 mod ranges;
 mod render;
 mod topology;
@@ -26,6 +27,7 @@ use keelhaul_node::{Role, files};
 
 pub(crate) use bundle::MACHINE;
 pub use bundle::write_bundles;
+pub use front::keys_path;
 pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 
 /// The token in `client.toml` is for whoever holds the folder, and so its signing key as well. A
@@ -82,9 +84,12 @@ pub fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
     }
     // Before any config has its revision, so that no two rosters share one.
     update(&dir.join(ROSTER), &(serde_json::to_string_pretty(&roster)? + "\n"))?;
+    write_client_config(topology, dir)?;
     for (node, config) in topology.nodes.iter().zip(configs) {
         let home = node_dir(dir, &node.name);
-        if !home.join("node.pem").exists() {
+        if node.role == Role::S3 {
+            front::write_credentials(topology, dir, &node.name)?;
+        } else if !home.join("node.pem").exists() {
             authority(dir)?.issue(node.role, &node.name, &[])?.save(&home, "node")?;
         }
         if node.role == Role::Gateway {
@@ -93,7 +98,7 @@ pub fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
         update(&config_path(dir, &node.name), &config)?;
     }
     update(&dir.join("targets.json"), &format!("{:#}\n", render::scrape_targets(topology)))?;
-    write_client_config(topology, dir)
+    Ok(())
 }
 
 /// Brings the list of gateways up to date, and keeps whatever else the file says.
@@ -107,11 +112,19 @@ fn write_client_config(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
         config.insert("ca".into(), "ca.pem".into());
         config.insert("token".into(), Signer::load(&dir.join("token.key"))?.sign(&claims)?.into());
     }
+    update_gateways(topology, &path, config)
+}
+
+fn update_gateways(
+    topology: &Topology,
+    path: &Path,
+    mut config: toml::Table,
+) -> anyhow::Result<()> {
     let gateways: Vec<_> =
         topology.staying(Role::Gateway).map(|node| topology.address(node)).collect();
     let gateways = toml::Value::from(gateways);
     if config.insert("gateways".into(), gateways.clone()) != Some(gateways) {
-        files::write_private(&path, &toml::to_string(&config).context("client.toml")?)?;
+        files::write_private(path, &toml::to_string(&config).context("client.toml")?)?;
     }
     Ok(())
 }

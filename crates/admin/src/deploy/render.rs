@@ -24,7 +24,10 @@ pub(super) fn config(
     roster: &Roster,
     node: &Node,
 ) -> anyhow::Result<String> {
-    let mut table = defaults(topology, cluster_id, roster, node)?;
+    let mut table = match node.role {
+        Role::S3 => front_defaults(topology, node),
+        _ => defaults(topology, cluster_id, roster, node)?,
+    };
     for settings in [topology.settings.get(&node.role), node.settings.as_ref()] {
         merge(&mut table, settings.cloned().unwrap_or_default());
     }
@@ -35,6 +38,7 @@ pub(super) fn config(
         Role::Storage => config::parse::<keelhaul_storage::Config>(&text, name, &[]).map(drop),
         Role::Keeper => config::parse::<keelhaul_keeper::Config>(&text, name, &[]).map(drop),
         Role::Catalog => config::parse::<keelhaul_shard::Config>(&text, name, &[]).map(drop),
+        Role::S3 => config::parse::<keelhaul_s3::ConfigFile>(&text, name, &[]).map(drop),
     }
     .context("bad settings")?;
     Ok(text)
@@ -70,6 +74,7 @@ fn defaults(
         Role::Gateway => fields.push(("token_keys", vec!["token.pub"].into())),
         Role::Keeper => fields.push(("roster", Value::try_from(roster)?)),
         Role::Storage => fields.push(data_dir),
+        Role::S3 => {}
         Role::Catalog => {
             let shard = node.shard.unwrap_or(ShardId(0));
             let member =
@@ -83,6 +88,21 @@ fn defaults(
         }
     }
     Ok(fields.into_iter().map(|(field, value)| (field.to_owned(), value)).collect())
+}
+
+/// A front has no `[node]` table, since it has no certificate and never reads the cluster map.
+fn front_defaults(topology: &Topology, node: &Node) -> Table {
+    let bind = |port| topology.machine(node).bind(port).to_string();
+    let (name, listen, metrics) = (node.name.clone(), bind(node.port), bind(node.metrics_port()));
+    let mut table = toml::toml! {
+        name = name
+        listen = listen
+        metrics = metrics
+        client = "client.toml"
+        keys = "keys.toml"
+    };
+    table.extend(thread_share(topology, node).map(|it| ("threads".into(), (it as i64).into())));
+    table
 }
 
 /// The roster that follows `last`. Its revision rises only if it differs.
@@ -148,6 +168,7 @@ fn thread_share(topology: &Topology, node: &Node) -> Option<usize> {
         // One that was given more memory is meant for more streams, and they need more cores.
         Role::Gateway => chosen_memory(topology, node)
             .map_or(8, |memory| (memory.0 / MEMORY_PER_GATEWAY_THREAD.0).max(8) as usize),
+        Role::S3 => 8,
         Role::Storage | Role::Catalog => 4,
         Role::Keeper => 2,
     };

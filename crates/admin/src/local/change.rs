@@ -24,6 +24,8 @@ pub enum Part {
     Storage,
     /// One more keeper.
     Keeper,
+    /// One more S3 front.
+    S3,
     /// A catalog shard, with as many members as the root shard has
     Shard,
 }
@@ -38,6 +40,7 @@ impl Cluster {
                     Part::Gateway => vec![next_node(topology, Role::Gateway)],
                     Part::Storage => vec![next_node(topology, Role::Storage)],
                     Part::Keeper => vec![next_node(topology, Role::Keeper)],
+                    Part::S3 => vec![next_node(topology, Role::S3)],
                     Part::Shard => {
                         let shards = topology.shards();
                         plan::members(ShardId(shards.len() as u32), shards[&ShardId(0)].len())

@@ -3,10 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use keelhaul_model::units::Size;
+use keelhaul_node::Role;
 use keelhaul_node::process::shutdown_on_signal;
+use keelhaul_s3::AccessKey;
 
 use crate::runtime;
-use keelhaul_admin::deploy::Setting;
+use keelhaul_admin::deploy::{self, Setting};
 use keelhaul_admin::local::{Cluster, Part, Shape, Status, Unit};
 
 #[derive(clap::Subcommand)]
@@ -71,6 +73,9 @@ pub(crate) struct Up {
     /// How many members each of its shards gets: 3 serve with one down, 5 with two [default: 3]
     #[arg(long, value_name = "3|5")]
     catalog_members: Option<usize>,
+    /// Run an S3 front too, and print its keys. It is remembered
+    #[arg(long)]
+    s3: bool,
     /// Each gateway's memory budget [default: a share of the machine's memory, up to 1GiB]
     #[arg(long, value_name = "SIZE")]
     gateway_memory: Option<Size>,
@@ -126,17 +131,30 @@ fn up(mut args: Up) -> anyhow::Result<()> {
     let Up { gateways, storage, catalog_shards: shards, catalog_members: members, .. } = args;
     let shutdown = shutdown_on_signal()?;
     let shape = Shape::Cluster { gateways, storage, shards, members };
-    let cluster = Cluster::prepare(&args.dir, &shape, &args.set)?;
+    let mut cluster = Cluster::prepare(&args.dir, &shape, &args.set)?;
+    if args.s3 && cluster.topology().of(Role::S3).next().is_none() {
+        cluster.add(Part::S3, 1)?;
+    }
     cluster.up(&shutdown)?;
     println!("{} nodes are serving. To use them:", cluster.units().len());
     println!("    export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
+    if let Some(front) = cluster.topology().of(Role::S3).next() {
+        let keys = AccessKey::load(&deploy::keys_path(cluster.dir(), &front.name))?;
+        let endpoint = format!("http://{}", cluster.topology().address(front));
+        keys.iter()
+            .take(1)
+            .flat_map(|key| key.exports(&endpoint))
+            .for_each(|it| println!("    {it}"));
+    }
     if args.detach { Ok(()) } else { cluster.supervise(&shutdown) }
 }
 
 pub(super) fn print_status(cluster: &Cluster, json: bool) -> anyhow::Result<()> {
     let nodes: Vec<_> = cluster.units().iter().map(Unit::status).collect();
     if json {
-        println!("{}", serde_json::json!({ "nodes": serde_json::to_value(nodes)? }));
+        // Scripts take every entry of `nodes` to have one of the cluster's own four roles.
+        let (fronts, nodes): (Vec<_>, Vec<_>) = nodes.iter().partition(|it| it.role == Role::S3);
+        println!("{}", serde_json::json!({ "nodes": nodes, "fronts": fronts }));
     } else {
         print_table(&nodes);
     }

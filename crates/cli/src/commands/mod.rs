@@ -120,7 +120,7 @@ impl Command {
             Self::Watch(args) => runtime::block_on(Some(1), watch::run(args)),
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
-            Self::S3(args) => runtime::block_on(None, s3::run(args)),
+            Self::S3(args) => s3::run(&args),
             Self::Presign(args) => runtime::block_on(Some(1), presign::run(args)),
             Self::Profile(command) => profile::run(command),
             Self::Completion(args) => completion::run(&args),
@@ -149,6 +149,7 @@ impl Command {
                 Level::WARN
             }
             Self::Serve(_) | Self::Gateway(_) | Self::Storage(_) | Self::Keeper(_) => Level::INFO,
+            Self::S3(args) if args.is_node() => Level::INFO,
             Self::Catalog(args) if args.serves() => Level::INFO,
             _ => Level::WARN,
         }

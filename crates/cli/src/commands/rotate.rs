@@ -63,7 +63,7 @@ const TOKEN_KEY: Root = Root {
         signer.save(&next.join("token.key"))?;
         Ok(files::write(&next.join("token.pub"), &signer.public_pem())?)
     },
-    reissue: reissue_own_token,
+    reissue: reissue_own_tokens,
 };
 
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
@@ -122,13 +122,12 @@ impl Root {
 
 fn homes(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let entries = fs::read_dir(dir.join("nodes")).context("the cluster has no nodes")?;
-    let homes = entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
-    Ok(homes.into_iter().filter(|home| home.join("node.pem").exists()).collect())
+    entries.map(|entry| Ok(entry?.path())).collect()
 }
 
 fn reissue_certificates(dir: &Path) -> anyhow::Result<()> {
     let authority = deploy::authority(dir)?;
-    for home in homes(dir)? {
+    for home in homes(dir)?.into_iter().filter(|home| home.join("node.pem").exists()) {
         let certificate = files::read(&home.join("node.pem"))?;
         let node = Pem { certificate, ca: String::new(), key: String::new() }.holder()?;
         authority.issue(node.role, &node.name, &[])?.save(&home, "node")?;
@@ -136,12 +135,18 @@ fn reissue_certificates(dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The token in `client.toml` keeps its id and its rights.
-fn reissue_own_token(dir: &Path) -> anyhow::Result<()> {
+/// The token in `client.toml`, and each S3 front's, keeps its id and its rights.
+fn reissue_own_tokens(dir: &Path) -> anyhow::Result<()> {
+    let signer = Signer::load(&dir.join("token.key"))?;
+    for path in homes(dir)?.iter().map(|home| home.join("token")).filter(|path| path.exists()) {
+        if let Some(claims) = Claims::unverified(files::read(&path)?.trim()) {
+            files::write_private(&path, &signer.sign(&claims)?)?;
+        }
+    }
     let path = dir.join("client.toml");
     let mut config: toml::Table = keelhaul_node::config::load(&path, &[])?;
     if let Some(claims) = config.get("token").and_then(|it| Claims::unverified(it.as_str()?)) {
-        config.insert("token".into(), Signer::load(&dir.join("token.key"))?.sign(&claims)?.into());
+        config.insert("token".into(), signer.sign(&claims)?.into());
         files::write_private(&path, &toml::to_string(&config)?)?;
     }
     Ok(())

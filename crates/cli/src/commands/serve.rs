@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::{Role, Shutdown, config};
+use keelhaul_s3::{AccessKey, Server};
 use serde::de::DeserializeOwned;
 
 use super::server;
@@ -20,6 +21,10 @@ pub(crate) struct Args {
     /// Where clients reach a new server; metrics are on the next port [default: a free loopback port]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Serve the S3 API too, and print its keys
+    #[arg(long, value_name = "HOST:PORT", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "127.0.0.1:9000")]
+    s3: Option<String>,
     /// Set a config field, such as `gateway.node.memory=2GiB`; may be repeated. It is remembered
     #[arg(long, value_name = "ROLE.FIELD=VALUE")]
     set: Vec<Setting>,
@@ -50,10 +55,20 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     runtime::block_on(gateway.node.threads, async {
         // Each part stops only after those that need it in order to drain.
         let (shutdown, drained, unused) = (shutdown_on_signal()?, Shutdown::new(), Shutdown::new());
+        let front = bind_front(&cluster, args.s3.clone()).await?;
+        let front_stopped = Shutdown::new();
+        let fronting = async {
+            match front {
+                Some(front) => front.serve(shutdown.clone()).await,
+                None => shutdown.cancelled().await,
+            }
+            front_stopped.cancel();
+            Ok(())
+        };
         let serving = async {
             let (node, catalog) =
                 server::start(&gateway.node, &gateway.catalog, Role::Gateway).await?;
-            keelhaul_gateway::run(gateway, node, catalog, shutdown.clone()).await?;
+            keelhaul_gateway::run(gateway, node, catalog, front_stopped.clone()).await?;
             drained.cancel();
             anyhow::Ok(())
         };
@@ -65,10 +80,21 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         };
         tokio::try_join!(
             async { Ok(keelhaul_shard::run(member, None, unused.clone()).await?) },
-            async { tokio::try_join!(serving, storing, keeping).map(|_| unused.cancel()) },
+            async {
+                tokio::try_join!(fronting, serving, storing, keeping).map(|_| unused.cancel())
+            },
         )?;
         Ok(())
     })
+}
+
+async fn bind_front(cluster: &Cluster, listen: Option<String>) -> anyhow::Result<Option<Server>> {
+    let Some(listen) = listen else { return Ok(None) };
+    let client = keelhaul_client::Config::load(cluster.dir().join("client.toml"))?;
+    let key = AccessKey::derived_from(&client.token);
+    let server = Server::bind(keelhaul_s3::Config::new(listen, client)).await?;
+    println!("{}", key.exports(&server.endpoint()).join("\n"));
+    Ok(Some(server))
 }
 
 fn load<C: DeserializeOwned>(cluster: &Cluster, role: Role) -> anyhow::Result<C> {

@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Cluster {
     /// The cluster's client.toml [env: KEELHAUL_CONFIG]
     #[arg(long, global = true, value_name = "FILE")]
-    config: Option<PathBuf>,
+    pub(crate) config: Option<PathBuf>,
     /// A cluster that `keelhaul profile` has named [env: KEELHAUL_PROFILE]
     #[arg(long, global = true, value_name = "NAME", conflicts_with = "config")]
     profile: Option<String>,

@@ -44,6 +44,7 @@ impl<E: Engine> Service for Run<E> {
             }
             Role::Gateway | Role::Keeper => Session::Writer,
             Role::Storage => Session::Reader,
+            Role::S3 => return Err(refuse("an S3 front is a client of the gateways".into())),
         };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
     }

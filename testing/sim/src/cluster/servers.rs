@@ -65,6 +65,7 @@ impl Server {
                 drain_timeout: Time::secs(1),
                 ..keelhaul_gateway::Config::new(node, vec![credentials.path("token.pub").into()])
             }),
+            Role::S3 => unreachable!("a front is no part of the cluster"),
             Role::Keeper => Self::Keeper(keeper(node, catalog, settings, roster)),
             Role::Storage => {
                 let config = keelhaul_storage::Config {

@@ -110,6 +110,7 @@ impl World {
                 roster.storage.insert(name, Storage { address, domain, drain: false });
             }
             Role::Catalog => unreachable!("members come with their shard"),
+            Role::S3 => unreachable!("a front is no part of the cluster"),
         }
         machine
     }
@@ -129,7 +130,7 @@ impl World {
         machine.disk.replace(match role {
             Role::Storage => Some(Disk::Storage(StorageDisk::empty(device))),
             Role::Catalog => Some(Disk::Catalog(CatalogDisk::created(device))),
-            Role::Gateway | Role::Keeper => None,
+            Role::Gateway | Role::Keeper | Role::S3 => None,
         });
         let common = (&self.plan.settings, &self.credentials);
         let server = Server::configure((machine, role), common, &self.roster.borrow(), shard);

@@ -1,0 +1,62 @@
+//! What a server shows of itself: its metrics, and whether it serves.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use keelhaul_mux::Budget;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::endpoint::{self, EndpointState};
+use crate::metrics::Basics;
+use crate::{Error, Role, listen};
+
+/// Serves `/metrics`, `/healthz` and `/readyz` until it is dropped.
+pub struct Monitor {
+    name: String,
+    state: Arc<EndpointState>,
+    _endpoint: Option<AbortOnDropHandle<()>>,
+}
+
+impl Monitor {
+    /// Starts with the metrics that every server has. With no `address`, it serves them nowhere.
+    pub fn start(
+        (role, name): (Role, &str),
+        address: Option<SocketAddr>,
+        budget: &Budget,
+    ) -> Result<Self, Error> {
+        let version = env!("CARGO_PKG_VERSION");
+        let labels = [("role", role.as_str()), ("name", name), ("version", version)];
+        let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
+        let state = Arc::new(EndpointState::default());
+        {
+            let mut registry = state.registry.lock();
+            registry.register("keelhaul_node", "Which node this is", info);
+            registry.register("keelhaul_ready", "1 if it serves", state.ready.clone());
+            registry.register_collector(Box::new(Basics::new(budget.clone())));
+        }
+        let serve = |it| AbortOnDropHandle::new(tokio::spawn(endpoint::serve(it, state.clone())));
+        let endpoint = address.map(listen).transpose()?.map(serve);
+        Ok(Self { name: name.to_owned(), state, _endpoint: endpoint })
+    }
+
+    /// Adds metrics. Their names get the prefix `keelhaul_`.
+    pub fn register<T>(&self, add: impl FnOnce(&mut Registry) -> T) -> T {
+        add(self.state.registry.lock().sub_registry_with_prefix("keelhaul"))
+    }
+
+    /// What it last [said](Self::set_ready).
+    pub fn is_ready(&self) -> bool {
+        self.state.ready.get() == 1
+    }
+
+    /// Tells `/readyz`, and systemd, whether the server serves.
+    pub fn set_ready(&self, ready: bool) {
+        let was_ready = self.state.ready.set(ready.into()) == 1;
+        if ready && !was_ready {
+            tracing::info!(name = self.name, "ready");
+            sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! A front's settings, and the file that gives them when it is a node of a topology.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use keelhaul_model::units::Size;
+use keelhaul_node::ConfigPath;
+use serde::Deserialize;
+
+use crate::{AccessKey, Error};
+
+/// What a front needs to know.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// For logs and metrics.
+    pub name: String,
+    /// Where to listen, as `host:port`.
+    pub listen: String,
+    /// Where to serve `/metrics`, `/healthz` and `/readyz`, if anywhere.
+    pub metrics: Option<SocketAddr>,
+    /// How to reach the cluster. Each key has its own connections, and all share `memory`.
+    pub client: keelhaul_client::Config,
+    /// Who may send requests.
+    pub keys: Vec<AccessKey>,
+    /// The file that `keys` came from. They are replaced whenever it changes.
+    pub keys_file: Option<PathBuf>,
+    /// The files of a certificate chain and its key, in PEM, to serve HTTPS with.
+    pub tls: Option<(PathBuf, PathBuf)>,
+    /// A request to the host `BUCKET.DOMAIN` is for that bucket.
+    pub domain: String,
+    /// How many HTTP connections to serve at once. More wait to be accepted.
+    pub max_clients: u32,
+}
+
+impl Config {
+    /// The default of [`domain`](Self::domain).
+    pub const DOMAIN: &str = "localhost";
+    /// The default of [`max_clients`](Self::max_clients).
+    pub const MAX_CLIENTS: u32 = 16_384;
+
+    /// The defaults, with the one key that goes with the client's token.
+    pub fn new(listen: String, client: keelhaul_client::Config) -> Self {
+        let keys = vec![AccessKey::derived_from(&client.token)];
+        let (name, domain, max_clients) = ("s3".into(), Self::DOMAIN.into(), Self::MAX_CLIENTS);
+        let (metrics, keys_file, tls) = (None, None, None);
+        Self { name, listen, metrics, client, keys, keys_file, tls, domain, max_clients }
+    }
+}
+
+/// A front's `config.toml`. `deploy/config/s3.toml` explains each field.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfigFile {
+    name: String,
+    listen: SocketAddr,
+    metrics: Option<SocketAddr>,
+    client: ConfigPath,
+    keys: ConfigPath,
+    tls_certificate: Option<ConfigPath>,
+    tls_key: Option<ConfigPath>,
+    #[serde(default = "default_domain")]
+    domain: String,
+    #[serde(default = "default_max_clients")]
+    max_clients: u32,
+    memory: Option<Size>,
+    /// Worker threads. By default, one for each core.
+    pub threads: Option<usize>,
+}
+
+impl ConfigFile {
+    /// Reads the files that it names.
+    pub fn resolve(self) -> Result<Config, Error> {
+        let Self { name, metrics, domain, max_clients, .. } = self;
+        let mut client = keelhaul_client::Config::load(&self.client)?;
+        client.memory = self.memory.map_or(client.memory, |size| size.0);
+        let tls = match (self.tls_certificate, self.tls_key) {
+            (Some(chain), Some(key)) => Some((chain.0, key.0)),
+            (None, None) => None,
+            _ => return Err(Error::Config("tls_certificate and tls_key go together".into())),
+        };
+        if !(1..=1_000_000).contains(&max_clients) {
+            return Err(Error::Config("max_clients must be from 1 to a million".into()));
+        }
+        let (listen, keys) = (self.listen.to_string(), AccessKey::load(&self.keys)?);
+        let keys_file = Some(self.keys.0);
+        Ok(Config { name, listen, metrics, client, keys, keys_file, tls, domain, max_clients })
+    }
+}
+
+fn default_domain() -> String {
+    Config::DOMAIN.into()
+}
+
+fn default_max_clients() -> u32 {
+    Config::MAX_CLIENTS
+}
