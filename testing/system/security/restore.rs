@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use futures::StreamExt;
-use keelhaul_client::{Condition, DeleteOptions, ErrorKind, PutOptions};
+use keelhaul_client::{Condition, DeleteOptions, ErrorKind, PutOptions, RevokedUrl};
 use keelhaul_lab::{Cluster, keelhaul, wait_until};
 
 use crate::support::{BUCKET, Farm, KIB, connect, random_bytes};
@@ -83,4 +83,20 @@ async fn a_restore_repeats_no_version_counts_its_losses_and_destroys_nothing_unt
     farm.cluster
         .wait_status("orphans are gone", |it| it["chunks"] == OBJECTS && it["healthy"] == true);
     assert!(farm.put("later", &body(2)).await.version > later.version);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_120_changes_to_a_buckets_settings_that_race_are_all_kept_and_restored() {
+    let mut farm = Farm::on(Cluster::builder().gateways(2).storage(3).start(), |_| {}).await;
+    let url = |id| RevokedUrl { id, expires: u64::MAX };
+    let revocations = (0..8).map(|id| farm.client.revoke_url(BUCKET, url(id)));
+    let document = farm.client.set_document(BUCKET, "name", b"content".into());
+    tokio::try_join!(futures::future::try_join_all(revocations), document).unwrap();
+    let settings = farm.client.bucket_settings(BUCKET).await.unwrap();
+    assert_eq!((settings.revoked_urls.len(), settings.documents.len()), (8, 1));
+
+    catalog(&farm, "backup").unwrap();
+    lose_the_catalog_and_restore_it(&farm);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+    assert_eq!(farm.client.bucket_settings(BUCKET).await.unwrap(), settings);
 }
