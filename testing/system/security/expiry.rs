@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
-use keelhaul_client::{Config, ErrorKind, PutOptions};
+use keelhaul_client::{Config, ErrorKind, LifecycleRule, PutOptions};
 
 use crate::support::{BUCKET, Farm};
 use crate::until;
@@ -100,4 +100,23 @@ async fn wait_until_all_are_a_millisecond_old(farm: &Farm) {
     let passes = || crate::passes(&farm.cluster, "expiry_rules");
     let before = passes();
     until("no pass has that rule", async || passes() > before).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_123_an_owners_lifecycle_rule_deletes_unless_it_is_disabled() {
+    let (farm, body) = (Farm::single().await, Bytes::from("frames"));
+    for name in ["kept/a", "tmp/a"] {
+        farm.put(name, &body).await;
+    }
+    let rule = |prefix: &str, after_ms, disabled| LifecycleRule {
+        id: prefix.into(),
+        prefix: prefix.into(),
+        after_ms,
+        disabled,
+    };
+    let owner = farm.client_with(&farm.token(&["--grant=manage,delete:farm"]));
+    let rules = vec![rule("kept/", 1, true), rule("tmp/", 1000, false)];
+    owner.set_lifecycle(BUCKET, rules).await.unwrap();
+    until("it expires", async || farm.read("tmp/a").await == Err(ErrorKind::NotFound)).await;
+    farm.assert_holds("kept/a", &body).await;
 }
