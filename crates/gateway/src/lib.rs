@@ -12,6 +12,7 @@ mod admin;
 mod body;
 mod call;
 mod checkpoints;
+mod clock;
 mod config;
 mod connections;
 mod context;
@@ -47,6 +48,7 @@ use tokio::task::JoinSet;
 pub use config::Config;
 
 use access::Access;
+use clock::Welcomes;
 use connections::Observer;
 use cpu_queue::CpuQueue;
 use memory::WorkingMemory;
@@ -108,6 +110,7 @@ pub async fn run(
         node,
         cpu: Arc::new(CpuQueue::new()),
         reach: Reachability::default(),
+        welcomes: Welcomes::default(),
         list_memory: WorkingMemory::new(memory / 32),
         status_memory: WorkingMemory::new(memory / 64),
         admin_memory: WorkingMemory::new(memory / 64),
@@ -137,6 +140,7 @@ pub async fn run(
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.reach.watch(&gateway.catalog, &gateway.storage) => {}
+        () = gateway.welcomes.watch() => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
     Ok(())

@@ -74,7 +74,7 @@ impl Service for Gateway {
                 error.encode()
             },
         )?;
-        let welcome = self.welcome(session.homes);
+        let welcome = self.welcome(&session);
         Ok(Admitted { tenant: session.pass.claims.tenant.clone(), session, welcome })
     }
 
@@ -85,6 +85,7 @@ impl Service for Gateway {
     fn connected(&self, session: &Session, probe: Probe) {
         self.access.watch(session.pass.clone(), probe.clone());
         self.reach.add(probe.clone());
+        self.welcomes.add(session.began, probe.clone());
         self.observer.add(session.client(), probe);
     }
 
@@ -149,10 +150,10 @@ impl Gateway {
 
     /// Assigns gateways round-robin. Each welcome rotates the list by the number of connections that
     /// the previous client asked for, so clients that take the first entries spread evenly (O-2).
-    fn welcome(&self, homes: u32) -> Bytes {
+    fn welcome(&self, session: &Session) -> Bytes {
         let map = self.maps.borrow().clone();
         let mut bytes = 0;
-        let next_gateway = self.next_gateway.fetch_add(homes.into(), Ordering::Relaxed);
+        let next_gateway = self.next_gateway.fetch_add(session.homes.into(), Ordering::Relaxed);
         let first = next_gateway.checked_rem(map.gateways.len() as u64).unwrap_or(0);
         let (before, after) = map.gateways.split_at(first as usize);
         let gateways = (after.iter().chain(before).take(MAX_WELCOME_GATEWAYS))
@@ -164,7 +165,13 @@ impl Gateway {
             .collect();
         let (gateway, stripe_bytes) = (self.node.name().to_owned(), self.storage.stripe_bytes());
         let cut_off = self.reach.is_cut_off();
-        encode(&Welcome { gateway, time_ms: now_ms(), gateways, stripe_bytes, cut_off })
+        encode(&Welcome {
+            gateway,
+            time_ms: session.began.wall_ms,
+            gateways,
+            stripe_bytes,
+            cut_off,
+        })
     }
 }
 

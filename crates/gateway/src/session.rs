@@ -11,6 +11,7 @@ use keelhaul_queue::Tenant;
 use prost::Message;
 
 use crate::access::{Access, VerifiedToken};
+use crate::clock::Reading;
 use crate::{validate, view};
 
 const MAX_LABEL_BYTES: usize = 256;
@@ -24,6 +25,8 @@ pub(crate) struct Session {
     /// How many gateways the client asked to be assigned.
     pub(crate) homes: u32,
     pub(crate) wants_reserved_slots: bool,
+    /// The time that goes into its welcome.
+    pub(crate) began: Reading,
 }
 
 impl Session {
@@ -38,7 +41,8 @@ impl Session {
         let pass = access.check(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
         let tenant = Tenant::named(&pass.claims.tenant);
-        Ok(Self { tenant, pass, address, label, homes, wants_reserved_slots: reserved_slots })
+        let (wants_reserved_slots, began) = (reserved_slots, Reading::now());
+        Ok(Self { tenant, pass, address, label, homes, wants_reserved_slots, began })
     }
 
     /// How operators are shown it.

@@ -10,6 +10,7 @@ use keelhaul_node::{Node, Shutdown};
 use tokio::sync::watch;
 
 use crate::access::Access;
+use crate::clock::Welcomes;
 use crate::connections::Observer;
 use crate::cpu_queue::CpuQueue;
 use crate::memory::WorkingMemory;
@@ -21,6 +22,7 @@ pub(crate) struct Gateway {
     pub(crate) access: Access,
     pub(crate) cpu: Arc<CpuQueue>,
     pub(crate) reach: Reachability,
+    pub(crate) welcomes: Welcomes,
     /// For lists of objects, and pages of feeds.
     pub(crate) list_memory: WorkingMemory,
     /// For status reports, which may wait long for a keeper.

@@ -56,6 +56,11 @@ impl Probe {
         self.0.upgrade().inspect(|shared| shared.lose(Loss::Dismissed(code)));
     }
 
+    /// Has the client open no more streams here. Those that are open go on to their end (T-55).
+    pub fn go_away(&self) {
+        self.0.upgrade().inspect(|shared| shared.with(|state| state.leave()));
+    }
+
     /// Tells the client whether this server is cut off from what it needs for its work (T-53).
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.0.upgrade().inspect(|shared| shared.with(|state| state.set_cut_off(is_cut_off)));

@@ -74,3 +74,14 @@ fn p3_g_clocks_that_were_all_ahead_block_no_write_once_they_are_put_right() {
         put();
     });
 }
+
+#[test]
+fn o_2_a_client_that_met_a_wrong_clock_can_write_once_it_is_put_right() {
+    Lab::run(small(1), |lab| {
+        skew_all(lab, &["gateway"], TWO_HOURS_MS);
+        let (user, body) = (User::of(lab), Bytes::from("body"));
+        user.put("name", &body, TIMEOUT).unwrap();
+        skew_all(lab, &["gateway"], 0);
+        wait_until("its keys are dated rightly", || user.put("name", &body, TIMEOUT).is_ok());
+    });
+}
