@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::disk::{Condition, Disk};
 use super::machine::Machine;
 use super::network::{Link, network};
+use super::operator::PATIENCE;
 use super::verdict::{FAULT, count};
 use super::world::World;
 use crate::kernel;
@@ -177,7 +178,7 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
             on_link(victim, time, |link, is_on| link.loss = if is_on { loss } else { 0.0 }).await;
         }
         Kind::ClockSkew => {
-            let ms = kernel::pick(&SKEWS_MS) * kernel::pick(&[-1, 1]);
+            let ms = draw_skew_ms(world, victim);
             tracing::info!("the clock of {} moves by {ms} ms", victim.name);
             victim.skew_clock(ms);
             sleep(time).await;
@@ -193,6 +194,14 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
         }
     }
     tracing::info!("UNDONE {kind:?} of {}", victim.name);
+}
+
+/// If the keeper, a gateway and a shard's leader are all ahead while keys expire, the dates of that
+/// time are refused when they really come. That is a stated limit (`journal/logical-clock.md`).
+fn draw_skew_ms(world: &World, victim: &Machine) -> i64 {
+    let keys_expire = world.plan.settings.retry_window < PATIENCE;
+    let is_ahead = kernel::chance(0.5) && !(keys_expire && victim.role == Some(Role::Keeper));
+    kernel::pick(&SKEWS_MS) * if is_ahead { 1 } else { -1 }
 }
 
 pub(super) async fn black_out(world: &World, time: Duration) {

@@ -68,7 +68,8 @@ pub(super) struct Operator<'a> {
     pub(super) client: Client,
     /// The most storage nodes that the cluster has had, which decides how its groups are coded.
     most_storage_nodes: Cell<usize>,
-    /// More has been destroyed than the cluster promises to bear.
+    /// A disk has been destroyed since the cluster was last healthy. If other nodes are silent too, a
+    /// report may call a chunk lost until they return.
     pub(super) expects_losses: Cell<bool>,
 }
 
@@ -141,6 +142,7 @@ impl<'a> Operator<'a> {
         let revision = self.world.roster.borrow().revision;
         self.await_status(Check::Recovery, |it| it.healthy && it.roster_revision == revision).await;
         tracing::info!("HEALTHY");
+        self.expects_losses.set(false);
     }
 
     /// Waits until the cluster is as its roster says, and then switches off the servers that have left.

@@ -91,6 +91,7 @@ impl Scenario<'_> {
         let mut destruction = None;
         if kernel::chance(plan.destroy_chance) {
             self.await_repair(has_damage).await;
+            self.operator.expects_losses.set(true);
             let kind = kernel::pick(&Kind::DESTRUCTIVE);
             has_damage = kind == Kind::Damage;
             destruction = Some((kind, self.one_failure_domain()));

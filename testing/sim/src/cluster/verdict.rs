@@ -27,7 +27,7 @@ pub(super) static TEMPORARY_FOLDER: OnceLock<PathBuf> = OnceLock::new();
 pub(crate) enum Check {
     /// The checker finds no broken promise in what the clients saw.
     History,
-    /// No report finds a lost chunk, and at the end every object can be read.
+    /// No report finds a lost chunk unless a disk has just been destroyed, and at the end every object can be read.
     NoLoss,
     /// What the checker's histories cannot express holds too: see `load/scripts.rs`.
     Script,

@@ -19,9 +19,10 @@ pub(super) const BUCKET: &str = "scripted";
 
 /// Runs one after another while there are faults.
 pub(super) async fn run(client: Client, load: Load) {
+    let mut replaced = Vec::new();
     while is_in(Phase::Faults) || is_in(Phase::Lull) {
         let (client, name) = (&client, &format!("script-{}", next_number()));
-        let (script, result) = match kernel::pick(&[0, 0, 0, 1, 2, 3, 4]) {
+        let (script, result) = match kernel::pick(&[0, 0, 0, 1, 2, 3, 4, 5]) {
             0 => ("an object is kept", object_is_kept(client, name, load).await),
             1 => ("a copy outlives its source", copy_outlives_its_source(client, name).await),
             2 => {
@@ -30,6 +31,7 @@ pub(super) async fn run(client: Client, load: Load) {
             3 => {
                 ("an upload ends with its bucket", upload_ends_with_its_bucket(client, name).await)
             }
+            4 => ("a late resend removes nothing", late_resend(client, name, &mut replaced).await),
             _ => ("a bucket with an object stays", bucket_with_an_object_stays(client, name).await),
         };
         if result.is_ok() {
@@ -45,6 +47,23 @@ async fn object_is_kept(client: &Client, name: &str, load: Load) -> Result<()> {
     let bytes = content(next_number(), draw_size(5.0 * load.large_share));
     client.put(BUCKET, name, Body::draw(bytes), PutOptions::default()).await?;
     expect(client, BUCKET, name, bytes).await
+}
+
+/// Deletes a name and writes it. Then it resends the delete of a name that it has `replaced` so before.
+async fn late_resend(
+    client: &Client,
+    name: &str,
+    replaced: &mut Vec<(String, &'static [u8])>,
+) -> Result<()> {
+    let delete = async |name: &str| {
+        let options = DeleteOptions { key: Some(Key::new("delete")), condition: None };
+        client.delete(BUCKET, name, options).await
+    };
+    delete(name).await?;
+    replaced.push((name.to_owned(), put(client, BUCKET, name).await?));
+    let (name, bytes) = kernel::pick(replaced);
+    delete(&name).await?;
+    expect(client, BUCKET, &name, bytes).await
 }
 
 async fn copy_outlives_its_source(client: &Client, name: &str) -> Result<()> {
