@@ -32,3 +32,9 @@ tables stay. What was costly about them was that a call looked its stream up two
 |---|---|
 | A type parameter for the side | Not built. It would spread through the driver and every helper that sends or reads a body at either end. |
 | **A type for each end, which dereferences to what the ends share** | This is how rustls does it. A helper for either end takes `&Stream`, and no method is left that can be called at the wrong end. |
+
+## Assertions
+
+Where the ledger and the budget meet, the code now asserts that they agree: credit that is drawn or given back has pages, a promised slot has its charge, and
+nothing is freed twice. Debug builds also compare every stream's credit with its pages at each tick. No peer may be able to trip these, so a test joins two
+ends on a link that loses, repeats and changes frames, for 5,000 seeds. It also requires that the budget is empty afterwards.

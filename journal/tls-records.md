@@ -79,3 +79,16 @@ Two things are bounded but outside the budget: what is left of a read after a fl
 Whoever would rather not trust this code can now set `tls_records = "rustls"` on a node or a client. The handshake is the same. The rustls
 connection is then kept, in place of being asked for its keys, and is handed one record at a time. `make test` runs the transport's tests with each
 layer, and a cluster on rustls's with clients of both kinds.
+
+Cachegrind counted what each costs on the transport's benchmark with 128 streams, for each block of 16 KiB and for both ends together. These are the ranges
+of three runs. The cipher's 75,000 instructions are the same for both.
+
+| | Instructions in Rust code | In the allocator | Bytes copied |
+|---|---|---|---|
+| Our framing, before it moved to `crates/tls` | 7,800 to 8,900 | 1,000 to 1,200 | about 1.2 blocks |
+| Our framing, now | 8,100 to 8,400 | 1,000 to 1,100 | about 1.2 blocks |
+| rustls's | 11,100 to 11,600 | 2,200 to 2,400 | about 6 blocks |
+
+The copies are worked out from the count for `memcpy`, which under cachegrind is about one for each byte of a long copy. Two of rustls's five extra copies are ours to answer for: it is shown
+each record in a buffer of its own, and its plaintext is copied back to where the record was, so that the socket's code is the same for both layers.
+The benchmark's `KeelhaulRustls` row gives the cost in CPU time.

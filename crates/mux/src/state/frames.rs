@@ -120,7 +120,7 @@ impl State {
     }
 
     /// Steps the credit policy's clock, and takes back the credit that it finds idle.
-    fn tick(&mut self, now: Instant) {
+    pub(super) fn tick(&mut self, now: Instant) {
         let (shortage, was_pinging) = (self.supply.shortage(), self.wire.is_pinging());
         self.wire.tick();
         for (&id, entry) in &mut self.streams {

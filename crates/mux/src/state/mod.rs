@@ -15,6 +15,8 @@ mod receiver;
 mod server;
 mod stream;
 mod supply;
+#[cfg(test)]
+mod tests;
 
 use std::mem;
 use std::sync::Arc;
