@@ -7,7 +7,7 @@ counts. `mux` finds the memory and does the waiting. Each end of a connection, a
 
 The ledger was in `wire` and model-checked, but the policy was in `mux`, where it read the budget's atomics and owned the pages. The window controller had no
 unit test, and the only way to see it work was over real sockets in real time. One `Stream` type had the methods of both ends, and calling the other end's
-method panicked. `mux`'s `State` had 60 methods in four files.
+method panicked. `mux`'s `State` had 61 methods in four files; it now has 27 in two.
 
 ## Where to cut
 

@@ -41,3 +41,13 @@ is checked, which its connection's buffers cover. `s3s` has no hook at that poin
 - Beyond about 8,000 the kernel's queue overflows, and it drops honest dials along with the rest.
 - During such a flood a gateway with a small budget has a short grace (25 ms at 64 MiB), which a distant client may miss.
 - What the kernel has buffered for a connection that is still waiting is not charged to the budget.
+
+## Silent connections were not kept apart
+
+The test of the metrics endpoint failed in 2 runs of 5 on a busy machine: a request waited over ten seconds beside 4,000 connections that said nothing.
+The kernel's table of sockets showed the request unread, while the silent connections were closed and redialled thousands of times a second, although they were
+fewer than their limit. Tokio assumes that a socket which it has just accepted is readable. So every silent connection went straight on to compete for the 64 permits,
+and tokio's cooperative scheduling shuffled those that waited, so that one could be passed over again and again.
+
+A connection now counts as having spoken only when a `peek` finds a byte, and that check is exempt from cooperative scheduling. The test then passed 20 runs of 20.
+**A wrong guess** came first: that a semaphore which was only yielding had been taken for a full one. A unit test of that passed without its fix.
