@@ -18,7 +18,7 @@ method panicked. `mux`'s `State` had 61 methods in four files; it now has 27 in 
 
 The policy's behaviour did not change. It now has tests on a stepped clock, in which a body crosses a link with a delay between two real state machines.
 One of them draws a thousand histories of pauses, shortages and readers that keep their blocks, and requires that the window stays within its bound and that
-the body arrives. Minutes of simulated time take milliseconds.
+the body arrives. Minutes of simulated time take milliseconds. It did not notice when two mends of rare stalls were taken out, so each of those has a test of its own.
 
 ## One table of streams, or two
 

@@ -2,6 +2,7 @@
 
 Each server crate has a `timers.rs` with a few named times, and each of those says what it trades. Other waits are one of them, or a multiple that is
 explained where it is used. The servers, the operator's commands and the load generator had 121 duration constants, and now have 60.
+The transport, the client and what nodes share had 42, and now have 21; the client's are in `crates/client/src/timing.rs`.
 
 ## The problem
 
@@ -18,6 +19,7 @@ Waits that meant the same now are the same. Most kept their values. These did no
 | Between probes of a catalog member that is catching up | 50 ms | 20 ms |
 | Between a gateway's checks of its tokens | 1 s | 0.8 s |
 | Before a checkpoint is tried again | 500 ms | 400 ms |
+| Before a listener that is out of files accepts again | 100 ms | 250 ms |
 | For a gateway to dial a keeper | 2 s | 1.5 s |
 | Before a group whose repair failed is tried again | 3 s | 2 s |
 | For the other parts of a benchmark; and between looks for their results | 15 min; 250 ms | 16 min; 100 ms |

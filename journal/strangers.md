@@ -35,13 +35,6 @@ unsigned, and our own check of a multi-delete read its list before `s3s` had see
 20 seconds kept it. A separate allowance for such bodies would have let strangers stop every signed form. So a request may now send only 64 KiB before its signature
 is checked, which its connection's buffers cover. `s3s` has no hook at that point, so we use its lookup of the secret key, which comes directly before the check.
 
-## Limits
-
-- Strangers that send a byte, or finish TLS, still delay a new client by up to about two seconds for each 4,000 of them.
-- Beyond about 8,000 the kernel's queue overflows, and it drops honest dials along with the rest.
-- During such a flood a gateway with a small budget has a short grace (25 ms at 64 MiB), which a distant client may miss.
-- What the kernel has buffered for a connection that is still waiting is not charged to the budget.
-
 ## Silent connections were not kept apart
 
 The test of the metrics endpoint failed in 2 runs of 5 on a busy machine: a request waited over ten seconds beside 4,000 connections that said nothing.
@@ -51,3 +44,10 @@ and tokio's cooperative scheduling shuffled those that waited, so that one could
 
 A connection now counts as having spoken only when a `peek` finds a byte, and that check is exempt from cooperative scheduling. The test then passed 20 runs of 20.
 **A wrong guess** came first: that a semaphore which was only yielding had been taken for a full one. A unit test of that passed without its fix.
+
+## Limits
+
+- Strangers that send a byte, or finish TLS, still delay a new client by up to about two seconds for each 4,000 of them.
+- Beyond about 8,000 the kernel's queue overflows, and it drops honest dials along with the rest.
+- During such a flood a gateway with a small budget has a short grace (25 ms at 64 MiB), which a distant client may miss.
+- What the kernel has buffered for a connection that is still waiting is not charged to the budget.

@@ -266,6 +266,30 @@ fn p5_g_with_no_surplus_a_stream_moves_one_page_at_a_time() {
 }
 
 #[test]
+fn p5_g_a_sender_that_has_asked_gets_the_first_page_that_comes_free() {
+    let bounds = Bounds::new(Side::Server, FIRST, 1024, Duration::ZERO, 0);
+    let kept = |held| Occupancy { credit: 0, unread: 0, held };
+    let mut window = WindowController::following(FIRST);
+    window.on_sender_waiting(2, false, bounds);
+    assert_eq!((window.due(kept(16), bounds), window.renew_below(kept(16))), (0, Some(16)));
+    assert_eq!(window.due(kept(15), bounds), 1);
+}
+
+#[test]
+fn t_23_a_request_for_credit_outlasts_a_take_back() {
+    let bounds = Bounds::new(Side::Server, FIRST, 1024, Duration::ZERO, 0);
+    let mut window = WindowController::following(FIRST);
+    window.on_sender_waiting(2, false, bounds);
+    let idle = Occupancy { credit: 16, unread: 0, held: 16 };
+    assert!((0..2).any(|_| window.tick(idle, Shortage::Surplus)));
+    // The blocks were on their way after all, and the reader still holds them.
+    let kept = Occupancy { credit: 0, ..idle };
+    assert_eq!(window.due(kept, bounds), 0);
+    assert!(window.renew_below(kept).is_some());
+    assert_eq!(window.due(Occupancy::default(), bounds), 2);
+}
+
+#[test]
 fn t_30_the_allowance_doubles_when_missed_and_shrinks_with_the_shortage() {
     let mut allowance = AllowanceController::new(48, 0);
     assert_eq!(
