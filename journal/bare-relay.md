@@ -1,7 +1,7 @@
 # The floor is a bare relay
 
-Benchmarks compare the bulk path with a relay that has the same hops, encryption, checksums, coding, writes and syncs, and nothing else. By its profile, what Keelhaul spends
-beyond that is mostly not copies or checksums, so we left those as they are.
+Benchmarks compare large transfers with a *relay*, a small program that has the same hops, encryption, checksums, coding, writes and syncs, and nothing else. By its
+profile, what Keelhaul spends beyond that is mostly not copies or checksums, so we left those as they are.
 
 ## The problem
 

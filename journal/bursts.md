@@ -1,8 +1,8 @@
 # Bursts: what a client holds back, and for how long
 
-The client library holds a slow upload until it has a stripe, and gives a slow download its credit about a stripe at a time. Both use only
-memory that can be spared, and fall back to small steps without it. This replaces the transport's gathering of eight blocks, which
-[the entry on the gateway](gateway-speed.md) describes.
+The client library holds a slow upload until it has a *stripe*, the 1 or 1.5 MiB that is erasure-coded together, and sends that as one *burst*. It gives a slow
+download its credit about a stripe at a time. Both use only memory that can be spared, and fall back to small steps without it. This replaces the transport's
+gathering of eight blocks, which [the entry on the gateway](gateway-speed.md) describes.
 
 ## The problem
 
@@ -12,8 +12,8 @@ storage node costs about as much CPU as 150 KiB of its bytes.
 
 ## Uploads
 
-**Blocks leave when the source has their whole stripe at hand.** "At hand" includes bytes that have not been read yet, so a file is never held
-back, and needs no more memory than before. A pipe is held back, but its blocks had to be kept until a checkpoint anyway.
+**Blocks leave when the source has their whole stripe at hand.** "At hand" includes bytes that have not been read yet, so a file is never held back, and needs no
+more memory than before. A *pipe*, or source that cannot be read twice, is held back, but its blocks had to be kept until a checkpoint anyway.
 
 Less than a stripe leaves in three cases: at the end of the body, when memory is short, and when the source has given nothing for 15 s. The old limit
 was 1.2 s from the oldest block. Any limit of that kind is wrong here, since a stripe takes 21 s at the farm's pace. A limit on silence must be longer than the gaps
@@ -35,9 +35,9 @@ pipes, and in the test of 200 slow uploads that was a fifth of the budget, which
 
 The Go client's budget has no tenants. There a writer may go beyond its share to gather one stripe, until five eighths of the budget are in use.
 
-**The gateway's credit.** A burst came through a first window of 16 blocks, renewed 8 at a time. A WANT of up to one stripe is now granted at once, up to 72 blocks, while 48 times as much
-memory is free. A larger WANT is not a burst, and starts at 16 as before. With coding turned off, appends fell from about
-27,000 to 16,000 for each GB uploaded, in runs on different machines. Its effect on CPU was not measured apart.
+**The gateway's credit.** A burst came through a first window of 16 blocks, renewed 8 at a time. A request for credit, or WANT, of up to one stripe is now granted at
+once, up to 72 blocks, while 48 times as much memory is free. A larger WANT is not a burst, and starts at 16 as before. With coding turned off, appends fell from
+about 27,000 to 16,000 for each GB uploaded, in runs on different machines. Its effect on CPU was not measured apart.
 
 ## Downloads
 

@@ -2,6 +2,11 @@
 
 **Replaced** by [The catalog on Raft and RocksDB](catalog-on-raft.md). This entry is about the etcd member, which no longer exists.
 
+Two kinds of flipped bit got past the checksums on a member's rows: one in a row's revision, and one in the length of a database page. The member
+therefore compared each row with its index, and walked the database's pages before it opened them.
+
+## The problem
+
 A member already checksummed each row, kept their sum, and refilled itself when either was wrong. We went looking for what that misses: can one bit
 on a disk still give a wrong answer, or keep a member from healing?
 
@@ -13,9 +18,9 @@ checksum. If both are values of one key, as they often are for a hot name, the r
 `TestP4f_AFlippedBitInARevisionBringsBackNoOlderValue` got the older value at its first run. Each row that is read from the file is now compared with
 the index's key and revision. That is a second walk of the index, which [most reads no longer make at all](catalog-speed.md#second-round).
 
-**A damaged page header could keep it down.** bbolt believes a page's count of further pages, and notes each in a map as it opens the file. With bit 30
-flipped the member passed 1 GiB within 19 s, where the test stops it, on its way to some tens. A kill by the kernel leaves no crash note, so it would have
-done that at every start.
+**A damaged page header could keep it down.** bbolt, which is etcd's database, believes a page's count of further pages, and notes each in a map as it
+opens the file. With bit 30 flipped the member passed 1 GiB within 19 s, where the test stops it, on its way to some tens. A kill by the kernel leaves
+no crash note, so it would have done that at every start.
 
 | Option | |
 |---|---|

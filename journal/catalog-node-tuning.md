@@ -2,12 +2,14 @@
 
 **Replaced** by [The catalog on Raft and RocksDB](catalog-on-raft.md). This entry is about the etcd member, which no longer exists.
 
+A member ran on two threads, broke a tied election in favour of the lower id, and compacted its database only when that had grown by an eighth.
+
 All figures are from the benchmarks in `catalog-node/e2e`: three members and the client on one shared 32-core virtual machine, loopback, TLS, real syncs.
 Cells are single runs of 2 s, and CPU figures differed by up to a quarter between repeats. CPU is the sum over the three members.
 
-They go through etcd's gRPC. Nodes now use a cheaper path: see [catalog-speed.md](catalog-speed.md).
+They go through etcd's gRPC. Nodes later used a cheaper path: see [catalog-speed.md](catalog-speed.md).
 
-## Threads and the collector
+## Threads, and Go's garbage collector
 
 Microseconds of CPU for each operation, and thousands of operations a second. A commit has two comparisons and one 300-byte put.
 

@@ -1,6 +1,10 @@
 # Linearizable reads in one round trip
 
-The idea stands, but this entry describes it on etcd. [The catalog on Raft and RocksDB](catalog-on-raft.md) says what changed.
+A reader asks the shard's leader for the keys and, at the same time, asks another member for its Raft term. If no later term has begun, the leader's
+answer is current. So a read is linearizable in one round trip, with no lease and no wait for a disk.
+
+**Partly replaced:** the idea stands, but this entry describes it on etcd. [The catalog on Raft and RocksDB](catalog-on-raft.md) says what changed,
+and [The catalog](../docs/design/catalog.md#a-read) describes reads now.
 
 ## The problem
 
@@ -16,7 +20,7 @@ counters that are raised as Raft's messages leave (`said.go`), so neither touche
 1. the leader has led term T in this run, has spoken in no later term, and has applied an entry of T;
 2. it has applied everything that it has told a follower to be committed;
 3. the witness has spoken in no term after T;
-4. each of the two accepts the other's process as the present holder of its seat.
+4. each of the two accepts the other's process as the one that now runs that member.
 
 Otherwise the read goes through etcd's ReadIndex as before. That also serves a reader that can reach only one member.
 
@@ -37,13 +41,14 @@ can have seen yet: those writes have not returned, and are ordered after the rea
 
 The state holds only committed entries, so a later read, which by the same argument holds all that this one saw, never goes back.
 
-**Restarts.** A member serves only after the [start guard](catalog-rejoin.md) has given it a term at least as high as any it may have voted in, and its
-counter starts there. So a witness with an old or empty disk is as good as any.
+**Restarts.** A member serves only after [the check at its start](catalog-rejoin.md) has given it a term at least as high as any it may have voted
+in, and its counter starts there. So a witness with an old or empty disk is as good as any.
 
-**Replaced machines.** This is the case that we nearly missed. A machine that was replaced may still run, and knows nothing of its successor's votes; a
-reader with an old list of addresses could pair it with a deposed leader. Raft's own links are fenced by run ids, so the answers carry those too. A
-successor takes part only after *both* others have accepted it in place of the old run, so by t0 whichever of the pair is genuine has stopped
-naming the other (4). It also keeps a member from being its own witness, or one of another shard.
+**Replaced machines.** This is the case that we nearly missed. A machine that was replaced may still run, and knows nothing of its successor's
+votes; a reader with an old list of addresses could pair it with a deposed leader. Raft's own links shut out an old process by the random *run id*
+that each draws at its start, so the answers carry those too. A successor takes part only after *both* others have accepted it in place of the old
+run, so by t0 whichever of the pair is genuine has stopped naming the other (4). It also keeps a member from being its own witness, or one of
+another shard.
 
 No step uses a clock. Timers only choose whom to ask: the other follower 1 ms after the leader's answer, and ReadIndex after 50 ms.
 We add no consensus: this is the quorum check of ReadIndex, with the reader carrying the messages.

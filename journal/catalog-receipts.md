@@ -1,6 +1,12 @@
 # The catalog and its receipts
 
-**Partly replaced:** the rules now [run in the shard](rules-in-the-shard.md), and waits are [counted by its clock](logical-clock.md). Receipts are as described here.
+Each write stores its result, called a *receipt*, in the same commit as its object, and every retry is given that result. A fresh
+upload's receipt is inside the object's own record, so it writes one key. What a write does is decided by *rules*, which are pure
+functions of the keys that they read.
+
+**Partly replaced:** this entry is from when gateways ran the rules, and committed to etcd by compare-and-swap. The rules now
+[run in the shard](rules-in-the-shard.md), and waits are [counted by its clock](logical-clock.md). The records stand, apart from
+offers, and [The catalog](../docs/design/catalog.md#what-it-holds) describes them.
 
 ## The problem
 
@@ -11,9 +17,10 @@ And it must be cheap: a 4 KiB put has about 500 us of CPU for the whole cluster,
 
 ## One idea: a decision is a pure function of the keys it consulted
 
-The engine can read some keys, and write some keys if others still have given values. A rule (`rules.rs`) runs against a `View`, which
-notes each key that the rule asks for. Those keys become the transaction's checks. Nobody lists checks by hand, so nobody can forget
-one, and a paused gateway's transaction is either still right or rejected. Three things came out of this that I had not planned:
+The *engine*, which was etcd or else a store embedded in the single-process server, can read some keys, and write some keys if others
+still have given values. A rule runs against a `View`, which notes each key that the rule asks for. Those keys become the transaction's
+checks. Nobody lists checks by hand, so nobody can forget one, and a paused gateway's transaction is either still right or rejected.
+Three things came out of this that I had not planned:
 
 - **A commit with no read.** A key that was never read is guessed to be absent, and the guess is checked like any other value. A fresh
   upload is the ordinary rule run on an empty view: one transaction, seven checks, one key written.
@@ -24,6 +31,10 @@ Checks compare values, not revisions. That sends an overwritten record twice, bu
 changes back does no harm, because the decision depended on nothing else.
 
 ## The records
+
+To *purge* is to remove old receipts, tombstones and fences. Each range of keys has a *guard*, a record that every commit checks. It
+then held a *horizon*, the time before which idempotency keys and uploads were refused, and a *floor*, the highest version among purged
+tombstones.
 
 | Record | Why it is there | Removed |
 |---|---|---|
@@ -36,8 +47,8 @@ changes back does no harm, because the decision depended on nothing else.
 | offer | [a hot name](hot-names.md): writes that any gateway may commit | by the one that does |
 | closure | a bucket is being deleted, or is gone | when the delete fails, or the bucket is made again |
 
-Tombstones have a key space of their own. That costs a fresh upload one more check, but a list after `rm -r` would otherwise wade
-through a day of the dead. A purge raises the guard only to the newest thing that it removed, not to its cut-off, so a keeper with a
+Tombstones have a key space of their own. That costs a fresh upload one more check, but a list after `rm -r` would otherwise read
+through a day's tombstones. A purge raises the guard only to the newest thing that it removed, not to its cut-off, so a keeper with a
 wild clock can expire keys early but cannot push the horizon into the future, where it would refuse every write.
 
 **The collector needs no conditional commit.** The first plan was to read a name's layouts, expand the manifests, and commit if nothing
@@ -98,8 +109,8 @@ round trips on a slow link. This deserves another run on a quiet machine.
 
 ### Hot names
 
-Eight gateways overwrite one name. Left to race (91725f7), each round has one winner and all the rest read again. With a lane for each
-name, a process has one transaction in the race, and a win commits all that queued behind it.
+Eight gateways overwrite one name. Left to race (91725f7), each round has one winner and all the rest read again. With a queue for each
+name, which we called a *lane*, a process has one transaction in the race, and a win commits all that queued behind it.
 
 | Writers | Racing: a second; p99 | Lanes: a second; p99 |
 |---|---|---|
@@ -118,8 +129,9 @@ use. Our member now answers plain reads itself, after the same quorum check (26a
 | about 100,000 | 30 ms; 53 ms | not measured |
 | 1,000,000 | 149 ms; 319 ms | 1.1 ms; 2.6 ms |
 
-A page of 1,000 from a million takes 5 ms. Each stripe is asked for its share and two standard deviations more, so one round is usually
-enough; a stripe whose rows were skipped by a delimiter asks for less next time.
+A page of 1,000 from a million takes 5 ms. Names are hashed into *stripes*, and a list merges a scan of each. Each stripe is asked for
+its share and two standard deviations more, so one round is usually enough; a stripe whose rows were skipped by a delimiter asks for
+less next time.
 
 ### Failover
 
@@ -141,7 +153,8 @@ between one and six tests. The epoch is caught only on etcd, since embedded shar
 ## Limits
 
 - An attempt that outlasts the retention fails, and must resume from its checkpoint.
-- Every value has a CRC bound to its key, and a damaged one is read from another member. A member [finds damage itself](catalog-damage.md), and is refilled.
+- Every value has a CRC bound to its key, and a damaged one is read from another member. A member
+  [finds damage itself](catalog-damage.md), and is refilled.
 - Receipts and fences were all kept for a day, which [the farm could not afford](catalog-size.md).
-- Nothing moves ranges yet. A mover must copy every space and the range's closures, carry the guard, and change the old guard rather
-  than remove it. One test does such a move by hand.
+- Nothing moved ranges yet; [that came next](range-moves.md). A mover must copy every space and the range's closures, carry the guard,
+  and change the old guard rather than remove it. One test does such a move by hand.

@@ -1,6 +1,10 @@
 # A catalog member that comes back with an old or empty disk
 
-**Replaced by [rejoining by fencing](rejoin-by-fencing.md).** The rule below could stall after one lost disk, and did not extend to five members.
+**Replaced** by [rejoining by fencing](rejoin-by-fencing.md), because the rule here could stall after one lost disk, and did not extend to five
+members.
+
+A catalog member that started asked both other members how far their logs went, and did not vote for a candidate with less. That kept a member
+with an old or empty disk from undoing saved writes. The rule was built around etcd, by filtering its messages.
 
 ## The problem
 
@@ -33,11 +37,11 @@ innocent one in which L saved nothing. The designs differ in what they need afte
 | Old disk, same leader | Fine | etcd panics | Detected, and repaired |
 | Uses only etcd's public API | Yes | Yes | No: four private fields |
 
-An earlier study tried the first two by hand, and neither lost writes with two healthy members. Only the third was built here, so
-this table is argument and not measurement. What decided it was the power cut. The first two cannot work without a quorum, so they
-need another procedure, which compares logs offline, agrees on who starts, and must itself survive crashes; for the first, also with
-a membership that was changing when the power went. That code would run rarely and matter most. The third has one path, which every
-start takes.
+A trial before the project began, which is not in this repository, tried the first two by hand, and neither lost writes with two healthy
+members. Only the third was built here, so this table is argument and not measurement. What decided it was the power cut. The first two cannot
+work without a quorum, so they need another procedure, which compares logs offline, agrees on who starts, and must itself survive crashes; for
+the first, also with a membership that was changing when the power went. That code would run rarely and matter most. The third has one path,
+which every start takes.
 
 ## The rule
 
@@ -55,10 +59,10 @@ Then its peers' messages are let in through a gate (`internal/rejoin/gate.go`), 
 messages. The two that we make up, "there is a later term" and "your election timer has expired", are things that Raft must
 tolerate at any moment. So we add no consensus of our own, and a slip in the gate can at worst bring back stock etcd's behaviour or a wait.
 
-**Why it is safe.** Suppose at most one of the three has forgotten anything. If it is not this member, the gate only withholds, and that is always
-safe. If it is, both witnesses are sound. Every entry that was committed with this member's help, or still may be, is in a witness's log, so
-by Raft's own argument any log that is at least `Floor` holds it. The member therefore votes only where it would have, had it
-forgotten nothing. A witness that is still catching up passes its floor on, so faults that follow one another are covered too.
+**Why it is safe.** Suppose at most one of the three has forgotten anything. If it is not this member, the gate only withholds, and that is
+always safe. If it is, both of the others, its *witnesses*, are sound. Every entry that was committed with this member's help, or still may be,
+is in a witness's log, so by Raft's own argument any log that is at least `Floor` holds it. The member therefore votes only where it would have,
+had it forgotten nothing. A witness that is still catching up passes its floor on, so faults that follow one another are covered too.
 
 **The exception.** After a power cut one log is the longest, and nobody can catch up until there is a leader. Somebody who lacks the last
 entries has to vote, and no one can tell whose disk is old. `VoteFrom` makes that the second best, which may vote only for a log proved
@@ -81,8 +85,8 @@ what it had sent. But if it then crashes, the floor is an entry that nobody has;
 witness waits until all that it has sent is durable, and reports that.
 
 **Messages outlive their sender.** A vote request from before the crash may still sit in a paused peer's socket, and arrive after that peer has
-testified. Each process has a random run id. A witness closes every link to the old run before it answers the new one, and accepts only the run that
-answers at the configured address.
+answered the new process. Each process has a random run id. A witness closes every link to the old run before it answers the new one, and
+accepts only the run that answers at the configured address.
 
 **One member is its own majority.** etcd applies the three entries that name the members while it is still writing them. A crash there can leave
 an empty log and a database that names only this member, which would elect itself with no message for the gate to drop. This was found by reading
@@ -91,7 +95,7 @@ the code, after the crash tests had passed. A folder is now thrown away unless i
 **etcd panics on another goroutine** when its database is unreadable, so `recover` was not enough; the test with a damaged disk showed that. A hook in its
 logger catches it now. The files are set aside only after both other members have shown that they have theirs.
 
-## Seats, not addresses
+## Members have names, and not addresses
 
 etcd knows each member by an address that cannot be dialled, and we link it to the real one from the config. That keeps it deaf until the gate is in
 place, and three more things follow:
@@ -121,8 +125,9 @@ not their bytes, and one entry can be 128 commits.
 ## Limits
 
 - A member that restarts while another is dead waits, even with a perfect disk. This follows from the problem, not from the design.
-- Two disks that go bad together are beyond three copies. Two empty or damaged ones are noticed, and wait for an operator. An old one cannot be, so old plus old,
-  or old plus empty, can lose writes that the third never had.
+- Two disks that go bad together are beyond three copies. Two empty or damaged ones are noticed, and wait for an operator. An old one cannot be,
+  so old plus old, or old plus empty, can lose writes that the third never had.
 - A machine restored with its memory is the same run, and is not noticed.
-- etcd checksums its log but not its database. [checker.md](checker.md) says what was done about that.
-- The power cuts in these tests are SIGKILL, which keeps the page cache. They test the rule; [the fault suite](fault-suite.md) tests etcd's syncs.
+- etcd checksums its log but not its database. [The first reading of the code](first-reading.md) says what was done about that.
+- The power cuts in these tests are SIGKILL, which keeps the page cache. They test the rule; [the fault suite](fault-suite.md) tests etcd's
+  syncs.

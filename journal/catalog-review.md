@@ -1,7 +1,8 @@
 # A second reading of the Raft catalog
 
-Each write to a member's log now carries a number, which is copied to a second file once the write is synced. A log that ends before that number is damaged, and
-not merely torn. A caller also names the shard that it wants when it connects, and a restore keeps each object's age. The reading found nothing wrong in the rules.
+A second reading of the new catalog led to three changes. Each write to a member's log now carries a number, which is copied to a second file once the write is
+synced. A log that ends before that number is damaged, and not merely torn. A caller also names the shard that it wants when it connects, and a restore keeps each
+object's age. The reading found nothing wrong in the rules.
 
 ## The end of the log
 

@@ -1,16 +1,23 @@
 # A catalog that stops growing
 
-**Partly replaced:** ticks and horizons by [the logical clock](logical-clock.md), and paced batches by [larger ones, several at once](collection-keeps-up.md).
+The result of a write is kept for only 15 minutes if a client library made its idempotency key, because such a key contains its time and can be refused afterwards. A
+replaced version is collected with no fence. So the catalog stops growing under a steady load of overwrites.
+
+**Partly replaced:** the way of counting waits by [the logical clock](logical-clock.md), and the batches that adapt their size by
+[larger ones, several at once](collection-keeps-up.md). The figures are from etcd.
 
 ## The problem
 
-Each overwrite left a receipt, and its collection a fence, for the whole retention of a day. The farm overwrites 7,200 times a second: 1.2 billion keys, and
-four shards full in 23 minutes. Collection took a commit and two reads for each note. And a new leader counted the grace time again from nothing.
+Each overwrite left a *receipt*, which is the stored result of the write that it replaced, and a *garbage note*, which lists that version's chunks. Collecting those
+left a *fence*, which stops their upload from committing again. Receipts and fences were kept for the whole retention of a day. The farm overwrites 7,200 times a
+second, so that would be 1.2 billion keys, and would fill four shards in 23 minutes. Collection took a commit and two reads for each note. And a new leader counted
+the grace time again from nothing.
 
 ## Receipts: minutes for a library's keys
 
 A key that a library made carries its time, so forgetting its result early can only cause a refusal. Such receipts are now *brief*, and go after `retry_window`. An
-application's keys keep the day. The guard has a horizon for each, so that purging the first kind neither ends a slow upload nor drops a receipt of the second.
+application's keys keep the day. Each range has a *guard*, a record that every commit checks. It has a *horizon* for each kind of receipt: the time up to which they
+have been purged. That way purging the first kind neither ends a slow upload nor drops a receipt of the second.
 
 The work was in the slow writes, whose keys grow old while they run. A checkpoint already proved that a key had no result. Four cases had none:
 
@@ -35,9 +42,9 @@ the same 15. For the same reason a receipt stays until its range has one that is
 
 ## Collection
 
-**A replaced version needs no fence.** A fence stops an upload from naming its chunks again. The one that committed a version is stopped by its receipt, and
-when that is purged, by the horizon. So a version's proof is now a removal of 64 notes or more in one commit, and one read of their names' records, in case a
-restore has brought one back. Ranges are worked on side by side, and deletions go in rounds of 100 chunks a group.
+**A replaced version needs no fence.** A fence stops an upload from naming its chunks again. The one that committed a version is stopped by its receipt, and when
+that is purged, by the horizon. So the *proof* that a version's chunks may go is now a removal of 64 notes or more in one commit, and one read of their names'
+records, in case a restore has brought one back. Ranges are worked on side by side, and deletions go in rounds of 100 chunks a group.
 
 Repair used the fence to recognise a lone copy as garbage. It now asks about any lone copy whose upload is older than `grace` and has no checkpoint, and makes
 the usual proof. If a wrong clock makes that a live upload, the cost is a retry.
@@ -66,9 +73,9 @@ load average was 100 to 260:
 | Stamp notes when a keeper first sees them | A write for each note, as dear as collecting it |
 | **A count in the range's guard** | The commit that makes a note already checks the guard, so the stamp is exact and free |
 
-Any keeper, leading or not, adds one to a count that it has seen unchanged for an eighth of `grace`. The keeper's table of waiting versions is gone, and with it the
-limit of 500,000 beyond which it trusted clocks. The price is one rejected commit for each gateway and range every 15 s, while there is garbage. If *every* keeper
-dies within 15 s of starting, nothing is collected. The counts for abandoned uploads [followed later](creep.md).
+The count was called a *tick*. Any keeper, leading or not, adds one to a count that it has seen unchanged for an eighth of `grace`. The keeper's table of waiting
+versions is gone, and with it the limit of 500,000 beyond which it trusted clocks. The price is one rejected commit for each gateway and range every 15 s, while
+there is garbage. If *every* keeper dies within 15 s of starting, nothing is collected. The counts for abandoned uploads [followed later](creep.md).
 
 ## Does it level off?
 

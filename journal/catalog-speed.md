@@ -2,6 +2,9 @@
 
 **Replaced** by [The catalog on Raft and RocksDB](catalog-on-raft.md). This entry is about the etcd member, which no longer exists.
 
+Most of a member's CPU went on messages and the threads that they woke. So gateways spoke a batch protocol to it in place of gRPC, and commits were batched both in
+each gateway and in the member. The present catalog still batches in both places.
+
 ## The problem
 
 At the baseline (eff39bb) the catalog was most of a small operation's wait, and a third of all CPU. `perf` showed little that was work. Half of a member's time was

@@ -1,9 +1,10 @@
 # Charging a request for what it holds
 
-A stream's slot pays for a request of ordinary size. Whatever a request holds beyond that is charged to its tenant first, and the request ends as
-`Busy` if the charge is refused. Metadata is kept in a compact form, and a page of a list waits for its reader in the stream's own pages.
+A stream's *slot*, which is the permission to open it, is charged enough memory for a request of ordinary size. Whatever a request holds beyond that is
+charged to its tenant first, and the request ends as `Busy` if the charge is refused. Metadata is kept in a compact form, and a page of a list waits for its
+reader in the stream's own pages.
 
-*A slot now pays for less: see [What a parked stream costs](parked-streams.md).*
+Later changes: [a slot now pays for less](parked-streams.md).
 
 ## The problem
 

@@ -1,7 +1,11 @@
-# The checker, and an audit of the promises
+# The checker
 
-[docs/spec/guarantees.md](../docs/spec/guarantees.md) is the result. This says how the checker came to cope with hot keys, how we know that it
-can fail, and what the audit found. All times are from a shared machine with a load of about three times its cores.
+The checker judges a *history*, the record of every call that clients made, against [the guarantees](../docs/spec/guarantees.md).
+It applies plain rules first, so that a failure names the promise that was broken. Only then does it search for a linearization,
+with the Porcupine library, on a history that it has first made smaller without changing the answer.
+
+Defects that are planted on purpose show that it can fail. All times here are from a shared machine with a load of about three
+times its cores. [The first reading of the code](first-reading.md) has an entry of its own.
 
 ## Rules first, then a search
 
@@ -13,7 +17,8 @@ delete in doubt that would have had to take effect twice.
 ## Hot keys
 
 Porcupine's time is exponential in the number of operations that overlap, and its memory is quadratic in their total. A hot key has
-hundreds that overlap, and a write in doubt overlaps everything after it. We make the problem smaller without changing its answer:
+hundreds that overlap, and a write *in doubt*, whose client never learned its outcome, overlaps everything after it. We make the
+problem smaller without changing its answer:
 
 - Versions put all puts, deletes and successful reads in one order. Of a version's reads only two matter: the one that ends first
   and the one that starts last.
@@ -61,63 +66,3 @@ Each scenario is staged, and runs once without its defect and once with it.
 
 The stale read is a cache that answers by itself. Serializable reads from a deposed leader would be closer to etcd's own hazard, but
 a gateway leaves such a member at its first slow request, so a test of that would pass by luck on a busy machine.
-
-## What the audit found
-
-### A flipped bit in the catalog could lose an object
-
-Values had checksums, which gateways verified. That does nothing for a row that is not returned. With the fix taken out, the new
-tests show that after one flipped bit and a restart, a member **lacks a saved row** if the bit was in its key, and **brings back a
-deleted one** if it was in a tombstone. The first is worse than a stale read: the collector asks the same member whether anything
-names a chunk, and would delete all three copies. A damaged value is also compared as it is, so that member applies the log differently.
-
-| Option | Why not, or why |
-|---|---|
-| Read from two members | Doubles the cost of every read, and leaves the member diverging. |
-| Compare hashes with the peers at start and now and then | Each start costs all three members a full scan, at a revision that none has compacted. Between two checks, a comparison can still go wrong. |
-| Have each member check itself | Chosen. It needs no peer, and stops *before* the wrong comparison. |
-
-Only the last was built. A wrapper around etcd's store puts a checksum on each row, and verifies it on every read, comparisons
-included. The sum of all live rows' checksums is written in the same database transaction as the rows, and is verified at load, in
-a snapshot from the leader, and by a scrub. On damage the wrapper blocks for ever, since etcd would take an error in a comparison for
-"false", and the member starts again as one with a lost disk.
-
-It costs four bytes a row. The CPU cost is lost in the noise: 132 and 129 us a commit without it, 140 and 111 us with it; 31 and 31 us
-a read without, 30 and 26 us with. We have not measured what it adds to the start of a full shard, and no test stages a damaged snapshot.
-
-Still open: the index of the last applied entry is not covered; and the single-process server's redb catalog has the same hole, with
-no other copy to mend it from.
-
-### A put that was resent after its bucket was made again took effect twice
-
-Receipts are filed under the bucket's id, and a new bucket got a new one. Put, delete, remove the bucket, make it, resend: the object
-came back, against P3.b and P3.e. Versions began again at 1 as well, so an old condition could come true.
-
-Refusing keys that are older than the bucket lets a clock decide, and refuses honest puts just after it is made. Looking for receipts
-under the old id costs every write a second read. We changed the design instead: **a name keeps its id**. An id still never passes to
-another name or tenant, which is all that safety needed. To the ranges, a bucket that is made again is one whose delete failed, and
-they knew how to handle that. An error and three retry loops went away.
-
-The price is one small record for each name that was ever deleted. And a multipart upload that was left open in the old bucket is
-there in the new one until it expires.
-
-### Read, and found sound
-
-The commit's in-doubt accounting, the guard against purged receipts and tombstones, the collector's order of reads, checkpoint
-takeover, and the rule for ending a move: we found no way to lose data or get a wrong answer. This was reading, and is no proof.
-
-One thing is slow, though right. A large put to a cluster in which two of three disks fail every sync goes on for about 100 s with
-a timeout of 2 s, because each attempt moves bytes, and that counts as progress. A deadline cuts it short.
-
-### Cases that had no test, or too weak a one
-
-| Case | What was missing |
-|---|---|
-| P1.e | Failed syncs were tested in one store, and never through a cluster and a power cut. |
-| P1.f, P4.b | No test named them. |
-| P1.g | No byte had been written or read past 4 GiB through a gateway. The new test resumes from an invented checkpoint just below. |
-| P4.c | No clock was skewed, and no upload that began first had committed last. |
-| P5.e, P5.f | A node was paused, but none had a stuck disk and a live socket. |
-| P5.h | No link had limited bandwidth. At 2 MB/s, 350 to 510 KiB of a download arrive while a head is awaited. |
-
-P5.k's trace is of the transport's server with a slow consumer, and not of a whole gateway.

@@ -1,4 +1,14 @@
-# How the client rides through failures
+# When a client leaves its gateway
+
+A client leaves a silent gateway only if another gateway completes a handshake while the first is still silent. Each connection
+has an assigned gateway, to which it returns when it can. A write is reported as unknown only if some attempt sent its whole
+body and got no definite answer.
+
+Later changes: gateways now [make the assignments](range-moves.md#what-we-got-wrong), a gateway that is slow
+[is left too](peer-health.md), and refused operations [wait for a retry budget](overload.md).
+[Resuming uploads](resuming-uploads.md) and [stalled downloads](stalled-downloads.md) have entries of their own.
+
+## The problem
 
 A gateway keeps no state, so surviving its death is the client's job. The targets: no error reaches the application, a paused
 gateway costs a small operation 1.5 s at most, a long upload sends at most 128 MiB again, and 2,400 dropped connections are
@@ -37,78 +47,29 @@ to the ping, 600 ms of silence, and the rest. With one killed, it was 0.24 s.
 ## Where each connection goes
 
 Dialling at random would give 40 gateways 60 connections each, give or take 7.7, so the fullest would be near the limit of 1.3
-times the mean. Moving to the least loaded needs fresh figures, and can flap. Instead each place in the pool has a *home*, dealt
-round the sorted list from a random start. A place that is away tries to go home every 2 to 4 s, and its old connection finishes
-its streams. So a returning gateway gets back the connections that it lost, and a new one takes its share from each of the others.
+times the mean. Moving to the least loaded needs fresh figures, and can flap. Instead each of a client's connections is
+*assigned* a gateway, by going round the sorted list from a random start. One that is elsewhere tries to return every 2 to 4 s,
+and the old connection finishes its streams. So a returning gateway gets back the connections that it lost, and a new one takes
+its share from each of the others.
 
-Clients in one process deal from one counter, which makes a benchmark's spread exact. Separate processes do not, so for a real
-farm the spread is little better than random. That is not solved.
+Clients in one process take their assignments from one counter, which makes a benchmark's spread exact. Separate processes do
+not, so for a real farm the spread is little better than random. That was [solved later](range-moves.md#what-we-got-wrong).
 
-Our first ranking put home first again two seconds after it had failed. A paused gateway's kernel accepts connections, so each
-later redial would have hung until the hedge (a second dial, after 1.5 to 3 s). Now a gateway that has failed comes last until it
-has answered again, and only a place that already has a connection tries it.
+Our first ranking put the assigned gateway first again two seconds after it had failed. A paused gateway's kernel accepts
+connections, so each later redial would have hung until a second dial was made, after 1.5 to 3 s. Now a gateway that has failed
+comes last until it has answered again, and is tried only by a connection that is working elsewhere meanwhile.
 
 In `storm.toml`, 99% of 2,400 connections were back in 0.58 s, and in 1.48 s when one gateway was killed as well. A first run,
-at a load average of 136, took 3.03 s, which misses the target. In that run and in the one with the kill there was no error, but
-small operations then took 10 s and more until the paced streams ended. In the second they were waiting inside the gateway,
-whose budget was full. That is open.
-
-## Checking a checkpoint without reading it
-
-A resumed upload must not build on a checkpoint of other bytes. Reading the prefix again proves it, but at 7 GB of an 8 GB master
-that is the cost that resuming was meant to save. Keeping the running checksum at every block costs memory, and a pipe cannot be
-read again at all.
-
-The client keeps one number: the checksum at the furthest point that it ever read to. It takes the gateway's checksum on trust,
-goes on from there, and on passing that point must arrive at the same number. The bytes in between had to be sent again anyway.
-The same test catches a source that changed between attempts. Only a new process, which has no such number, reads the prefix.
-
-A 1,200 MiB file whose gateway was killed read 19, 34 and 51 MiB again. One whose client was killed after 400 MiB, and run again
-with the same key, sent 1,216 MiB in all.
-
-Reading the gateway's side showed a hole: after a mismatch the useless checkpoint stayed, so the new body could make none of its
-own. `Put.start_over` throws it away. A pipe never uses it, since it could destroy the checkpoint of a twin that cannot go back.
-
-## How much a pipe keeps
-
-A pipe's blocks stay in memory until a checkpoint covers them. Two choices matter: its share of the budget, and when it asks.
-Three runs each; times in seconds, checkpoints in brackets.
-
-| | 400 MiB, budget 256 MiB | 200 MiB, budget 16 MiB | The same, over 60 MB/s and 10 ms |
-|---|---|---|---|
-| a file, for comparison | 1.2 to 1.7 (12) | | 3.66 to 3.77 |
-| a stream's share (`stream-share`) | 0.9 to 2.2 (55) | 4.7 to 6.5 (398) | |
-| a connection's share, asking when full (`ask-when-full`) | 0.8 to 1.8 (12) | 0.9 to 1.7 (28) | 4.28 to 4.43 |
-| a connection's share, asking at half (kept) | 0.8 to 1.9 (12) | 1.2 to 1.5 (52) | 3.67 to 3.86 |
-
-A stream's share is a twentieth of the budget, and every checkpoint ends a chunk, so it litters storage even when it costs no
-time. Pipes now have a tenant of their own in the budget: together they can take most of the surplus, but never all.
-
-We expected asking early to win everywhere. On loopback it wins nothing and doubles the checkpoints, and we nearly removed it.
-It pays when the link is the limit: a pipe then runs as fast as a file, where asking when full leaves the link idle for each sync
-and commit, and takes 16% longer.
-
-There is no deadlock because a pipe that holds blocks never waits for memory, only for a checkpoint, which needs none of ours.
-An idle pipe asks for one when others are short. A 4.3 GiB pipe peaked at 98 MiB resident.
-
-## Stalled downloads
-
-Nobody polls a stalled download, so one task for each client sweeps them when memory is short. It cancels the stream, which frees
-the slot too, and the next read opens another at the same offset of the same version. A task for each download would have been
-307,200 tasks. The stream sits behind a lock that is held only during a poll, so even an abandoned `next()` pins nothing.
-
-Our first test of this passed with the sweep switched off (`no-sweep`), even with a budget of 2 MiB: shares shrink as memory fills,
-so the last stream still moved, only more slowly (5.2 s against 1.8 s). The test now also demands that a stalled download is
-dropped, and fails without the sweep.
-
-A `Download` is 424 bytes and its `next()` 224; a `put` of `Bytes` is 2,080. Paths that are rarely taken are boxed.
+at a load average of 136, took 3.03 s, which misses the target. In that run and in the one with the kill there was no error,
+but small operations then took 10 s and more until the slow streams ended. In the second they were waiting inside the gateway,
+whose budget was full. [Small requests now have a part of it](gateway-speed.md#overload).
 
 ## Failed, or unknown
 
-An attempt is in doubt only if its end mark left and no definite answer to *that attempt* came back. The stream is cancelled
-before we look, or a queued end mark could leave just afterwards. Counting every attempt that sent an end mark would have made
-"no such bucket" unknown for each small put, whose end mark leaves with the request. Once one is in doubt, only an answer from a
-receipt settles it.
+An attempt is *in doubt*, which means that it may have taken effect, only if the mark that ends its body left and no definite
+answer to *that attempt* came back. The stream is cancelled before we look, or a queued end mark could leave just afterwards.
+Counting every attempt that sent an end mark would have made "no such bucket" unknown for each small put, whose end mark leaves
+with the request. Once one is in doubt, only the result that the catalog has stored for the write's key settles it.
 
 An empty retry budget slows retries to one or two a second; it does not fail them. Failing would turn a catalog election into
 errors in the application.

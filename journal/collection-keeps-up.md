@@ -3,7 +3,8 @@
 The keeper removes a thousand garbage notes or receipts in one command that reads nothing, and has four such commands in flight for each range. A storage node
 deletes the chunks of all the requests that are waiting together, so that they share their syncs.
 
-This replaces the paced batches in [A catalog that stops growing](catalog-size.md).
+A *garbage note* lists the chunks of a replaced version, and a *receipt* is the stored result of a write. This replaces the batches that adapted their size, in
+[A catalog that stops growing](catalog-size.md).
 
 ## The problem
 

@@ -1,19 +1,29 @@
 # Collection: freeing space without ever freeing the wrong thing
 
-Space leaks in three ways. A replaced or deleted version leaves a garbage note. An abandoned upload may leave a checkpoint. And an orphan
-leaves nothing at all: its gateway died before any checkpoint, or a node was away when it was collected, or an old disk brought it back.
+To delete an unfinished upload's chunks, the keeper first *fences* that upload, with a record in the catalog that stops it from ever committing.
+It then reads everything that the name refers to, and deletes only the chunks that are not there. No clock decides whether a deletion is safe.
+[Failure and repair](../docs/design/failure.md#collection) describes the result.
 
-All three end in one routine. It fences the upload in the catalog, then reads what the name refers to, and deletes only what is not there.
-That proof never expires, so a keeper may sleep for a day between proof and deletion. Everything else here only chooses candidates, and may
-be as wrong as it likes.
+Later changes: replaced versions [need no fence](catalog-size.md#collection), and waits are counted by [the shard's clock](logical-clock.md) and
+not by the keeper's. The catalog was still etcd when the figures here were taken.
+
+## The problem
+
+Space leaks in three ways. A replaced or deleted version leaves a *garbage note*, a record that lists its chunks. An abandoned upload may leave a
+*checkpoint*, which lists those that it had saved. And an *orphan* is a chunk that no record leads to: its gateway died before any checkpoint, or
+a node was away when it was collected, or an old disk brought it back.
+
+All three end in one routine. It fences the upload in the catalog, then reads what the name refers to, and deletes only what is not there. We
+call that a *proof*. It never expires, so a keeper may sleep for a day between proof and deletion. Everything else here only chooses candidates,
+and may be as wrong as it likes.
 
 Figures are single runs of release builds on a default local cluster, on 32 cores that other work kept at a load of 35 to 130.
 
 ## Finding orphans
 
-Asking the catalog about each chunk would add three reads to every write, for ever. So the sweep scans the catalog into a Bloom filter of
-two bytes a chunk, lists the nodes against it, and asks only about what is unmarked. The filter is seeded afresh each time, so an orphan
-that it hides in one pass is found in the next. We expected that to be cheap at once. It was not:
+Asking the catalog about each chunk would add three reads to every write, for ever. So a job called the *sweep* scans the catalog into a Bloom
+filter of two bytes a chunk, lists the nodes against it, and asks only about what is unmarked. The filter is seeded afresh each time, so an
+orphan that it hides in one pass is found in the next. We expected that to be cheap at once. It was not:
 
 | | Chunks | Pass | Catalog CPU | Storage CPU | Disk reads |
 |---|---|---|---|---|---|
@@ -21,9 +31,10 @@ that it hides in one pass is found in the next. We expected that to be cheap at 
 | etcd stops at a read's limit (26a08d1) | 188,897 | 3.2 s | 1.6 s | 1.1 s | 566,691 |
 | inventories from the index alone (73e19cc) | 265,915 | 3.0 s | 3.0 s | 0.2 s | 0 |
 
-etcd counts the whole range behind a limited read, which made a paged scan quadratic. And an inventory read each chunk's header to give its
-owner, which only a suspect needs; those reads were cached here, and would be seeks on a real node. Passes are now spaced to average 2,000
-chunks a second, which at these costs is about 3% of one core for the whole cluster. The price is that a billion chunks are swept once in six days.
+etcd counts the whole range behind a limited read, which made a paged scan quadratic. And a node's list of its chunks read each one's header to
+give its object's name, which only an unmarked chunk needs; those reads were cached here, and would be seeks on a real node. Passes are now
+spaced to average 2,000 chunks a second, which at these costs is about 3% of one core for the whole cluster. The price is that a billion chunks
+are swept once in six days.
 
 ## When is an upload dead?
 

@@ -1,5 +1,11 @@
 # The credit design
 
+Credit, the permission to send, is counted in blocks of up to 16 KiB, and the receiver sets a page
+of memory aside for each. A stream has no credit until it asks, and a part of the memory budget is
+kept for streams that hold nothing, so each can always move. The rest, the *surplus*, is shared in
+proportion to what is still free. [Credit and memory](../docs/design/credit.md) describes the
+result.
+
 ## The problem
 
 Credit has to do two things that pull apart. It must bound memory, so it cannot be generous. And it
@@ -25,7 +31,7 @@ receiver must either remember the stream until the peer confirms, or have some o
 late blocks from a flood. With the connection's counters it forgets the stream and frees its memory
 at once, and the peer settles the balance later, in one frame for any number of streams.
 
-## No floor
+## No guaranteed credit for each stream
 
 The first sketch reserved two blocks for every admitted stream, so that none could starve. That is
 1.2 GiB for 38,000 streams, so it was never built. Instead a stream has no credit until it asks, and
@@ -53,45 +59,48 @@ a stalled download's unread blocks, and why windows stop at 2 MiB unless the rou
 
 ## A small upload draws on an allowance
 
-The design had a small upload ride inside its opening frame. A 256 KiB frame would hold up
+The first plan had a small upload ride inside its opening frame. A 256 KiB frame would hold up
 everything behind it, and need a second way to receive bytes. Instead OPEN *moves* credit from the
-connection's allowance to the new stream, and ordinary blocks follow in the same write. The allowance
-is the credit of stream 0, so granting it and taking it back needed no new frames.
+connection's allowance to the new stream, and ordinary blocks follow in the same write. The
+allowance is the credit of stream 0, so granting it and taking it back needed no new frames.
 
 ## Who goes first
 
-A new stream's first 16 blocks go ahead of bulk, not just its first. One farm thumbnail in a hundred
-is five blocks or more, and with a one-block turn it would wait four times for 127 others, which is
-the p99 that we are judged by. Bulk gets one block in 33 whatever happens.
+A new stream's first 16 blocks go ahead of bulk, not just its first. One of the farm's thumbnails in
+a hundred is five blocks or more. If only its first block went ahead, it would wait four times for
+127 other streams, and so would set the p99. Bulk gets one block in 33 whatever happens.
 
 ## Wrong guesses
 
 - **"A blocked write means a slow link."** Batches first grew while the kernel took them whole, and
   shrank when it did not. But with `TCP_NOTSENT_LOWAT` at 16 KiB it often does not, on any link. The
-  sender cost 0.55 CPU-s/GB where bare TLS cost 0.37 (a busy Xeon, medians of five). Batches are now
-  sized by time, to what the socket takes in about half a millisecond, and the kernel's limit follows.
+  sender cost 0.55 CPU-s/GB where bare TLS cost 0.37 (a busy Xeon, medians of five). The batches of
+  blocks that go into one write are now sized by time, to what the socket takes in about half a
+  millisecond, and the kernel's limit follows.
 - **"Congestion control is the host's business."** This host's default is BBR. In six alternate runs
-  the sender of one stream cost 0.53 to 0.74 with it, and 0.47 to 0.73 with CUBIC; of 128 streams, 0.69
-  to 0.92 against 0.54 to 0.72. We ask for CUBIC, and `congestion_control` turns that off.
+  the sender of one stream cost 0.53 to 0.74 with it, and 0.47 to 0.73 with CUBIC; of 128 streams,
+  0.69 to 0.92 against 0.54 to 0.72. We ask for CUBIC, and `congestion_control` turns that off.
 - **rustls reads 4 KiB at a time** whenever its buffer has been emptied, so a lone block took five
-  system calls. A read buffer for each thread cut one stream's cost from 1.6-2.1 to 1.0-1.5. With 128
-  streams it was no better, and may be worse (1.5-2.0 against 1.2-1.7); we kept it for bursty traffic.
+  system calls. A read buffer for each thread cut one stream's cost from 1.6-2.1 to 1.0-1.5. With
+  128 streams it was no better, and may be worse (1.5-2.0 against 1.2-1.7); we kept it for bursty
+  traffic.
 
 ## What checking found
 
 The model check runs the real state machine, with frames crossing in flight: 4.8 million states in
 `make test`, and 109 million once with `KEELHAUL_MODEL=large`. It found nothing, and neither did the
-fuzzers. A second reader found seven bugs, all in `mux`, which has the wake-ups that a model of the
-ledger cannot see. The two worst:
+fuzzers. A second reader found seven bugs, all in `crates/mux`, which wakes tasks. A model of the
+credit counters cannot see that. The two worst:
 
 - Cancelling after a successful answer dropped the unread blocks, and the next read reported a clean
   end: a short body that passed for whole.
-- An upload could hang for ever when a take-back crossed its last blocks. No FORFEIT came, and only
-  a FORFEIT revived the request for credit that was still standing.
+- An upload could hang for ever if the receiver asked for its credit back while the blocks that
+  spent it were in flight. The sender had nothing left to return, so it sent no FORFEIT frame, and
+  only that frame made the receiver look again at the sender's request for more.
 
 ## Limits
 
 - Bytes that TCP has sent and not had acknowledged are not charged. On a local network they are few;
   on a long, fast path they can reach the system's limit for a send buffer.
-- Slots cannot be taken back, so few are given on a guess when the budget is full. How tenants share
-  them came later, in [trust.md](trust.md).
+- Slots, the permissions to open a stream, cannot be taken back, so few are given on a guess when
+  the budget is full. How tenants share them came later, in [an entry of its own](tenant-shares.md).

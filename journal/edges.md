@@ -1,8 +1,13 @@
 # Requests that pass for others
 
+The S3 front accepts a write only if it knows every parameter and condition in it, and refuses the rest. A library that ignores what it does
+not know turns a narrow request into a wide one, such as the delete of a part into that of the object. Reads still ignore unknown parameters,
+as S3 does.
+
 **The problem.** The fault suite sends well-formed requests to a cluster that is being broken. It had never sent odd requests to a healthy
-one. One such request, a copy with its source in the query, emptied an object and was answered 200. So we read `s3s` and fsspec for
-everything that they pass over, and tried each against a cluster. Every row below was reproduced, and now has a test.
+one. One such request, a copy with its source in the query, emptied an object and was answered 200. So we read `s3s`, the library that the
+front is built on, and Python's fsspec for everything that they pass over, and tried each against a cluster. Every row below was reproduced,
+and now has a test.
 
 | Request | What happened |
 |---|---|
@@ -18,8 +23,8 @@ everything that they pass over, and tried each against a cluster. Every row belo
 | `keelhaul cp kh://b/x s3://c/x`; a `sync` to an empty path | They succeeded: into a folder called `s3:`, and over the working folder |
 | `keelhaul cp -r kh://b/logs kh://b`, with `logs/logs/x` | `logs/x` was replaced, perhaps before it was read |
 
-**A list of what is refused, or of what is taken?** The screen had the first, and a rule that a parameter with no value is a sub-resource.
-S3 itself ignores parameters that it does not know, so a list of those that are taken may refuse a client that S3 would serve. For writes we
+**A list of what is refused, or of what is taken?** The front had the first, and a rule that a parameter with no value is a sub-resource. S3
+itself ignores parameters that it does not know, so a list of those that are taken may refuse a client that S3 would serve. For writes we
 accept that: a refusal is seen at once, and an overwrite may never be. Reads keep the old rule.
 
 **Wrong guesses.** We expected the bugs in listings, ranges and `aws-chunked`. There were none but a carriage return that was not escaped: 900

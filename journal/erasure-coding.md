@@ -1,8 +1,8 @@
 # Erasure coding
 
-Large uploads are coded in the gateway as they pass, a stripe at a time, and what trickles stays as three copies. Each position of a coded group is
-a *column* of its own on a storage node, and a stripe takes over the pages of an ordinary window, so neither the store nor the transport learned much that is new.
-[The design](../docs/design/coding.md) describes the result. This is why it is so.
+Large uploads are coded in the gateway as they pass, a *stripe* of 1 or 1.5 MiB at a time, and what arrives slowly stays as three copies. A storage node treats each
+*position* in a coded placement group as a group of its own, called a *column*. A stripe takes over the pages in which its blocks arrived, so neither the store nor
+the transport learned much that is new. [The design](../docs/design/coding.md) describes the result. This is why it is so.
 
 ## The problem
 
@@ -58,11 +58,15 @@ called the result good. Our test only counted repairs. Once it also read through
 
 ## Smaller choices
 
-- **The last stripe's cells are as small as will hold it,** with no least size of 64 KiB. The geometry then follows from the size, and the chunk records only its scheme.
-- **Parity is computed when the stripe is whole,** not as blocks arrive, since the size of the last cells is not known before. It overwrites its pages, so there is nothing to zero but padding.
-- **Tails and manifests are coded.** At first anything of 256 KiB or less was copies. But then three failures could take a 6+3 object by its last byte, or by the list of its chunks.
-- **A remnant is not ill health.** A gateway that dies among its seals leaves a copy that repair can complete, but perhaps too few pieces. Counting those as short would keep a cluster unhealthy until the collector
-  could prove them garbage, which takes minutes. They are left to the sweep, and to the audit if the catalog names them.
+- **The last stripe's cells are as small as will hold it,** with no least size of 64 KiB. The geometry then follows from the size, and the chunk records only its
+  scheme.
+- **Parity is computed when the stripe is whole,** not as blocks arrive, since the size of the last cells is not known before. It overwrites its pages, so there is
+  nothing to zero but padding.
+- **Tails and manifests are coded.** At first anything of 256 KiB or less was copies. But then three failures could take a 6+3 object by its last byte, or by the
+  list of its chunks.
+- **A *remnant*, a chunk with too few pieces to be read, is not ill health.** A gateway that dies among its seals leaves a copy that repair can complete, but perhaps
+  too few pieces. Counting those as short would keep a cluster unhealthy until the collector could prove them garbage, which takes minutes. They are left to the
+  sweep, and to the audit if the catalog names them.
 - **A layout has no new encoding.** Its chunks may be of different schemes, so each says its own.
 
 ## What it gained

@@ -1,7 +1,8 @@
 # One name must not hold up collection
 
-In each pass, the collector makes one proof for all the attempt notes of a name, and likewise for its suspects. It takes at most 16,384
-extents of them, and leaves the rest for the next pass. Expiry rules take turns, a page each.
+Before the keeper deletes the chunks of a failed upload, it must read all the records of that name. It now does so once for each name in a
+pass, and not once for each upload. It takes at most 16,384 of one name's chunks in a pass, and expiry rules take turns, a page of objects
+each.
 
 **The problem.** A *note* says that some chunks are probably garbage, and a *proof* fences their uploads and then reads everything of that
 name which could still refer to them. Each replaced part leaves a note, and each note had its own proof. So 10,000 parts that were sent
@@ -17,9 +18,9 @@ twice meant 10,000 readings of 10,000 parts. No range began its next pass until 
 A note that names its part would have cured this case alone. A put that loses a race leaves a note too, and its proof reads all the
 parts of that name. With one proof for each name, the work of a pass grows only in proportion to the catalog, whatever clients do.
 
-**Others of the kind.** To see whether a suspect's upload was alive, the keeper scanned the name's checkpoints once for each chunk. It
-now does so once for each name. A proof kept every part's layout in memory, and now keeps only those that can matter. And an expiry rule
-ran to its end before the next began, while one that failed kept all later ones from running.
+**Others of the kind.** To see whether the upload of a chunk that nothing named was alive, the keeper scanned the name's checkpoints once for
+each chunk. It now does so once for each name. A proof kept every part's layout in memory, and now keeps only those that can matter. And an
+expiry rule ran to its end before the next began, while one that failed kept all later ones from running.
 
 **What is left.** The sweep proves orphans a group at a time, so a name whose orphans lie in many groups is read once for each. The jobs that
 expire checkpoints and multipart uploads scan the shards in order, so a shard that is down delays those after it.

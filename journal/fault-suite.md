@@ -1,11 +1,15 @@
 # The fault suite, and what it found
 
-[docs/testing/fault-suite.md](../docs/testing/fault-suite.md) says what it does. This is why, and what came of it.
+The fault suite breaks real processes from outside: with a FUSE filesystem that forgets whatever was not synced, with firewall rules, and with a
+preloaded library that shifts the clock. So it needs nothing of the code that it tests. Seven of the first ten bugs that it led to were in the etcd
+member, which [has since been replaced](catalog-on-raft.md).
+
+[The guide](../docs/testing/fault-suite.md) says how to run it, and [the simulator](cluster-simulator.md) now covers what it cannot replay.
 
 ## Faults from outside
 
-Until now a "power cut" in a cluster test was SIGKILL, which keeps the page cache. The storage engine had a simulated disk of its own,
-but the catalog is etcd, in Go, and nothing had tested its syncs. So every fault had to work on a process that knows nothing of it.
+Before it, a "power cut" in a cluster test was SIGKILL, which keeps the page cache. The storage engine had a simulated disk of its own, but the
+catalog was etcd, in Go, and nothing had tested its syncs. So every fault had to work on a process that knows nothing of it.
 
 **The disk.** We weighed two designs, and built only the second.
 
@@ -31,29 +35,29 @@ with its own group id, which nftables copies to the connections that it opens. A
 
 ## Bugs
 
-**1. A refilled catalog member came back from a power cut empty, and served.** The worst. After a blackout every call failed with "bucket
-not found", and the keeper, seeing no cluster map, made a new one. In another run a member had 0 keys at log entry 21,867, where its
-peers had 49,135, and it had been elected leader. A member far behind is sent the leader's database, and etcd renames that over its
-own without syncing the folder. It then closes the old file, which stamps it with the *new* place in the log. A power cut undoes the rename,
-and the old file claims to be up to date. The rejoin rule passes, since the log is whole. So do the row checksums, since the file is
-true to itself. We now sync between the rename and the stamp (`swap.go`). It takes over 10,000 entries, then a lost disk, then a power
-cut, so no short run could reach it; it has a test of its own now, which fails with "bucket not found" without the fix. The suite also compares the members' revisions at the end, because
-clients see a wrong follower only once it leads.
+**1. A refilled catalog member came back from a power cut empty, and served.** The worst. After a blackout every call failed with "bucket not found",
+and the keeper, seeing no cluster map, made a new one. In another run a member had 0 keys at log entry 21,867, where its peers had 49,135, and it had
+been elected leader. A member far behind is sent the leader's database, and etcd renames that over its own without syncing the folder. It then closes
+the old file, which stamps it with the *new* place in the log. A power cut undoes the rename, and the old file claims to be up to date.
+[The check that a starting member makes](catalog-rejoin.md) passes, since the log is whole. So do the row checksums, since the file is true to
+itself. We now sync between the rename and the stamp (`swap.go`). It takes over 10,000 entries, then a lost disk, then a power cut, so no short run
+could reach it; it has a test of its own now, which fails with "bucket not found" without the fix. The suite also compares the members' revisions at
+the end, because clients see a wrong follower only once it leads.
 
 **2. A power cut of a young shard lost all three disks.** etcd syncs its first log file and its database, but not their names. Wiping
 each member in turn and then cutting the power left three members that each found an empty folder. Our first guess, from reading
 etcd, was the database's name alone. The log said `disk=emptied`, which means no *log*, and we misread it and had to fix this twice.
 
-**3. A flipped bit crashed a catalog member at every start.** bbolt panics, or takes SIGBUS, on goroutines where nothing can recover.
-This ended two of the first four runs. Go can write a crash to a file, and a member that finds
-one from before it last served now treats its files as damaged. The note is used up when read, so that a crash which strikes all three for some
-other reason costs a restart and not their data.
+**3. A flipped bit crashed a catalog member at every start.** bbolt, which is etcd's database, panics, or takes SIGBUS, on goroutines where nothing
+can recover. This ended two of the first four runs. Go can write a crash to a file, and a member that finds one from before it last served now treats
+its files as damaged. The note is used up when read, so that a crash which strikes all three for some other reason costs a restart and not their
+data.
 
-**4. A flipped bit gave wrong answers.** A damaged key hid a row after a restart, and a damaged value made one member fail a
-comparison and so lack a saved write. The audit in [checker.md](checker.md) found this at the same time, and its fix, a running sum of the
-rows, is the one that we kept. The other, comparing a digest with the other members at each start, was built and passed the same
-kind of tests, but it needs a peer and makes three members read everything. It was never on main. It would have caught bug 1, which a
-member's own sum cannot, so it may yet be worth its cost.
+**4. A flipped bit gave wrong answers.** A damaged key hid a row after a restart, and a damaged value made one member fail a comparison and so lack a
+saved write. [The first reading of the code](first-reading.md) found this at the same time, and its fix, a running sum of the rows, is the one that
+we kept. The other, comparing a digest with the other members at each start, was built and passed the same kind of tests, but it needs a peer and
+makes three members read everything. It was never on main. It would have caught bug 1, which a member's own sum cannot, so it may yet be worth its
+cost.
 
 **5 and 6,** from reading the code around those. A member could not start with one bad bit in its label, which is now kept twice. And after a
 failed sync and a restart it took pages that were only in the cache for durable; it now drops the cache first. No run showed either.
@@ -79,12 +83,13 @@ Gateways, storage nodes and keepers gave no wrong answer in any run.
 
 ### Not mended
 
-- At a start, bbolt makes a map entry for each page that a page's header says it spans. By our reading, a flipped high bit there could use up
-  a machine's memory before the crash that gets the member refilled. No run has shown it.
+- At a start, bbolt makes a map entry for each page that a page's header says it spans. By our reading, a flipped high bit there could use up a
+  machine's memory before the crash that gets the member refilled. No run had shown it. [A later test did](catalog-damage.md).
 
 ## Mistakes in the suite itself
 
-These changes were made to tests after they had been written, and were reviewed by someone who had no part in them.
+A fault test may be changed only if it stays as strict. These changes were made to tests after they had been written, and each was reviewed by
+someone who had no part in it.
 
 | Change | Verdict |
 |---|---|

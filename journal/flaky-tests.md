@@ -1,16 +1,21 @@
 # What the first whole runs of the tests found
 
+A test that fails now and then is treated as a bug until its cause is known, and its limits are not loosened. Of the first such failures, three were
+bugs in the system: in form uploads, in writes to popular names, and in when a storage node syncs. The others were faults of the tests.
+
+## The failures
+
 Each part had passed alone. These failed once all of `.ci/run` was run, on a busy machine and pinned to two cores.
 
-**A form upload failed now and then with "failed to read file stream".** It looked like a flaky test, and was a bug that users would
-have met. When a read ends in a carriage return, `s3s` keeps that byte in case it begins a boundary, and gives up if the next read is
-over 64 KiB. With random bytes that is one read in 256. Forms now reach it in pieces of 32 KiB. A form of nothing but carriage returns
-failed at the first try, and is now a test.
+**A form upload failed now and then with "failed to read file stream".** It looked like a flaky test, and was a bug that users would have met. When a
+read ends in a carriage return, the S3 library, `s3s`, keeps that byte in case it begins a boundary, and gives up if the next read is over 64 KiB. With
+random bytes that is one read in 256. Forms now reach it in pieces of 32 KiB. A form of nothing but carriage returns failed at the first try, and is
+now a test.
 
-**A catalog member did not notice a flipped bit.** We first took this for a rare race with a commit. It was not rare: in 141 runs of 150
-the file had a good copy of the row again straight after the flip, so there was nothing to notice. The row was in the last page, which
-the open commit rewrites, and of which it evidently had its own copy. The test now writes 32 KiB after the row, and asserts what it did
-before. It then passed 142 runs of 142, each well before the first scrub, so it is the comparison that finds the damage.
+**A catalog member, then on etcd, did not notice a flipped bit.** We first took this for a rare race with a commit. It was not rare: in 141 runs of 150
+the file had a good copy of the row again straight after the flip, so there was nothing to notice. The row was in the last page, which the open commit
+rewrites, and of which it evidently had its own copy. The test now writes 32 KiB after the row, and asserts what it did before. It then passed 142 runs
+of 142, each well before the first scrub, so it is the comparison that finds the damage.
 
 **Three fault tests missed their share of answered calls** (96.8% to 98.7%), with no violation and no failed call in the reports. The three
 separate clusters all missed in the same round, while the load average on 32 cores was about 200. A call that is still waiting 10 s after its
@@ -24,6 +29,6 @@ run until that one gets a core. The test kit's `pause` now waits until the proce
 The catalog's own tests sent the signal in the same way, and once a list did not fail as it should have with two members "paused". We take that for the
 same race, though the test did not print what it got. They now wait too, and so do the Go and Python tests.
 
-**"Unsynced bytes are not bounded",** once in three whole runs. It was the system. A joined write of 2 MiB could begin just short of the 4 MiB at which the heap is synced, and so
-leave 5.5 unsynced. Run sixty at a time, the test failed 81 times in 300. Runs are now joined only up to the next sync, and the unchanged test passed 1,000 times in 1,000.
-The benchmarks were taken before this.
+**"Unsynced bytes are not bounded",** once in three whole runs. It was the system. A joined write of 2 MiB could begin just short of the 4 MiB at which
+a storage node syncs its file of bulk blocks, and so leave 5.5 unsynced. Run sixty at a time, the test failed 81 times in 300. Writes are now joined
+only up to the next sync, and the unchanged test passed 1,000 times in 1,000. The benchmarks were taken before this.

@@ -1,5 +1,16 @@
 # The gateway: wake-ups, threads and overload
 
+The gateway runs on one work-stealing runtime with threads to spare, because waking threads costs it
+more than TLS does, and a thread that is always busy delays small requests. Small requests have a
+part of the memory that bulk cannot take, and a bulk read waits in a queue for its storage node
+before it takes any memory.
+
+Later changes: [bursts](bursts.md) replaced the gathering of eight blocks,
+[one fair queue](one-fair-queue.md) replaced the queues here, and tasks now
+[run on the thread that woke them](short-path.md).
+
+## The problem
+
 At the baseline (`eff39bb`), `farm-mix` cost 27 CPU-seconds a gigabyte, of which TLS was a small part.
 With too little CPU it did not slow down but collapsed: small operations took seconds,
 and fewer bytes were delivered than under a lighter load.
@@ -45,18 +56,18 @@ p99 comes first. We kept work-stealing with threads to spare; `node.threads` tra
 
 Each of these was found by running `farm-mix` at two to four times its bytes on the small machine.
 
-1. **Bulk that is backed up fills all the memory that it may.** A thumbnail then waited in one line
+1. **Bulk that is backed up fills all the memory that it may.** A thumbnail then waited in one queue
    with thousands of streams, for one page at a time. Requests of 256 KiB or less now have a
    twentieth of the budget that bulk cannot take. Uploads of unknown size also counted as small for
-   their first 256 KiB, which put a quarter of the slow bytes on the small link. With both changed,
-   and gathering, one gateway thread at twice the load gave a small get p99 of 0.2 to 0.3 s. Before,
-   it gave 7.7 s at the normal load.
+   their first 256 KiB, which put a quarter of the slow bytes on the storage connection for small
+   requests. With both changed, and gathering, one gateway thread at twice the load gave a small get
+   p99 of 0.2 to 0.3 s. Before, it gave 7.7 s at the normal load.
 2. **Appends took every slot on a bulk link** when the disk was behind, so reads that the cache could
    have served waited for it. Writes may now have a quarter of the slots.
-3. **Reads took their memory and then queued.** Thousands of them did, so shares shrank and each
-   byte cost more. A bulk read now waits for a turn at its node first, holding nothing:
+3. **Reads took their memory and then queued.** Thousands of them did, so shares shrank and each byte
+   cost more. A bulk read now waits for a permit for its node first, holding nothing:
 
-| `farm-mix`, scale 4 | Before | With turns (**kept**) |
+| `farm-mix`, scale 4 | Before | With permits (**kept**) |
 |---|---|---|
 | MB/s | 787, 702, 769 | 1,262, 985, 792, 1,026 |
 | CPU, s/GB | 7.7, 9.1, 8.2 | 4.5, 6.1, 7.8, 5.9 |
@@ -66,9 +77,9 @@ Each of these was found by running `farm-mix` at two to four times its bytes on 
 | at scale 2: small get and put p99, ms | 93, 285 | 44, 77 |
 
 Deep in overload, small puts got worse. We guessed that they were now waiting for the *storage
-nodes'* memory, and gave them the reserve for small requests there too. In three more runs their p99
-was 213 to 236 ms, beside 238 and 287 without, so the guess is unproved. The turns are kept for the
-last two rows, which are where a farm would run.
+nodes'* memory, and kept a part of that for small requests too. In three more runs their p99 was 213
+to 236 ms, beside 238 and 287 without, so the guess is unproved. The permits are kept for the last
+two rows, which are where a farm would run.
 
 ## One stream alone
 

@@ -1,5 +1,11 @@
 # The Go client
 
+The Go client is written from the specification, in pure Go, and is about as fast as the Rust command line. It keeps counters and not
+a queue of frames, so its reader never waits for its writer, and it grants credit only for pages of its own memory budget.
+
+Later changes: [bursts](bursts.md) replaced its gathering of blocks, and it now [judges gateways](peer-health.md) as the Rust client
+does.
+
 `sdk/go` exists for Go programs, and as a test of the specification ([what it found](specification-gaps.md)). These are the
 choices that were its own. Except for the checksum, no alternative was built, so the reasons are arguments and not measurements.
 
@@ -24,18 +30,19 @@ lookups, which is how `hash/crc64` works, and at 12,200 MB/s with `minio/crc64nv
 
 ## Frames are state, not a queue
 
-A channel of frames to the writer is the usual Go shape, but it must be bounded, and then the reader can block on it, against T-40.
-So callers and the reader only change counters under one lock, and the writer turns them into frames when the socket has room.
-`Send` lends its blocks until the writer has copied them, which needs no reference counts. `crypto/tls` makes a system call for each
-16 KiB record, so a thin layer beneath it gathers a whole write of 128 KiB.
+A channel of frames to the writer is the usual Go shape, but it must be bounded, and then the reader can block on it, which the
+specification forbids (T-40). So callers and the reader only change counters under one lock, and the writer turns them into frames
+when the socket has room. `Send` lends its blocks until the writer has copied them, which needs no reference counts. `crypto/tls`
+makes a system call for each 16 KiB record, so a thin layer beneath it gathers a whole write of 128 KiB.
 
 ## Memory
 
-Credit is granted only for pages taken from the budget. A transfer that holds nothing gets one page in turn; more is surplus, which
-leaves the last quarter free. When anybody goes short, a sweep follows within 50 ms: a download unread for 250 ms is cancelled and
-later fetched again, one whose gateway sits on credit gets RECLAIM, and a `Writer` asks for a checkpoint. The block that an upload is
-filling is outside the budget, on purpose: only the caller can complete it, so enough idle writers could otherwise hold every page
-for ever (P5.g). `Reader` has no `WriteTo`, since a page lent to a blocked `Write` could not be taken back.
+Credit is granted only for pages taken from the budget. A transfer that holds nothing gets one page, in its turn. It may have more
+only while the last quarter of the budget stays free. When anybody goes short, the client goes through its transfers within 50 ms: a
+download unread for 250 ms is cancelled and later fetched again, one whose gateway sits on credit is asked to give it back, and a
+`Writer` asks for a checkpoint. The block that an upload is filling is outside the budget, on purpose: only the caller can complete
+it, so enough idle writers could otherwise hold every page for ever (P5.g). `Reader` has no `WriteTo`, since a page lent to a blocked
+`Write` could not be taken back.
 
 ## Parts, and gathering
 
@@ -43,8 +50,9 @@ Both came later. `PutParallel` takes an `io.ReaderAt` and a size, where `Put` co
 end of its source, and parts must be laid out in advance, so the two differ on a file that grows. A failure before the completion is
 reported as definite even if a part is in doubt, since no part is visible. Its speed has not been measured.
 
-The Rust client gathers in its transport, and guesses from a stream's pace whether to wait, because its only timer is shared by the
-connection. Here each upload has a goroutine that already keeps unsent blocks, so it just sleeps until the oldest is 1.2 s old.
+To *gather* is to hold a slow upload's blocks back, so as to send several at once. The Rust client gathered in its transport, and
+guessed from a stream's pace whether to wait, because its only timer was shared by the connection. Here each upload has a goroutine
+that already keeps unsent blocks, so it just sleeps until the oldest is 1.2 s old.
 
 ## Mistakes
 

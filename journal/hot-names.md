@@ -1,23 +1,26 @@
 # One name, forty gateways
 
-**Replaced** by [The catalog's rules run in the shard](rules-in-the-shard.md). There are no offers or lanes any more.
+**Replaced** by [The catalog's rules run in the shard](rules-in-the-shard.md), which removed the race that this entry is about.
+
+Gateways used to commit by compare-and-swap, so when several wrote one name, only one succeeded in each round trip. A gateway that had failed twice therefore left
+its writes in the catalog, as an *offer*, and the maker of the oldest offer committed them all in one transaction. The later sections record four ways in which that
+still starved writers.
 
 ## The problem
 
 `farm-cluster.toml` overwrites 400,000 thumbnails at 7,200 a second with a Zipf exponent of 1.05. Working that out, before any
 run: the most popular name gets about 700 puts a second, a tenth of all small puts, so it alone sets their p99.
 
-[Lanes](catalog-receipts.md#hot-names) had cured hot names for eight gateways: each process has one transaction in the race, and a
-win commits all that queued behind it. But a race has one winner in each round trip. With forty processes a put waits forty round
-trips on average, the 39 losers' transactions go through the log as well, and that makes each round trip longer. A slow gateway
-need never win at all.
+[A queue for each name in each gateway](catalog-receipts.md#hot-names) had cured hot names for eight gateways: each process has one transaction in the race, and a
+win commits all that queued behind it. But a race has one winner in each round trip. With forty processes a put waits forty round trips on average, the 39 losers'
+transactions go through the log as well, and that makes each round trip longer. A slow gateway need never win at all.
 
 ## The options
 
 | | For | Against |
 |---|---|---|
 | Back off after a loss | Ten lines. Takes the losers' load off the shard. | Still one gateway served in each round trip. |
-| Send the commit to the name's home gateway | The fewest round trips. | Gateways would have to know, authenticate and fail over between each other. |
+| Send all of a name's commits to one gateway | The fewest round trips. | Gateways would have to know, authenticate and fail over between each other. |
 | Let the engine overwrite blindly | No race. | Versions, receipts and garbage notes would move into every engine. |
 | Order a loser just before the winner, in a gap between versions | One more commit. | It must prove that the current record is not its own retry's, which is the very comparison that it keeps losing. |
 | **Offers** | No new link, and no new rule. | A record kind, and two commits where a quiet name needs one. |
@@ -41,9 +44,9 @@ cell is the median of three runs: puts a second; p50 and p99 in ms.
 | 40, 650 a second | 491; 977, 3,040 | 636; 63, 211 |
 | 40, 3,000 a second | 1,275; 2,830, 5,696 | 2,373; 463, 1,131 |
 
-**A wrong guess.** At first every waiter read the whole queue every 2 ms, and stepped in if the oldest offer stayed for 40 ms (ff31cf6).
-Once a round took longer than that, all forty stepped in, each with everybody's writes: p50 1,324 ms at 3,000 a second. Now a waiter
-watches one key, and the nth steps in after n times 40 ms. The next run gave 179 ms, though the table shows how much that varies.
+**A wrong guess.** At first every waiter read the whole queue every 2 ms, and stepped in if the oldest offer stayed for 40 ms (ff31cf6). Once a round took longer
+than that, all forty stepped in, each with everybody's writes: p50 1,324 ms at 3,000 a second. Now a waiter watches one key, and the nth steps in after n times 40
+ms. We call that time a *turn*. The next run gave 179 ms, though the table shows how much that varies.
 
 ## A second reading
 
@@ -112,8 +115,9 @@ With forty real gateways and only two shards on 16 cores, 7,200 puts a second fo
 On nine machines that build caught up from a backlog, and then failed the same way after a partition. This time we asked the history *which* names had timed out. The sixth most popular had four times as many
 failures as the first, and the 48th was among the worst. That is not load.
 
-A waiter gave one turn to each offer ahead of it. A fault leaves offers whose makers have given up, and with a few dozen of those the wait is longer than a put's patience. So each newcomer gave up too, and left one more, for ever. It had been so since
-turns began to follow the shard, and may be what stopped the whole farm as well. No test had both forty gateways and a fault.
+A waiter gave one turn to each offer ahead of it. A fault leaves offers whose makers have given up, and with a few dozen of those the wait is longer than a put's
+timeout. So each newcomer gave up too, and left one more, for ever. It had been so since turns began to follow the shard, and may be what stopped the whole farm as
+well. No test had both forty gateways and a fault.
 
 The wait now grows with the logarithm of the rank, so that one steps in, then two, then four, and nobody waits over six turns (`6003a7b`). Under the same faults, 7,856 puts that timed out became none.
 

@@ -1,5 +1,12 @@
 # The load generator
 
+`keelhaul bench` makes and checks each object's bytes from a fixed random pad and a mask, so that it
+costs little and needs no copy of what it wrote. It starts operations from a thread of their own,
+and counts latency from when each should have started. It limits slow downloads' read-ahead, so that
+the client library does not close the very streams that are being tested.
+
+## The problem
+
 Every figure that we publish passes through `keelhaul bench`, so its own faults would become ours.
 It could lie in four ways: by costing so much that it is the bottleneck, by starting late, by
 counting kindly, or by quietly offering less load than the file says. We met the last two.
@@ -37,7 +44,7 @@ five runs each, median (range):
 
 | Arrivals from | late start p50, ms | get p50, ms |
 |---|---|---|
-| a task for each lane, on tokio's timers | 1.04 (1.01 to 1.06) | 2.82 (2.67 to 2.93) |
+| a task for each class of operation, on tokio's timers | 1.04 (1.01 to 1.06) | 2.82 (2.67 to 2.93) |
 | one thread that sleeps, with timer slack off | 0.10 (0.08 to 0.11) | 2.01 (1.71 to 2.26) |
 
 Late starts at p99 were 3 to 6 ms both ways: that is the busy machine, and the report shows it.
@@ -47,7 +54,8 @@ the same seeded sequence, when its turn comes. So a store that hangs costs the g
 
 ## Two runtimes
 
-Bulk and paced classes run on one runtime; connections and small operations on another. With
+A workload has *classes* of operation, and a *paced* class moves its bytes at a set, slow rate. Bulk
+and paced classes run on one runtime; connections and small operations on another. With
 `farm-peak`'s small and bulk gets and the client held to two cores (same commit, five runs):
 
 | | small get p50, ms | p99, ms |

@@ -3,7 +3,8 @@
 `retention`, `retry_window`, `grace`, `abandon_after`, `multipart_expiry` and expiry rules are all measured on a *logical clock*, which the shard's leader
 advances through its log. No wall clock can shorten them. Wall clocks are used only to recognise old keys and uploads, which are refused by spans of dates, and not by one horizon.
 
-This closes [`retention` still trusts clocks](retention-and-clocks.md), and replaces the keeper's ticks in [A catalog that stops growing](catalog-size.md) and [Creep](creep.md).
+This closes [When `retention` trusted clocks](retention-and-clocks.md), and replaces the keeper's ticks in [A catalog that stops growing](catalog-size.md)
+and [Creep](creep.md).
 
 ## The problem
 

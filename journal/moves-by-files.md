@@ -3,7 +3,8 @@
 The source shard exports a range as table files, which the destination ingests. Meanwhile the source logs each change to the range, with its value, and the
 destination replays that log in order. The old copy is removed by one command that deletes spans of keys.
 
-This replaces the copy, the log and the sweep of [Moving a key range](range-moves.md). Its steps, and its rule that no mover holds a lock, still stand.
+This replaces the copy, the log and the removal of the old copy in [Moving a key range](range-moves.md). Its steps, and its rule that no process holds a lock on a
+move, still stand.
 
 ## The problem
 

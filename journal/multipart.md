@@ -1,5 +1,11 @@
 # Multipart uploads, and the S3 front that needs them
 
+Each part of a multipart upload is an ordinary write, with its own idempotency key and stored result. Completing the upload joins
+the parts' lists of chunks in one commit, and moves no bytes. The S3 front therefore keeps no state.
+
+The catalog was etcd when this was decided, which is where the limit on a transaction comes from.
+[Its rules now run in the shard](rules-in-the-shard.md), and the records are the same.
+
 ## The problem
 
 Every S3 client sends a large object as numbered parts, in parallel, and perhaps through different fronts. The front is to keep no
@@ -11,9 +17,10 @@ Only the two tables below were measured. The other options were ruled out by arg
 
 ## A part is an ordinary write
 
-A part is a `Put` whose body goes to a part's record and not to the object's. So it has a key, a receipt, checkpoints and a fence,
-and the client retries and resumes it with the code that it already had. The receipt matters: without it, a delayed copy of part 1
-could replace the part 1 that was sent after it. The price is one more key for each part, for a day.
+A part is a `Put` whose body goes to a part's record and not to the object's. So it has an idempotency key, a receipt that stores
+its result, and checkpoints, and the collector can fence it out, and the client retries and resumes it with the code that it
+already had. The receipt matters: without it, a delayed copy of part 1 could replace the part 1 that was sent after it. The price
+is one more key for each part, for a day.
 
 The other way was to make parts hidden objects, and the completion a copy. That needs no new records, but it writes every byte
 twice, and a completion would take minutes.
@@ -43,10 +50,11 @@ Three seconds on a gateway's thread would hold back every stream on it, so we ke
 
 ## No bytes move
 
-The layouts are joined end to end, and folded into manifests of 64. Each chunk already said what its blocks are bound to, and
-downloads already rebound them, so reading needed no change. A part's last block is short, which chunks allow. One thing did have
-to change: a copy made checkpoints only at whole blocks, so the copy of such an object would have made none, and a long one would
-have been taken for abandoned.
+The parts' lists of chunks are joined end to end, and each 64 entries of a long list go into a chunk of their own, a *manifest*. A
+block's checksum covers its offset, but each chunk already said which offsets it was written with, and downloads already adjusted
+the checksums, so reading needed no change. A part's last block is short, which chunks allow. One thing did have to change: a copy
+made checkpoints only at whole blocks, so the copy of such an object would have made none, and a long one would have been taken
+for abandoned.
 
 ## Collection
 
@@ -78,10 +86,10 @@ An ETag is an MD5, which only the front computes. It is known only when the body
 opaque tag, with S3's own checksum and the sizes of the parts. `If-Match` could have been a head and then a put on that version. But
 a retry with the same `Idempotency-Key` would find another version, and be refused. So the catalog tests the ETag at the commit.
 
-`s3s` parses and verifies well, but reading its source showed what it leaves to us:
+`s3s`, the library that the front is built on, parses and verifies well, but reading its source showed what it leaves to us:
 
 - It holds a whole `aws-chunked` chunk, of up to 4 GiB, and a whole POST form, before the signature is known to be good for it.
-  `meter.rs` bounds what it may take from a connection.
+  `crates/s3/src/body_limit.rs` bounds what it may take from a connection.
 - It accepts `x-amz-` headers that were not signed. A presigned PUT plus `x-amz-copy-source` would have read any object.
 - An `aws-chunked` body may simply stop, and its trailer may be missing. We hold it to its declared size, and demand the trailer.
 - It takes a sub-resource that it does not know for the plain operation, so `RenameObject` would have stored an empty object.

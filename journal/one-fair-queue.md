@@ -1,13 +1,14 @@
 # One fair queue, and a short queue for the CPU
 
-Every resource that tenants share now has the same `FairQueue`: each priority has its own permits, and of the tenants that wait, the one that holds least goes next. A gateway
-starts work only as fast as keeps its scheduling delay short, because that is where a modest tenant really waited. This replaces the round robin and the *door* of
-[Taking turns](taking-turns.md).
+Every resource that tenants share now has the same `FairQueue`: each priority has its own permits, and of the tenants that wait, the one that holds least goes next.
+A gateway starts work only as fast as keeps its scheduling delay short, because that is where a modest tenant really waited. This replaces
+[Taking turns](taking-turns.md), which had a round robin, and a limit on new requests that it called the *door*.
 
 ## The problem
 
-There were four schemes of admission: the budget's lines, a round robin in front of each shard and storage node, a door in front of the gateway's tasks, and plain semaphores in the
-storage node. With all four, a modest tenant's small gets had a p99 of 1.5 s beside a greedy tenant. And at twice its capacity, a cluster moved only 83% of its peak bytes.
+There were four schemes of admission: the memory budget's queues, a round robin in front of each shard and storage node, a door in front of the gateway's tasks, and
+plain semaphores in the storage node. With all four, a modest tenant's small gets had a p99 of 1.5 s beside a greedy tenant. And at twice its capacity, a cluster
+moved only 83% of its peak bytes.
 
 All figures here are from one gateway, six storage nodes and two shards on four cores, with disks in memory. The modest tenant asks for 73 MB/s of small and bulk gets and puts.
 The greedy one keeps 16,384 streams busy with all four. Unless a row says otherwise, it is one run of 5 s. The stages and the first three options were measured on one machine, and the rest on two others of about its speed.
@@ -63,9 +64,10 @@ With the order mixed, bulk gets averaged 466 against 464 a second, and small get
 
 ## The rule for who goes next
 
-A round robin gives each tenant one permit in turn, whatever that weighs and however long it is kept. So a tenant with writes of 1 MB got nine times the share of one with small writes, and one that
-kept its permits came to hold them all. The budget had a second line for "modest" tenants to make up for that. Serving the tenant that *holds least* needs no such patch. The `Backlog` that does so now orders
-the budget's waiters too, including those for a stream's first page, which had been served in order of arrival.
+A round robin gives each tenant one permit in turn, whatever that weighs and however long it is kept. So a tenant with writes of 1 MB got nine times the share of one
+with small writes, and one that kept its permits came to hold them all. The budget had a second queue for "modest" tenants to make up for that. Serving the tenant
+that *holds least* needs no such patch. The `Backlog` that does so now orders the budget's waiters too, including those for a stream's first page, which had been
+served in order of arrival.
 
 Requests to a storage node now name their tenant, so its disk is shared fairly however many gateways a tenant uses. We have not measured that part: the drill has one gateway, and no real disk.
 

@@ -82,8 +82,10 @@ No operation failed.
 ## What keeps a rule of its own
 
 - **Silence.** An unanswered ping is not a latency. The transport measures it once, and each user has a limit.
-- **The third copy of a write.** Its margin and its lag decide when a chunk is sealed without it, and [were measured](credit-and-replication.md). They now read the shared estimates, and report to them.
-- **A shard's leader** is asked however slow it is, since no other member can answer. It [hands over by itself](separate-machines.md#the-leader). Only the choice of witnesses uses the estimator.
+- **The third copy of a write.** Its margin and its lag decide when a chunk is sealed without it, and [were measured](credit-and-replication.md). They now read the
+  shared estimates, and report to them.
+- **A shard's leader** is asked however slow it is, since no other member can answer. It [hands over by itself](slow-leader.md). Only the choice of witnesses uses
+  the estimator.
 - **The keeper** counts seconds of silence, and no latency. Its verdict moves data, so it must not depend on comparison with other nodes.
 
 We hoped that the code would shrink, and it did not. Without tests, Rust grew by about 160 lines, and Go by about 250 for a policy that it lacked.

@@ -1,4 +1,10 @@
-# Python, and the other ways in
+# The Python client
+
+The Python client wraps the Rust one, and Python's own thread polls each operation, so no thread of the library ever needs the interpreter's
+lock (the GIL). Closing a writer saves its object only if no exception is in flight. After a fork, the child connects again and leaves what it
+inherited alone.
+
+## The problem
 
 The aim was the Rust client's behaviour from Python, at half its bulk speed or more, in the places where Python code really runs:
 under Ctrl-C, in forked workers, and inside wrappers that know nothing of aborting.
@@ -48,15 +54,3 @@ Everything native carries its maker's pid. A child leaks what it inherits, a cli
 The generator that makes idempotency keys is per thread and is not reseeded by a fork, so siblings would draw the same bytes. We reseed. We expected
 the fork test to fail without that, and it does not, because its children run one after the other and a key also carries its
 millisecond. So the reseeding stands on argument, and no test guards it.
-
-## `sync` compares checksums
-
-A list gives each object's CRC-64, so `sync` reads a file of the same size and compares. Comparing times would be faster, but an object's
-time is that of its upload by a gateway's clock, and an edit that keeps size and time would be missed for ever. `--size-only` is for those who
-know better. Patterns do not depend on their order, unlike the aws CLI's: there, `--exclude tmp --include '*.ts'` selects nearly everything,
-which is the wrong way for `rm -r` to surprise someone.
-
-## `object_store`'s ETag is the version
-
-The S3 front's ETag depends on the bytes, so it comes back after A, B, A. Users of `object_store` build commit logs on `PutMode::Update`, and a version
-never comes back. The price is that one object has different ETags through the two.

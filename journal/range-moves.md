@@ -1,13 +1,18 @@
 # Moving a key range, and growing the cluster
 
-**Partly replaced:** a range now [moves as files and a log of changes](moves-by-files.md).
+A range of the catalog's keys is copied to its new shard while it is still being written, and is frozen only for the last few changes. No
+process holds a lock meanwhile, so any may take the next step, and a gateway finishes a hand-over that a dead keeper has left.
+
+**Partly replaced:** a range now [moves as files and a numbered log of changes](moves-by-files.md). The copy, the log and the figures here
+are from etcd. [The catalog](../docs/design/catalog.md#moving-a-range) describes the present steps.
 
 ## The problem
 
-A shard holds a few million objects, so a growing cluster has to hand keys to new shards while they are written. All that a name has
-must go together: lose a receipt and a retry applies twice, lose a fence and a paused gateway commits chunks that were collected, lose
-the guard's floor and a version repeats. Any gateway may have an old map, and any keeper may be paused between two lines for an hour.
-Our engine trait has no revisions or watches, on purpose, so the usual "copy a snapshot, then follow the stream" was not on offer.
+A shard holds a few million objects, so a growing cluster has to hand keys to new shards while they are written. All of a name's records
+must go together. Without its receipts, a retry would be applied twice. Without its fences, a paused gateway could commit chunks that had
+been deleted. And the range's *guard*, the record that every commit checks, holds the highest version that was purged, without which a
+version could repeat. Any gateway may have an old map, and any keeper may be paused between two lines for an hour. Our engine trait has no
+revisions or watches, on purpose, so the usual "copy a snapshot, then follow the stream" was not on offer.
 
 ## The options
 
@@ -33,18 +38,20 @@ frozen copy's wait grows with the range, and would be minutes for a real one.
 
 ## Choices within it
 
-**No mover holds a lock.** Our first sketch gave the mover a token on both shards, and had to reason about two movers that each held
-one. What matters is only that a value never replaces a newer one. So a mover reads a counter on the destination, then the source, and
-writes only if the counter is unchanged. Any number may run at once, and a commit that timed out needs no special case. Deleting the old
-copy has its own record for the same reason: without it, a keeper that woke after the range had come *back* would delete live objects.
+**No mover holds a lock.** A *mover* is any process that takes a step of the move. Our first sketch gave the mover a token on both shards,
+and had to reason about two movers that each held one. What matters is only that a value never replaces a newer one. So a mover reads a
+counter on the destination, then the source, and writes only if the counter is unchanged. Any number may run at once, and a commit that
+timed out needs no special case. Deleting the old copy has its own record for the same reason: without it, a keeper that woke after the
+range had come *back* would delete live objects.
 
 **One log record for each transaction, under a random key,** not a mark for each key. A mark can be cleared only if it is unchanged,
 so one hot name would fail a whole page of clears. The price is that the log grows with every write while the destination is down.
 
-**Key spaces move by the case of their letter.** Multipart records were being added at the same time, and moved with no change here.
+**A key's first letter says whether it moves.** Every kind of record with a lower-case letter does. Multipart records were being added at
+the same time, and moved with no change here.
 
-**Writers lift a freeze** that lasts half a second (longer each time, so that a slow mover gets through). It is safe since the
-release compares the frozen guard, and it covers a dead keeper and a dead destination alike.
+**Writers lift a freeze** that lasts half a second (longer each time, so that a slow mover gets through). It is safe since the source gives
+the range up, or *releases* it, only by comparing the frozen guard, and it covers a dead keeper and a dead destination alike.
 
 **The destination is chosen simply:** an empty shard gets half of the fullest. Taking a little from each would be more even, but ranges
 would grow with the square of the shards, since we never merge them.
@@ -57,14 +64,15 @@ wait, though nothing else in the data path needs a keeper. Now a caller that has
 steps itself. It is the one case in which a gateway writes the map, so a release that adds a field to the map must not be rolled out
 in the middle of a move.
 
-**"Links are in the budget, so they are safe."** With 500 storage nodes the keeper marked them all down, and stayed so. It had a
-119 MiB budget, its links cost 160 KiB each, and its sweep opens a second to every node. Links may use the whole budget, since pages
-cannot be freed without them, and then no page was left to read a status into. Links now get half, and the quietest closes to make room.
+**"Links are in the budget, so they are safe."** With 500 storage nodes the keeper marked them all down, and stayed so. It had a 119 MiB
+budget, its links cost 160 KiB each, and its sweep opens a second to every node. Links, the connections to other nodes, may use the whole
+memory budget, since pages cannot be freed without them, and then no page was left to read a status into. Links now get half, and the
+quietest closes to make room.
 
-**"Clients that start at random places in the list spread well enough."** 600 of them gave the fullest of 40 gateways 1.30 and 1.33
-times the mean. Now the first gateway that a client meets deals it the next four. Our first version waited only half a second for that,
-and when 600 clients started against one address it kept 280 connections, pinned by their uploads. With one address there is nothing
-to gain by not waiting, and now the spread is exact.
+**"Clients that start at random places in the list spread well enough."** 600 of them gave the fullest of 40 gateways 1.30 and 1.33 times
+the mean. Now the first gateway that a client meets assigns it the next four. Our first version waited only half a second for that, and when
+600 clients started against one address it kept 280 connections, pinned by their uploads. With one address there is nothing to gain by not
+waiting, and now the spread is exact.
 
 **"A move only ever has to wait."** Add a shard, lose its machines before the hand-over, and the move could be neither finished nor dropped:
 the cluster stayed unhealthy, so a rolling restart would have waited for ever too, while the source's log grew.
@@ -85,9 +93,3 @@ a dangerous thing to do on the strength of an address in a config. It is refused
 Every node fetched the whole map on each change; it now fetches deltas, made from the encoded fields so that new fields need nothing.
 Planning each group move sorted all nodes for every group. And a cluster kept the number of groups that it was born with, so one that
 began with 4 storage nodes could never have used more than 96.
-
-## Who says which nodes there are
-
-At first each keeper's config did, so a change meant restarting keepers, and two with different configs took turns undoing each other.
-A roster now has a revision, which `generate` raises, and the map records the last one applied. It may come from a config or through
-a gateway. Configs alone can still repair a cluster whose every address has changed, which a roster kept only in the catalog could not.

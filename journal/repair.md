@@ -1,5 +1,13 @@
 # Repair, moves, and what "healthy" means
 
+The keeper has no queue of repairs. Once a second it compares a digest of each placement group across that group's storage nodes, and
+has each node fetch what it lacks. Moving a group to another node is the same routine, and the health report is made afresh for each
+request. [Failure and repair](../docs/design/failure.md) describes the result.
+
+Later changes: [a continuous audit](audit-of-the-disks.md) replaced the rule about disks under "`healthy`".
+
+## The problem
+
 The keeper has to get every chunk back to three copies, move groups off a dead node, and say truthfully when that is done. It has to
 do so while clients write, with no disk of its own, and knowing that it may be paused at any line and wake after it was replaced.
 
@@ -15,7 +23,8 @@ is the heartbeat too. A killed node was marked down in 2.6 to 2.9 s and a paused
 
 ## Digests never agree while anyone writes
 
-Three seals do not land at one instant, and neither do three status requests. With small puts at 5,600 to 8,500 a second:
+A *seal* is the request that makes a chunk durable on one node. A chunk's three seals do not land at one instant, and neither do three
+status requests. With small puts at 5,600 to 8,500 a second:
 
 | Digests cover | Groups of 32 that looked different, in 15 samples | Copies really missing | Keeper CPU |
 |---|---|---|---|
@@ -43,17 +52,19 @@ blocks, under the same 2 MiB bound (ef9bea6). From a wiped node's start until `h
 
 ## A move is a repair
 
-A move begins with one swap of the map: a new member, the old one listed as a leaver, a new epoch. From there it is the repair routine
-with a step at each end: fence first, and afterwards retire the leaver and free its disk. Nothing records progress, so there is nothing
-to recover. Adding a node, draining one, and giving a share back to one that was taken for dead differ only in who is swapped.
+A move begins with one swap of the map: a new member, the old one listed as a *leaver*, and a new *epoch*, which is the number of the
+group's membership. From there it is the repair routine with a step at each end. First the keeper *fences* the nodes, so that they
+refuse seals of an older epoch. Afterwards it takes the leaver off the map and frees its disk. Nothing records progress, so there is
+nothing to recover. Adding a node, draining one, and giving a share back to one that was taken for dead differ only in who is swapped.
 
 - **Which two to fence.** After the swap, the map does not say which members are old. Rather than store that, the keeper fences all it
-  can reach, and ends a move only if that is every member and all leavers but one. This stays right when a second move overlaps the first.
-- **A returning node is not simply emptied.** The plan was to drop whatever a node holds of groups that it has left. But take a write saved
-  on A and L. L dies, the move starts, and A is wiped before the copy. L now has the only copy, and we would have deleted it. So such a
-  *stray* is a source like any other, and is emptied only when the members have all that it has.
-- **A failing disk cannot record a fence.** At first that failed the whole repair, so the sickest node blocked the cure. Now it is copied
-  from, and counts as the one node unheard. If it keeps failing it is drained.
+  can reach, and ends a move only if that is every member and all leavers but one. This stays right when a second move overlaps the
+  first.
+- **A returning node is not simply emptied.** The plan was to drop whatever a node holds of groups that it has left. But take a write
+  saved on A and L. L dies, the move starts, and A is wiped before the copy. L now has the only copy, and we would have deleted it. So
+  such a node, a *stray*, is a source like any other, and is emptied only when the members have all that it has.
+- **A failing disk cannot record a fence.** At first that failed the whole repair, so the sickest node blocked the cure. Now it is
+  copied from, and counts as the one node unheard. If it keeps failing it is drained.
 - **A paused leader** that wakes with an order to drop a group is refused by the node, which has since been fenced at a later epoch.
 
 ## `healthy`
@@ -75,8 +86,9 @@ to an upload, but one that leaves a replica behind goes on in a new chunk. It no
 
 ## A busy node seemed dead
 
-With 6,144 busy streams, and no fault, the keeper called storage nodes down seven times in two and a half minutes. The suite's `dead_after` is 3 s, so
-their groups moved, and a new node was still not added after three minutes: the count of moving groups went back to over 30 three times.
+With 6,144 busy streams, and no fault, the keeper called storage nodes down seven times in two and a half minutes. The fault suite's
+`dead_after` is 3 s, so their groups moved, and a new node was still not added after three minutes: the count of moving groups went back
+to over 30 three times.
 
 Our first guess was a lock held across a sync. None is. A status needs no disk, but it took one of the 16 threads for upkeep, and the collector sends up to 32
 removals at once, each of which waits for the last to sync. Every move added to that queue.
@@ -87,5 +99,6 @@ wrongly called down in the three minutes that we watched, and the new one was ad
 
 ## Not done
 
-The rate [gives way to clients](sharing-a-disk.md#repair), but does not rise above its setting when a node is idle. Placement counts groups, not bytes or capacity. Two old disk images put
-back at once keep their disk ids, so they start no audit. A group too large to list in 15 s makes the report unhealthy while it moves.
+The rate [gives way to clients](sharing-a-disk.md#repair), but does not rise above its setting when a node is idle. Placement counts
+groups, not bytes or capacity. Two old disk images put back at once kept their disk ids, so they started no audit, which
+[has since been mended](audit-of-the-disks.md). A group too large to list in 15 s makes the report unhealthy while it moves.

@@ -1,7 +1,9 @@
 # Slots for small operations
 
-A client may ask, in its HELLO, for four reserved slots on each connection. They are charged with the connection, counted apart from the other slots, and
-renewed without waiting in any line. The client decides what goes in them, and a client that does not ask sees no change.
+A client may ask, in its HELLO, for four reserved slots on each connection. They are charged with the connection, counted apart from the other slots, and renewed
+without waiting in any queue. The client decides what goes in them, and a client that does not ask sees no change.
+
+Later changes: [a slot now costs a third as much](parked-streams.md) as in the figures here.
 
 ## The problem
 

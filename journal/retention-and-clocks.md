@@ -1,6 +1,10 @@
-# `retention` still trusts clocks
+# When `retention` trusted clocks
 
-**Mended** by [the logical clock](logical-clock.md). An application's key could be applied twice when a gateway's clock was far behind. [The audit](../docs/testing/audit.md#a-run-that-failed-wrong-clocks-shortened-retention) has the command.
+**Replaced** by [the logical clock](logical-clock.md), which mended the fault that this entry records.
+
+The result of a write was dated by a gateway's wall clock, and removed after `retention` by the keeper's. If the gateway's clock was far behind, the result went
+early, and a write with an application's own idempotency key could be applied twice.
+[The audit](../docs/testing/audit.md#a-run-that-failed-wrong-clocks-shortened-retention) has the command that showed it.
 
 ## How we came to know
 
@@ -16,9 +20,9 @@ Both had been committed while a gateway's clock was wrong. The gateway stamps a 
 
 ## The options
 
-Neither has been built.
+Neither had been built when this was written.
 
 | | |
 |---|---|
 | Stamp a result no earlier than a time that its range has seen | It would mend a gateway that is behind, but not a keeper that is ahead. |
-| Count `retention` in the range's ticks, as [`grace` and abandonment](creep.md) are | It needs no wall clock. Results must then carry a tick, also through a move, and a range that holds them must keep ticking. This is the one to build. |
+| Count `retention` in the range's *ticks*, a count that keepers advanced, as [`grace` and abandonment](creep.md) are | It needs no wall clock. Results must then carry a tick, also through a move, and a range that holds them must keep ticking. This is the one to build. |

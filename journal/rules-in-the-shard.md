@@ -7,9 +7,9 @@ This replaces the way of committing in [The catalog and its receipts](catalog-re
 
 ## The problem
 
-Each gateway used to read a name's records, run the rules itself, and commit by compare-and-swap. When forty gateways wrote one name, one of
-them won in each round trip. Six mechanisms were added, one after another, to make that bearable: a guess at the records, a read ahead,
-a cache of the last write, a queue in each process, a queue of *offers* in the catalog, and a table of hot names.
+Each gateway used to read a name's records, run the rules itself, and commit by compare-and-swap. When forty gateways wrote one name, one of them
+won in each round trip. Six mechanisms were added, one after another, to make that bearable: a guess at the records, a read ahead, a cache of the
+last write, a queue in each process, a queue of writes in the catalog, called *offers*, and a table of hot names.
 
 They were not enough. On `01ce931` the hundred most popular names were 99% of the slowest puts, and a burst of 12 s on popular names stopped
 puts for 67 s after it had ended.

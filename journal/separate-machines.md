@@ -1,5 +1,13 @@
 # Runs on separate machines
 
+We ran the first version on separate machines, and slowed each kind of node in turn. Only a slow gateway or a slow catalog leader was felt, so clients now leave the
+first, and [the second hands over](slow-leader.md). The whole farm ran once, and was held back by writes to popular names.
+
+**Partly replaced:** the rule for a slow gateway by [one measure of a peer's health](peer-health.md), and all that concerns popular names by
+[rules that run in the shard](rules-in-the-shard.md).
+
+## The machines
+
 [docs/scale.md](../docs/scale.md#on-separate-machines) has the figures. The plan was about 150 machines. We could have seven the first time, then sixteen, then 137 for a quarter of an hour, and then nine.
 
 ## Which slice to run
@@ -7,8 +15,10 @@
 A smaller farm can keep each gateway's load or the number of gateways, but not both. So twelve machines ran all 40 gateways with a fiftieth of the paced bytes, and then four
 gateways with all of theirs. Neither showed what the two do together.
 
-For the whole farm we chose many small machines, as a tunnel has one thread. That raised the ceiling, which plain TCP reaches with little CPU, more than what Keelhaul could use of it: the share fell from 87% on 8 cores to 27% in full on 2 or 3.
-We gave those machines back to fix [what they had found](hot-names.md#a-busy-shard), and could not get them again. So the fixes were checked on nine, with the farm's operations and few of its bytes.
+For the whole farm we chose many small machines, since the machines were joined by tunnels, and a tunnel has one thread. That raised the network's ceiling, which
+plain TCP reaches with little CPU. But Keelhaul needs more CPU, so the share of the ceiling that it delivered fell from 87% on 8 cores to 27% in full on 2 or 3. We
+gave those machines back to fix [what they had found](hot-names.md#a-busy-shard), and could not get them again. So the fixes were checked on nine, with the farm's
+operations and few of its bytes.
 
 The network's ceiling was measured with plain TCP in the farm's own pattern, and not link by link, because the tunnels share the cores and so
 sending slows receiving. Our first probe gave 830 MB/s, and the cluster then moved 1,320. It had used the system's BBR, and Keelhaul asks for CUBIC; with that, and with fewer senders, it gave 1,232 to 1,372.
@@ -29,23 +39,17 @@ reads and quorums already pass over them. A gateway's link cost 10 s, the leader
 | Three late *pings*, of 80 ms. What can be repeated moves too. (d67b9b4) | 33 of 42; 1 | On a lossy link, one ping in three is often on time. |
 | Two pings of three, of 50 ms, while most other gateways' are under 20 | about four in five; 2, on busier machines | Kept. |
 
-Pings say nothing of the catalog, so they cannot mistake a slow shard for a slow gateway. They also miss a gateway that is slow only towards storage. Downloads and small requests
-move, since they cost little to repeat. Uploads stay, so a false alarm loses no work. A place then stays away for 10 s, doubling, and takes up its old connection again.
+Pings say nothing of the catalog, so they cannot mistake a slow shard for a slow gateway. They also miss a gateway that is slow only towards storage. Downloads and
+small requests move, since they cost little to repeat. Uploads stay, so a false alarm loses no work. The client then stays away from that gateway for 10 s, doubling,
+and afterwards takes up its old connection again.
 
 We suspected this rule when an overloaded run had 105 connections a gateway. With it switched off there were 90, and the same collapse. Still, it now asks that the
 others be prompt, and not merely five times as quick. Only the Rust client, and so the Python one, has it.
 
-### The leader
-
-Raft replaces a leader that is silent, and not one that is slow. A leader whose commits take over 10 ms now asks both followers for their sync times and their round trip to each other, and
-hands over if one would be three times as fast, four times in a row. The first version took the median of five syncs, and ignored a throttled disk, which
-we think lets a few through and then stalls. A mean without the longest caught it.
-
-It is not always right. Once a reconnect storm made a healthy leader hand over, and once the first try failed on the slow link, so that it took 5 s. A member yields at most once a minute.
-
 ## Hot names, again
 
-[Offers](hot-names.md) had been tried with forty gateways in one process. With forty real ones, puts collapsed, and with uniform names they did not.
+[*Offers*](hot-names.md), by which one gateway commits the writes of all that race for a name, had been tried with forty gateways in one process. With forty real
+ones, puts collapsed, and with uniform names they did not.
 
 A member joins gateways' batches into one entry of the log, but began a new entry whenever a batch used a key that the open one wrote. With Zipf names most
 batches may hold such a key, so every commit queued behind the racers. Letting rivals share an entry took 2,400 puts a second, on two overloaded machines, from 80% delivered and a p50 of 717 ms
@@ -54,7 +58,8 @@ to 97% and 223 ms. That version nested each rival in the failure branch of the o
 As first written (`0f1c900`) that could lose a row. One entry might now remove a key and put it back, which etcd's own transactions forbid. A compaction at
 just that revision then kept the removal and dropped the row, on every member. [The audit](../docs/testing/audit.md) found it by reading, and an entry now writes each key once.
 
-An offer's turn was also a fixed 40 ms, which is less than a round takes on a slow network. It is now six of the maker's own commits. At the farm's 7,200 puts a second:
+The time that each offer's maker got to commit, its *turn*, was also a fixed 40 ms, which is less than a round takes on a slow network. It is now six of the maker's
+own commits. At the farm's 7,200 puts a second:
 
 | Single runs | Puts delivered |
 |---|---|

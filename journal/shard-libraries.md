@@ -1,9 +1,12 @@
 # What a catalog member trusts RocksDB and raft-engine to do
 
-**Decision.** A member relies on both libraries to checksum what they read, and to come back after a crash as they
-were after some earlier write. It does not rely on their kinds of error, on raft-engine's recovery of an empty log,
-or on RocksDB to check a file that it ingests. `crates/shard/src/disk/tests.rs` holds both libraries to this, so run
-it before taking a new version of either.
+A member relies on both libraries to checksum what they read, and to come back after a crash as they were after some
+earlier write. It does not rely on their kinds of error, on raft-engine's recovery of an empty log, or on RocksDB to
+check a file that it ingests. `crates/shard/src/disk/tests.rs` holds both libraries to this, so run it before taking a
+new version of either.
+
+Later changes: [a second reading](catalog-review.md) mended two of the things under "What remains", the damaged end of
+a log and the unreadable sector.
 
 The traps were found by reading the sources of raft-engine 0.4.2 and RocksDB 11.8 beside our code.
 

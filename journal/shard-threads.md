@@ -1,7 +1,7 @@
 # A catalog member's threads
 
-A member runs its replica and its links to the other members on one thread of their own, serves clients on a pool of up to four, and syncs its log on one more.
-Two log entries may be in flight. This had the highest peak of the arrangements that we tried, and it keeps heartbeats away from both clients and the disk.
+A member runs its Raft state machine and its links to the other members on one thread of their own, serves clients on a pool of up to four, and syncs its log on one
+more. Two log entries may be in flight. This had the highest peak of the arrangements that we tried, and it keeps heartbeats away from both clients and the disk.
 
 [The short path](short-path.md) later had the log's thread and Raft's send the replies that their work makes due.
 

@@ -1,7 +1,14 @@
 # Sharing one disk between bulk, small puts and repair
 
-Three misses seemed to have three causes. `bulk-put` moved a third less than the baseline, small puts in `farm-peak` took up to 6.5 times
-their control, and repair nearly quadrupled their wait. The first two had the same cause.
+A storage node takes the buffer for its direct writes from huge pages, and joins writes into longer ones only while no small request needs the
+disk. It paces repair itself, and repair gives way to clients down to a quarter of its rate.
+
+The section on popular names is about the first catalog, and [was overtaken](rules-in-the-shard.md).
+
+## The problem
+
+Three missed targets seemed to have three causes. `bulk-put` moved a third less than the baseline, small puts in `farm-peak` took up to 6.5
+times as long as in its control run, which has no bulk, and repair nearly quadrupled their wait. The first two had the same cause.
 
 **About the figures.** They are from 32-core EPYC virtual machines with one virtio disk and ext4 without a journal, which held all six
 storage nodes and both catalog shards. Builds had no link-time optimisation. `bulk-put` ran for 3 s, and `farm-peak` for 8 to 15. Each run is
@@ -55,25 +62,27 @@ of 2 MiB that a node never gives back, up to the buffer's bound. Without transpa
 
 ## Popular names
 
-One put in fifty lost its first commit, and one in twenty-five queued behind another to the same name, which is enough to set a p99. Both had
-read a record that this same gateway then replaced. A gateway now remembers the last few records that it wrote, as a better first guess
-(`a7ebeac`). Lost commits fell from 6 or 7 a second to between 1 and 3. The effect on p99 was not measured apart.
+Gateways then committed by compare-and-swap, so two that wrote one name could race. One put in fifty lost its first commit, and one in
+twenty-five queued behind another to the same name, which is enough to set a p99. Both had read a record that this same gateway then replaced.
+A gateway now remembers the last few records that it wrote, as a better first guess (`a7ebeac`). Lost commits fell from 6 or 7 a second to
+between 1 and 3. The effect on p99 was not measured apart.
 
 At first a queued write used that guess too, and all figures here were taken so. Then, on a starved machine, a fault test left 223 puts to
 popular names unfinished. We could not prove the cause, but saw that a gateway with writes waiting now committed back to back, so that
 another's read was always out of date. A queued write reads first again.
 
 Between gateways the race remains, and **it is most of `farm-full`'s slow puts.** At 0.35 of that workload, the p99 of three copies was 24 ms,
-of one round of the catalog 42, and of a whole commit 122. At 0.45 the last two were 140 and 566. A popular name can take ten rounds in all: the
-write ahead of it in its lane loses three times, makes an offer and is taken, and then it does the like. So whatever slows a round is multiplied.
-Going to offers sooner, staying with them longer, and scaling their turn to the round's time gained nothing with four gateways on a healthy
-disk (22.4 ms against 20.2), and the one comparison under overload was spoilt by the disk. The cause was [found later](hot-names.md#starvation-when-commits-are-slow).
+of one round of the catalog 42, and of a whole commit 122. At 0.45 the last two were 140 and 566. A popular name can take ten rounds in all:
+the write ahead of it in its gateway's queue for that name loses three times, and is then left in the catalog for another gateway to commit, as
+an [*offer*](hot-names.md). Then it does the same. So whatever slows a round is multiplied. Going to offers sooner, staying with them longer,
+and scaling the wait for them to the round's time gained nothing with four gateways on a healthy disk (22.4 ms against 20.2), and the one
+comparison under overload was spoilt by the disk. The cause was [found later](hot-names.md#starvation-when-commits-are-slow).
 
 ## Repair
 
-The keeper used to let 16 MiB go at a time, which the node then copied flat out. Now the node paces each step of 256 KiB itself, in beats of
-4 ms so that small chunks still share syncs (`489d7e1`). Repair gets what clients' traffic on that node leaves of `repair_rate`, and at least a
-quarter. So on a busy cluster data has two copies for up to four times as long. A chunk that is down to one copy gives way to nobody.
+The keeper used to let 16 MiB go at a time, which the node then copied flat out. Now the node paces each step of 256 KiB itself, in intervals
+of 4 ms so that small chunks still share syncs (`489d7e1`). Repair gets what clients' traffic on that node leaves of `repair_rate`, and at
+least a quarter. So on a busy cluster data has two copies for up to four times as long. A chunk that is down to one copy gives way to nobody.
 
 `python3 -m bench.compare endure`, at the full scale of `farm-peak`. No run had an error or a wrong answer. p99 in ms, before the fault, in the next
 five seconds, and after them:

@@ -1,8 +1,9 @@
 # The short path: waking a small request as seldom as it has hops
 
-Connections, requests and Raft's driver run in *slices*: a thread runs one task, then the tasks that it woke, for up to 100 us, and only then shares what is left
-with other threads. A thread that has finished a sync writes the replies itself. The gateway is now woken about once for each hop of a small request. At the farm's rate,
-a get costs 5 to 10% less CPU than in `01ce931`, and a put a quarter less. We had aimed for half, and this entry says why that is out of reach.
+Connections, requests and the task that drives Raft run in *slices*: a thread runs one task, then the tasks that it woke, for up to 100 us, and only then shares
+what is left with other threads. A thread that has finished a sync writes the replies itself. The gateway is now woken about once for each hop of a small request.
+At the farm's rate, a get costs 5 to 10% less CPU than in `01ce931`, and a put a quarter less. We had aimed for half, and this entry says why that is out of
+reach.
 
 **About the figures.** They are from two VMs of 8 cores (AMD EPYC), each running a whole cluster and its clients: one gateway of 8 threads, 6 storage nodes, 2 shards
 of three members. The hosts were shared. In some minutes they took three of the eight cores away, and the same run's CPU moved by a third. So at the farm's rate,

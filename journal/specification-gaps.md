@@ -1,16 +1,22 @@
 # Where the specification fell short
 
+We tested the specification by writing the Go client from it alone, and wrote the answer to every open question back into it. That found
+thirteen gaps, none of them in the rules for credit. In the table, T-*n* is a requirement of [the transport](../docs/spec/protocol.md) and
+O-*n* one of [the requests](../docs/spec/requests.md).
+
+## The method
+
 The Go client in `sdk/go` was written from docs/spec/protocol.md, docs/spec/requests.md, the vectors and object.proto, without reading the
 Rust code. Every question that they left open was put to a running cluster, or to the command line, and the answer was written
 into the specification. This is the list.
 
-**The transport needed no correction.** The first run against a real gateway moved data, with no violation on either side, and the
-credit rules (T-20 to T-32) worked as first implemented. Later, 200 transfers through a gateway with 16 MiB caused 147 take-backs
-by the gateway and 280 by the client, and no `CREDIT_KEPT`. The gaps were at the edges of operations, and around the protocol.
+**The transport needed no correction.** The first run against a real gateway moved data, with no violation on either side, and the credit
+rules (T-20 to T-32) worked as first implemented. Later, 200 transfers through a gateway with 16 MiB made the gateway take credit back 147
+times, and the client 280, and no stream was closed for keeping it. The gaps were at the edges of operations, and around the protocol.
 
 | Where | What was missing or wrong | How the answer was found | Now |
 |---|---|---|---|
-| nowhere | `client.toml` was not specified at all, although the two documents claimed to be enough. | The command line's error for an unknown field lists the known ones. Units were tried one by one: `4M` is binary and `4MB` decimal; `1min` works and `1m30s` does not. | "A client's configuration" in operations.md; a Go test gives the same files to both clients |
+| nowhere | `client.toml` was not specified at all, although the two documents claimed to be enough. | The command line's error for an unknown field lists the known ones. Units were tried one by one: `4M` is binary and `4MB` decimal; `1min` works and `1m30s` does not. | "A client's configuration" in requests.md; a Go test gives the same files to both clients |
 | nowhere | The default of `discover`. | A wrong guess on the way: the command line sent nothing to a gateway that it was not told of, which looked like "off". It did the same with `discover = true`. Killing the one known gateway in mid-upload showed that it is on. | the same table |
 | `ObjectInfo.version` | **Wrong:** "never repeats within a bucket". The first three objects of a bucket all had version 1. A client that cached by version alone would mix objects up. | by looking | the comment, and O-24 |
 | O-24 | Whether 0 is a version, which decides whether an API may use it for "none". | Names begin at 1, and go on rising after a delete. | O-24 |
@@ -22,7 +28,7 @@ by the gateway and 280 by the client, and no `CREDIT_KEPT`. The gaps were at the
 | O-40 | Whether a download that has all its bytes must wait for CLOSE. | The Go client does not, and the gateway still counted 602 of 602 as done. | O-40 |
 | T-56, T-60 | A GOAWAY's code has a class, and T-60 says that a class tells what became of "the request". Read so, `BUSY` would mark a committed write as refused. | by reading; only the cautious meaning is safe | T-56 |
 | T-31 | Nothing promised an opening allowance before the first request, or its renewal, so one round trip for a small upload could not be counted on. Nor was there a hint of how much is "small". | a trace of frames: 16 blocks, before SLOTS, renewed unasked | T-31 |
-| object.proto | Its first line sent the reader to protocol.md for rules that are in operations.md. | | the comment |
+| object.proto | Its first line sent the reader to protocol.md for rules that are in requests.md. | | the comment |
 
 Multipart uploads and gathering were added later, by someone who could read the Rust code too, so they test the text less strictly.
 It did not say that the multipart requests need keys (O-15), that parts cannot share one (O-62), what a `limit` of 0 gives (O-63), which bit

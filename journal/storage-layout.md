@@ -1,5 +1,14 @@
 # How a storage node lays out its disk
 
+A storage node writes the blocks of all its uploads to shared *heap* files, in the order of their
+arrival. Small chunks, and the lists of large chunks' blocks, go to *segment* files that have a
+table of their contents at the front. So an open upload costs almost nothing, and a restart reads
+only tables and replays no log. [Placement](../docs/design/placement.md#on-a-storage-node) describes
+the result.
+
+Later changes: heap writes are now [direct](storage-speed.md), and a node
+[starts in spite of an unreadable table](unreadable-sectors.md).
+
 ## The problem
 
 One disk must do four things that pull apart:
@@ -18,10 +27,11 @@ One disk must do four things that pull apart:
 | `.large` | each larger chunk's list of heap slots | another such thread | compaction |
 | `.heap` | bare blocks of all open and large chunks, in order of arrival | one thread, from a buffer | punching holes |
 
-A small chunk that comes with its seal costs two writes and one `fdatasync`, shared with its batch,
-on a file that holds no bulk. One that comes in pieces is read back from the heap into its record,
-so it does not wait for the heap's sync either. A large chunk's blocks are synced first and its
-record second, so a record that exists vouches for its blocks.
+A *seal* is the request that ends a chunk and makes it durable, and a *slot* is one block's place in
+the heap. A small chunk that comes with its seal costs two writes and one `fdatasync`, shared with
+its batch, on a file that holds no bulk. One that comes in pieces is read back from the heap into
+its record, so it does not wait for the heap's sync either. A large chunk's blocks are synced first
+and its record second, so a record that exists vouches for its blocks.
 
 **About the figures.** They come from `cargo bench -p keelhaul-storage` and two throwaway programs,
 on a 32-core VM with one ext4 disk that has no journal. Compilers were running throughout (load
@@ -90,14 +100,14 @@ Ten million chunks in 256 groups, with ids nearly in time order, and 48 bytes of
 
 The hash table's pause rules it out, and it cannot list a group in pages.
 
-The first version of the sorted runs was a wrong guess that a test had approved. The test added up
-the vectors' capacities and found 1% to spare, while the process was twice that size. Shrinking a
-split run in place left a scrap just too small for any other run. Now the half that will grow keeps
-the allocation.
+*Sorted runs* are short sorted vectors, each split in two when it is full. Their first version was a
+wrong guess that a test had approved. The test added up the vectors' capacities and found 1% to
+spare, while the process was twice that size. Shrinking a split run in place left a scrap just too
+small for any other run. Now the half that will grow keeps the allocation.
 
-Owners, salts and block lists stay on disk. A 100-byte chunk takes 234 bytes there, spare segments
-included, so the bound of 1.3 times the live bytes cannot hold for chunks under about 1.5 KiB once
-there are millions of them.
+The name of each chunk's object, the salt of its checksums and its list of blocks stay on disk. A
+100-byte chunk takes 234 bytes there, spare segments included, so the bound of 1.3 times the live
+bytes cannot hold for chunks under about 1.5 KiB once there are millions of them.
 
 ## Reads: stay on the thread if the cache has the bytes
 
@@ -163,8 +173,9 @@ sequences step by step, and all ten are caught.
 
 ## Known limits
 
-- A damaged entry is found by the scrubber while the node runs. If a restart comes first, the chunk is
-  simply missing, and shows in its group's digest.
+- A damaged entry is found by the scrubber while the node runs. If a restart comes first, the chunk
+  is simply missing, and shows in its group's digest.
 - Marks of damage are not kept across a restart. Reads and the scrubber find the damage again.
-- If the device cannot read a table at all, the node does not start, and must be emptied and refilled.
+- If the device cannot read a table at all, the node did not start.
+  [Now it does](unreadable-sectors.md).
 - The engine uses Linux calls: `preadv2`, `fallocate` and `posix_fadvise`.

@@ -1,5 +1,11 @@
 # What a storage node spends, and how small requests get past bulk
 
+A storage node writes bulk data with direct I/O, from one buffer that all uploads share, and serves bulk on threads of its own so that
+small requests do not wait behind it. The gateway sends each block to all three nodes itself. Passing it along a chain of nodes cost 5
+to 20% more CPU in all.
+
+## The problem
+
 Storage nodes took nearly half of all server CPU, and small operations slowed down beside bulk.
 
 **About the figures.** One 8-core VM ran the whole cluster and its clients, on one ext4 disk. Its host was shared: the same run's p99
@@ -31,10 +37,10 @@ the threads apart, and changes elsewhere too.
 
 ## An append wakes nobody
 
-Each append used to go to a writer thread and back, and a second thread synced. Now it copies its blocks into a shared, aligned buffer,
-which a direct write needs anyway, and is answered. One thread writes when 512 KiB have gathered or a seal asks. In `farm-mix` the heap's
-threads went from 36% of a node's CPU to 2%, direct writes included. In `bulk-put` the buffer gained nothing that showed above the noise:
-appends were already large there.
+An *append* is a request that adds blocks to an unfinished chunk. Each used to go to a writer thread and back, and a second thread
+synced. Now it copies its blocks into a shared, aligned buffer, which a direct write needs anyway, and is answered. One thread writes
+when 512 KiB have gathered or a seal asks. In `farm-mix` the heap's threads went from 36% of a node's CPU to 2%, direct writes
+included. In `bulk-put` the buffer gained nothing that showed above the noise: appends were already large there.
 
 The price is that a failed write is heard of only at the seal. It is handled as a failed sync always was: the file is distrusted from
 that slot on. Space is still taken at the append, so a full node refuses at once.
@@ -50,9 +56,9 @@ We took the middle. On one node, 128 KiB with a sync every 1 MiB nearly halved t
 
 ## Bulk has threads of its own
 
-Small requests already had their own link, lane and files, but shared the runtime's queue, where each step waited for a round of
-everyone's encrypting. A link now says in its HELLO that it is for bulk, and is moved to a second runtime (`400f29c`). One node with one
-worker, beside 32 streams going flat out; p99 in ms:
+Small requests already had their own connection (or *link*) from the gateway, their own syncing thread and their own files, but shared
+the runtime's queue, where each step waited for a round of everyone's encrypting. A link now says in its HELLO that it is for bulk,
+and is moved to a second runtime (`400f29c`). One node with one worker, beside 32 streams going flat out; p99 in ms:
 
 | | One runtime | Two (**kept**) |
 |---|---|---|
@@ -98,8 +104,8 @@ where a gateway's network card is the limit, which at 375 MB/s it is not.
 
 Two things made an overload worse (`76e2090`). Appends averaged 35 KB, since each took whatever had come; now, while one is in flight,
 the next waits for 32 blocks or for the answer. That saves 4% in `bulk-put` (8.1, 8.5, 8.3 s/GB against 8.9, 8.8, 8.6). And with every
-node slow, 70 replicas a second were left behind for being last; now the lag stretches to eight of the quorum's usual writes. That
-second change was not measured apart.
+node slow, 70 replicas a second were left behind for being last; now a replica may lag by eight times what the other two usually take
+for a write. That second change was not measured apart.
 
 ## What gained nothing
 

@@ -3,8 +3,8 @@
 The S3 front percent-encodes what a stored ETag cannot carry into a header or XML, and decodes it again in conditions. It reads `+` in a
 copy's source as a space. Downloads are synced before they are renamed into place.
 
-**ETags.** A native client may store any text as an ETag, and `s3s` writes it out unescaped. With `&` or `<`, the listing of the whole bucket
-was malformed XML. With a line break, a get of the object ended with a 500.
+**ETags.** A native client may store any text as an ETag, and `s3s`, the library that the front is built on, writes it out unescaped. With
+`&` or `<`, the listing of the whole bucket was malformed XML. With a line break, a get of the object ended with a 500.
 
 | | |
 |---|---|

@@ -1,6 +1,10 @@
 # Taking turns
 
-*The round robin and the door have been replaced: see [One fair queue](one-fair-queue.md).*
+**Replaced** by [One fair queue](one-fair-queue.md), which keeps a queue for each resource but changes who goes next, and by [the rules for overload](overload.md),
+which refuse some work.
+
+Each shard and storage node had its own queue in the gateway, in which tenants were served round-robin, and a limit on new requests protected the gateway's own
+cores. Nothing was refused. Below, a *line* is such a queue, a *turn* is a permit from it, and the *crowd* is a greedy tenant's requests.
 
 ## The problem
 
@@ -21,8 +25,8 @@ None of those was built. The third showed us the shape of the answer: a crowd al
 
 ## What we built
 
-`crates/queue` is a semaphore whose permits go round the waiting tenants. There is one in front of each shard's reads, scans and commits, and of each storage node's reads and writes in either lane. Each
-admits about as much as keeps its part busy. A request's tenant travels in a task-local, as its waits already did.
+`crates/queue` is a semaphore whose permits go round the waiting tenants. There is one in front of each shard's reads, scans and commits, and of each storage node's
+small and bulk reads and writes. Each admits about as much as keeps its part busy. A request's tenant travels in a task-local, as its waits already did.
 
 Three things were learned on the way. These are single runs on a noisy machine, of the modest tenant beside the crowd.
 

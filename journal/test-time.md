@@ -1,5 +1,10 @@
 # How long the tests take
 
+Most of the tests wait far more than they compute, so `make test` runs their parts side by side. The fault suite computes, and fails if it is
+starved, so it runs alone. The figures here are from when the catalog was etcd.
+
+## The problem
+
 `make test` should take under 15 minutes on two cores, once it is built. Run one part after another, it took about 19.
 
 **About the figures.** They are single runs, pinned to two cores of a machine whose load average was 70 to 150 from other work. The
@@ -21,8 +26,9 @@ leases, grace times and elections, with a core or more idle.
 
 ## What changed
 
-**Parts run side by side,** four at a time, and a small machine seats four light clusters in place of two. Everything but the fault
-suite then took 394 s, where it had taken about 780. The whole took 1,028 s, against about 1,450. No test's limits, timing, load or seed changed.
+**Parts run side by side,** four at a time, and a small machine may run four light clusters at once in place of two. Everything but the fault
+suite then took 394 s, where it had taken about 780. The whole took 1,028 s, against about 1,450. No test's limits, timing, load or seed
+changed.
 
 **Macros were being optimised.** A level that is set for the package `"*"` overrides Cargo's default for build scripts and macros too. We had not
 meant that. Building `keelhaul-model` and all that it needs took 242 CPU-seconds, and now takes 75. The price is that our own crates

@@ -1,5 +1,10 @@
 # Which thread touches a byte
 
+A storage node serves each connection from a gateway, or *link*, on one thread, and every thread reuses the pages that it freed last. Both keep a byte
+in one core's cache. The gateway stays on one work-stealing runtime, because a second runtime for bulk made it worse.
+
+## The problem
+
 After [the record layer](tls-records.md), a download's CPU was mostly waiting for memory, and a small request's mostly waking threads. Both
 come from work moving between cores. These are the ways that we tried of keeping it still.
 
@@ -27,9 +32,9 @@ from each node, about 1.1 GB/s. A node still uses all its cores for many gateway
 is only the client's credit; letting the gateway read further ahead too gained nothing (772, 757, 798). A download that stalls at full speed now
 leaves up to 4 MiB in its client, until that needs the memory.
 
-**Judging only the take-backs that are open.** Every PONG walked all of its connection's streams, which was 4.6% of a gateway in `farm-full`, in
-bursts, since connections that were dialled together tick together. It now walks a set, and each connection's timer has a skew of its own.
-The effect on p99 was not measured apart.
+**Checking only the streams whose credit is being taken back.** The answer to a ping is when the receiver checks that such credit has come back. Each
+answer walked all of its connection's streams, which was 4.6% of a gateway in `farm-full`, in bursts, since connections that were dialled together tick
+together. It now walks a set, and each connection's timer has a skew of its own. The effect on p99 was not measured apart.
 
 ## Dropped
 
@@ -44,17 +49,18 @@ it proved large, and bulk links ran there. With cores to spare nothing showed ab
 | `farm-mix` at scale 3: small get p50; p99, ms | 19; 47 | 10, 11; 60, 116 |
 | the same, MB/s | 889 | 742, 627 |
 
-The median improves, and the rest gets worse. A client's connection carries both kinds, so its driver still encrypts bulk among the small requests,
-and now every batch crosses between runtimes as well.
+The median improves, and the rest gets worse. A client's connection carries both kinds, so the task that owns its socket still encrypts bulk among the
+small requests, and now every batch crosses between runtimes as well.
 
 **A runtime for each core in the gateway,** again, with four one-thread gateways standing in: `bulk-get` cost 2.11 and 2.21 s/GB against 2.21 and 2.22.
 What the gateway saves, the storage nodes spend on four times the links.
 
-**Yielding without waking a neighbour.** A driver with more to do wakes itself, and tokio then wakes another worker too. Deferring it instead cost
-more: 2.22 and 2.24 s/GB against 2.11 and 2.03, and a tenth of the throughput.
+**Yielding without waking a neighbour.** A socket's task that has more to do wakes itself, and tokio then wakes another worker too. Deferring it
+instead cost more: 2.22 and 2.24 s/GB against 2.11 and 2.03, and a tenth of the throughput.
 
-**Batches of 512 KiB:** no gain. **One code unit a crate:** 3% on `small-get`, none on `bulk-get`, for a build of 240 s in place of 90. Full link-time
-optimisation gave 5 to 9% for 360 s, before the pages were kept by thread. Neither is the default, since a first `make demo` waits for that build.
+**Batches of 512 KiB:** no gain. **Compiling each crate as one unit:** 3% on `small-get`, none on `bulk-get`, for a build of 240 s in place of 90. Full
+link-time optimisation gave 5 to 9% for 360 s, before the pages were kept by thread. Neither is the default, since a first `make demo` waits for that
+build.
 
 **Reading each MiB of a chunk from another copy.** One stream alone went from 770 to 990 MB/s on the EPYC, as it is otherwise held by one storage thread.
 But every download would then depend on three disks, and one slow disk would reach three times as many streams. It is the next thing to try for a lone stream.

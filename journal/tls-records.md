@@ -1,6 +1,12 @@
 # Framing TLS records ourselves
 
-`bulk-get` cost 1.9 times the limit, and more than SeaweedFS, whose bytes pass only one end of TLS where ours pass three.
+rustls does the TLS handshake and derives the keys, and our own code frames and encrypts the records that follow. That saves three of the four copies of each
+block in a gateway, and about a sixth of a download's CPU. A config can choose rustls's own record layer instead.
+
+## The problem
+
+`bulk-get` cost 1.9 times what the benchmarks then called the limit, which was the cost of its TLS and disk work alone. That was more than SeaweedFS, whose
+bytes pass only one end of TLS where ours pass three.
 
 ## How we knew
 
@@ -68,8 +74,8 @@ encryption and wastes our time. Anyone can be such a peer, since a client shows 
 | Found | Now |
 |---|---|
 | Key updates and empty records had no limit, and the limits on frames never saw them. One read could hold 10,000 updates, each with a key to derive. | More than 32 in a row end the connection. |
-| A turn counted bytes and frames, so a frame in one-byte records, with an update after each, would still have been done in one go. | A turn counts records too. |
-| Waiting for HELLO read on without yielding, in the one task that runs all handshakes, until tokio's own budget ran out. | It yields after each turn. |
+| A connection reads only a quota before it lets other tasks run. That quota counted bytes and frames, so a frame in one-byte records, with an update after each, would still have been done in one go. | It counts records too. |
+| Waiting for HELLO read on without yielding, in the one task that runs all handshakes, until tokio's own budget ran out. | It yields after each quota. |
 | A server passed over a session ticket, which only a client may be sent. | It is refused. |
 
 Two things are bounded but outside the budget: what is left of a read after a flood (272 KiB a connection), and each thread's spare pages (1 MiB).

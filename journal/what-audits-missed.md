@@ -32,7 +32,7 @@ table, which was found by reading. Tests and fixes were mostly committed togethe
 | 1 | [Changed failure domains were ignored](failure-domains.md) | `p1_h_after_domains_change_it_is_unhealthy_until_each_copy_has_its_own`, and the rest of `keeper/domains.rs` | Not recorded |
 | 2 | [Lost data was reported as healthy](audit-of-the-disks.md) | `p1_h_objects_lost_to_a_wiped_disk_and_an_old_one_are_named`, and the rest of `keeper/losses.rs` | Not recorded for that one. The tests of five related faults failed |
 | | A full root shard left no keeper leading | `p1_h_a_keeper_takes_office_and_collects_while_the_root_shard_is_full` | Never run: it was written for the catalog that replaced the faulty one |
-| 3 | [Wrong clocks shortened waits](logical-clock.md) | The three in `testing/audit/clocks.rs` | Written after the fix, and then seen to fail on `01ce931` |
+| 3 | [Wrong clocks shortened waits](logical-clock.md) | The three in `audit/clocks.rs` | Written after the fix, and then seen to fail on `01ce931` |
 | 4 | [A copy onto itself undid a write](self-copies.md) | `p1_a_copy_onto_itself_never_undoes_a_write_that_succeeded_meanwhile`, `test_p1_a_copy_onto_itself_never_undoes_a_put` | Failed. The front's copy lost a put in three tries of three |
 | 5 | [A `+` in a copy's source](stored-values.md) | `test_a_plus_in_a_source_is_a_space` | Not recorded |
 | 6 | [An upload outlived its bucket](bucket-generations.md) | `p2_an_upload_ends_with_its_bucket`, `p2_a_checkpoint_ends_with_its_bucket` | Not recorded |
@@ -46,7 +46,7 @@ table, which was found by reading. Tests and fixes were mostly committed togethe
 | | [An unreadable table stopped a node](unreadable-sectors.md) | `an_unreadable_sector_of_a_table_costs_only_the_entries_in_its_page` | Not recorded |
 | | `serve` stayed broken after a full disk | The two in `faults/serve.rs` | Not recorded |
 
-Files are under `testing/system`. Names that begin with `test_` are in `interop`.
+Files are under `testing/system`. Names that begin with `test_` are in `testing/interop`.
 
 ## What now looks for their kind
 
@@ -55,7 +55,7 @@ Files are under `testing/system`. Names that begin with `test_` are in `interop`
 | A report that is better than the truth | The keeper holds the catalog against the disks all the time. `keeper/losses.rs` destroys more than the design survives, and requires that the status is never healthy meanwhile, and names exactly the lost objects |
 | A change that is accepted and not carried out | Placement and the report look at the state, and not at the change. `keeper/domains.rs` applies changes to running clusters |
 | A client that hurts the others | The `neighbours` suite stalls every verb with the largest legal input, reads resident memory from `/proc`, and sets 4,000 strangers on each kind of listener |
-| A wait that trusts a wall clock | The catalog's rules count every wait on the shard's logical clock. `testing/audit/clocks.rs` sets clocks wrong by hours |
+| A wait that trusts a wall clock | The catalog's rules count every wait on the shard's logical clock. `audit/clocks.rs` sets clocks wrong by hours |
 | A disk that answers with an error | The simulated disk can fail reads, and the fault suite runs `serve` on a full disk |
 | A value that one client stores and another cannot read | `client/s3_front.rs` stores odd values natively, and reads them through S3 |
 

@@ -1,5 +1,9 @@
 # Why not HTTP/2 or QUIC
 
+Keelhaul has a protocol of its own, on TCP and TLS. Neither HTTP/2 nor QUIC lets a receiver take
+back a stream's credit, which is its permission to send. With either, streams that stop must freeze
+their connection or hold memory without a useful bound.
+
 ## The problem
 
 A gateway carries 7,680 streams on 60 connections in 1 GiB, and most of the streams are slow or
@@ -8,8 +12,9 @@ first.
 
 ## What they do with a stream that stops
 
-These figures come from the study that preceded the project. Sixty-four streams ran fast and then
-stopped being read, and sixteen healthy ones shared their connection.
+These figures come from a trial that was made before the project began, and is not in this
+repository. h2 is Rust's HTTP/2 library, and quinn its QUIC library. Sixty-four streams ran fast and
+then stopped being read, and sixteen healthy ones shared their connection.
 
 | Stack | Healthy streams | The receiver grew by |
 |---|---|---|
@@ -27,14 +32,16 @@ for, and to take back what is not used, and HTTP/2 can do neither well:
   our 7,680 streams are owed 480 MiB. At zero, every small upload takes a second round trip.
 - A window can be lowered only for all streams at once, and the connection's never.
 - Windows are in bytes, and memory is not. One-byte frames cost h2 209 times their credit.
-- A cancelled stream's slot is free at once, while its work goes on. That is Rapid Reset.
+- A cancelled stream's slot is free at once, while its work goes on. That is the attack known as
+  Rapid Reset.
 
 We could have built our policy inside an HTTP/2 library and added extension frames. But the peer
 would then need our extensions too, and no stock client would get the benefit.
 
 QUIC has the same two limits and no take-back either. It does cure the stall after a lost packet,
 which we cannot. But quinn cost 1.0 CPU-seconds a gigabyte at each end where TLS over TCP cost 0.29,
-and a replicated upload passes seven ends. Inside a data centre, we would rather have the CPU.
+and the servers handle seven such ends for a replicated upload: one from the client, and both ends
+of three connections to storage. Inside a data centre, we would rather have the CPU.
 
 ## Did it pay?
 
@@ -86,8 +93,9 @@ busy on its other cores. CPU seconds a gigabyte, both ends, as the median and ra
 | Keelhaul | 128 | 0.73 (0.65 to 0.73) |
 | Keelhaul through `AsyncRead` and `AsyncWrite` | 128 | 0.95 (0.78 to 1.21) |
 
-Blocks cost what bare TLS does. The copying interface costs 1.3 times that, which misses the aim of
-1.2; the gateway and the storage nodes do not use it. In one run each, the 2 KB p99 was 2.9 ms against
-37, the last stream kept 98% to 103%, and memory peaked at 197 MiB of 256 and 28 of 32.
+Passing whole blocks costs what bare TLS does. `AsyncRead` and `AsyncWrite`, which copy them, cost
+1.3 times that, which misses the aim of 1.2; the gateway and the storage nodes do not use it. In one
+run each, the 2 KB p99 was 2.9 ms against 37, the last stream kept 98% to 103%, and memory peaked at
+197 MiB of 256 and 28 of 32.
 
 With [our own framing of TLS records](tls-records.md), both ways of using a stream now cost less than bare rustls.
