@@ -1,6 +1,6 @@
 # One name must not hold up collection
 
-Before the keeper deletes the chunks of a failed upload, it must read all the records of that name. It now does so once for each name in a
+Before the keeper deletes the chunks of a failed or repeated upload, it must read all the records of that name. It now does so once for each name in a
 pass, and not once for each upload. It takes at most 16,384 of one name's chunks in a pass, and expiry rules take turns, a page of objects
 each.
 
