@@ -68,7 +68,7 @@ impl Topology {
         self.map.groups.get(id.index()).ok_or_else(|| not_in_map(format!("group {id}")))
     }
 
-    /// See [`StorageClient::reaches_most_nodes`](crate::Replicas::reaches_most_nodes).
+    /// See [`StorageClient::reaches_most_nodes`](crate::StorageClient::reaches_most_nodes).
     pub(crate) fn reaches_most_nodes(&self) -> bool {
         let nodes = self.nodes.values().filter(|node| !node.reported_down.load(Relaxed));
         let verdicts = Vec::from_iter(nodes.filter_map(|node| node.is_reachable()));
