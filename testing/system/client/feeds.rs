@@ -178,6 +178,10 @@ fn the_commands_follow_a_feed_and_wait_for_a_name() {
         changes
     };
     cluster.run(&["mb", "kh://masters", "--feed"]);
+    cluster.run(&["mb", "kh://masters", "--feed", "--ignore-existing"]);
+    cluster.run(&["mb", "kh://plain"]);
+    let late = start(&["mb", "kh://plain", "--feed", "--ignore-existing"]).unwrap().wait().unwrap();
+    assert_eq!(late.code(), Some(1));
     let never = start(&["cat", "kh://masters/never", "--wait=50ms"]).unwrap().wait().unwrap();
     assert_eq!(never.code(), Some(3));
 

@@ -1,7 +1,7 @@
 //! `keelhaul mb`: makes a bucket.
 
-use anyhow::Context;
-use keelhaul_client::{BucketOptions, ErrorKind};
+use anyhow::{Context, ensure};
+use keelhaul_client::{BucketInfo, BucketOptions, ErrorKind};
 
 use crate::remote::{Cluster, Url};
 
@@ -22,8 +22,14 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     args.url.expect_bucket()?;
     let options = BucketOptions { feed: args.feed, ..BucketOptions::default() };
-    match args.cluster.connect()?.create_bucket_with(&args.url.bucket, options).await {
-        Err(error) if args.ignore_existing && error.kind() == ErrorKind::BucketExists => Ok(()),
+    let (client, bucket) = (args.cluster.connect()?, &args.url.bucket);
+    match client.create_bucket_with(bucket, options).await {
+        Err(error) if args.ignore_existing && error.kind() == ErrorKind::BucketExists => {
+            let has_feed = |it: &BucketInfo| it.name == *bucket && it.feed;
+            let is_as_asked = !args.feed || client.list_buckets().await?.iter().any(has_feed);
+            ensure!(is_as_asked, "{} exists, and keeps no feed", args.url);
+            Ok(())
+        }
         made => made.map(drop).context(args.url),
     }
 }
