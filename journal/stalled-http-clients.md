@@ -27,3 +27,22 @@ A small `SO_SNDBUF` would also bound the socket, but it counts bytes in flight t
 read-ahead would do the same between the front and the gateway. Neither was built.
 
 The client library could already take pages back from stalled transfers when memory ran short. The front only has it do so after a time as well.
+
+## Measured
+
+`python3 -m bench.compare.origin`, over plain HTTP on loopback. Each client stalls after 512 KiB, and memory is read 8 s after the last one has.
+"Before" is d70a192, which already opened more connections; without that, the benchmark could not have stalled so many.
+
+| | GETs | PUTs | KiB for each: resident | sockets | in all |
+|---|---|---|---|---|---|
+| Before | 2,000 | 2,000 | 246 | 1,856 | 2,102 |
+| Now, five runs | 2,000 | 2,000 | 103 to 142 | 22 to 23 | 125 to 164 |
+| Now | 2,000 | 0 | 101 | 45 | 146 |
+| Now | 0 | 2,000 | 125 | 0 | 125 |
+
+The machine's load average was above its 32 cores in all of those runs, so their times are not figures to rely on. For the record, the p99 of
+a small get beside the 4,000 was 0.81 to 1.32 times its p99 alone, and 2.24 times before. The smaller buffers showed no cost in the front's CPU time for a bulk get:
+1.0 to 1.2 s for each GB, against 1.3 before.
+
+**Not measured:** HTTPS, where rustls may hold 32 KiB more for each client. **Not bounded so tightly:** a client that stalls inside one `aws-chunked` chunk
+holds that chunk for up to 20 s, and one that trickles keeps its pages until the budget runs short.

@@ -47,6 +47,9 @@ impl Overwrites {
         let mut names = self.0.lock();
         if names.len() == names.capacity() {
             names.retain(|_, last| last.strong_count() > 0);
+            // As much room again, so that this is rare.
+            let live = names.len();
+            names.reserve(live);
         }
         let entry = names.entry((url_id, path)).or_default();
         let last = entry.upgrade().unwrap_or_default();

@@ -76,6 +76,9 @@ impl SettingsCache {
         // Only buckets that were asked for within one lease make the table grow.
         if leases.len() == leases.capacity() {
             leases.retain(|_, lease| now < lease.ends);
+            // As much room again, so that this is rare.
+            let live = leases.len();
+            leases.reserve(live);
         }
         let lease = Arc::new(Lease { ends: now + SETTINGS_LEASE, settings: OnceCell::new() });
         leases.insert(bucket.to_owned(), lease.clone());
