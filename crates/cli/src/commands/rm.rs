@@ -58,7 +58,7 @@ async fn remove_folder(
     let inside = client.list(&url.bucket, folder.as_prefix()).try_filter(|entry| {
         future::ready(entry.name.strip_prefix(&folder.name).is_some_and(|it| patterns.admit(it)))
     });
-    let inside = inside.map(|entry| Ok(entry.with_context(|| url.clone())?.name));
+    let inside = inside.map(|entry| Ok(entry.with_context(|| folder.clone())?.name));
     // The name may be an object's as well as a folder's.
     let is_object = patterns.admit(url.base_name()) && url.own_object(client).await?.is_some();
     let itself = stream::iter(is_object.then(|| Ok(url.name.clone())));
