@@ -143,10 +143,12 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused() {
-        let disk = SimulatedDisk::new(0);
-        let file = disk.open(NAME, Mode::Create).unwrap();
-        file.write_slice(&wrap(FORMAT + 1, b"who knows").repeat(2), 0).unwrap();
-        assert!(matches!(claim(&disk), Err(OpenError::OtherFormat(it)) if it == FORMAT + 1));
+        for format in [FORMAT - 1, FORMAT + 1] {
+            let disk = SimulatedDisk::new(0);
+            let file = disk.open(NAME, Mode::Create).unwrap();
+            file.write_slice(&wrap(format, b"who knows").repeat(2), 0).unwrap();
+            assert!(matches!(claim(&disk), Err(OpenError::OtherFormat(it)) if it == format));
+        }
     }
 
     #[test]
