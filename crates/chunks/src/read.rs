@@ -122,7 +122,7 @@ impl StorageClient {
                     return Err(Error::new(ErrorKind::TimedOut, "waiting for a replica"));
                 }
                 Ok(Some((_, _, Err(error)))) => {
-                    tracing::debug!( %error, "a replica failed a read");
+                    tracing::debug!(%error, "a replica failed a read");
                     self.shared.metrics.failed_reads.inc();
                     if failure.as_ref().is_none_or(|worst| worst.kind != ErrorKind::ChunkDamaged) {
                         failure = Some(Box::new(error));

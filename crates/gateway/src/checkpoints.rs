@@ -133,7 +133,7 @@ impl<'a> Checkpoints<'a> {
                     return Err(error);
                 }
 
-                tracing::debug!( %error, "could not record a checkpoint");
+                tracing::debug!(%error, "could not record a checkpoint");
                 *due = Instant::now() + CHECK_EVERY;
             }
         }

@@ -245,9 +245,9 @@ fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: 
     metrics.failures.inc_by(is_ours.into());
     if is_ours && WARNED_IN.swap(period, Ordering::Relaxed) != period {
         let _span = context.span().entered();
-        tracing::warn!( operation = kind.name(), %error, "a request failed");
+        tracing::warn!(operation = kind.name(), %error, "a request failed");
     } else {
         let _span = context.debug_span().entered();
-        tracing::debug!( operation = kind.name(), %error, "a request failed");
+        tracing::debug!(operation = kind.name(), %error, "a request failed");
     }
 }
