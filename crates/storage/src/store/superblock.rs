@@ -142,7 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn a_newer_format_is_refused() {
+    fn another_format_is_refused() {
         for format in [FORMAT - 1, FORMAT + 1] {
             let disk = SimulatedDisk::new(0);
             let file = disk.open(NAME, Mode::Create).unwrap();
