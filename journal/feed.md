@@ -83,8 +83,21 @@ We expected the last row to equal the first. A profile showed that the differenc
 | From a put's answer until a watcher has its change | 0.40 ms | 3.6 ms |
 
 A client cannot see the commit, which comes before the put's answer by less than a head's round trip (0.62 ms). With that added, the p99s are 0.97 and 0.87 of a get's. The aim was 2.
+An earlier run gave 0.96 and 0.91. On so busy a machine every p99 is mostly a wait for a core; by the medians, the same ratios are 1.3 and 1.1.
 
-A waiting get takes 4.6 KB of its gateway, and a parked watch 3.7 KB.
+A waiting get takes 4.6 KB of its gateway, and a parked watch 3.7 KB. Each further subscription takes 140 bytes of the shard's leader.
+
+**What a feed adds to a put has no valid figure yet.** `drill feed` was run three times, and each time the load average passed the number of cores (34, 46 and 51 at its peak). Rates and latencies
+then differed more between runs than between buckets. Only the catalog's CPU for each put, summed over its members, was consistent:
+
+| Load average | No feed | A feed | A feed with one reader |
+|---|---|---|---|
+| 34 | 162 us | 175 us | 203 us |
+| 46 | 134 us | 150 us | 169 us |
+| 51 | 136 us | 151 us | 175 us |
+
+That suggests about 15 us, or 3% of what a 4 KiB put costs the whole cluster, and no further sync or round trip. A bucket with no feed has no further key read or written. But every member now takes a
+CRC of each key that it applies, and that has not been measured apart.
 
 ## Limits
 
