@@ -301,6 +301,7 @@ async fn list_short(
     let is_short = |copies: &Copies| {
         domains.spread(scheme, copies.intact().filter(|it| counted.contains(it))) < wanted
             && !copies.is_remnant()
+            && !copies.is_nameless()
     };
     let pauses = || {
         let [first, rest @ ..] = PAUSES;

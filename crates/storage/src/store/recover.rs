@@ -94,7 +94,8 @@ fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
     let file = core.files.writer(id)?;
     // What is found here counts as durable from now on. The first sync may only be passing on a
     // failure that the last process did not live to hear of; reading past the cache deals with that.
-    file.sync().or_else(|_| file.sync())?;
+    // If syncs keep failing, the start does too. That is no damage, and must hide no chunk.
+    file.sync().or_else(|_| file.sync()).map_err(io::Error::other)?;
     let size = file.size()?;
     core.space.overdraw(size);
     let usage = SegmentUse { size, closed: true, ..SegmentUse::default() };

@@ -28,7 +28,7 @@ thread_local! {
 
 /// Dropping it abandons the coroutine where it stands, as killing a process does: no destructor runs.
 pub(super) struct Coroutine {
-    inner: Option<corosensei::Coroutine<(), (), ()>>,
+    inner: corosensei::Coroutine<(), (), ()>,
     lender: &'static Lender,
 }
 
@@ -42,18 +42,17 @@ impl Coroutine {
             YIELDER.set(yielder);
             body();
         });
-        Self { inner: Some(inner), lender: Lender::start() }
+        Self { inner, lender: Lender::start() }
     }
 
     /// Runs it until it [suspends](suspend) or ends, and says whether it has ended.
     #[inline(never)]
     pub(super) fn resume(&mut self) -> bool {
-        let inner = self.inner.as_mut().expect("it is taken only by `drop`");
         let own = thread_pointer();
         // SAFETY: the lender sleeps, so nothing else uses its storage. This function uses no
         // thread-local variable, so the compiler keeps no address of one across the change.
         unsafe { set_thread_pointer(self.lender.thread_pointer.load(SeqCst)) };
-        let result = inner.resume(());
+        let result = self.inner.resume(());
         // SAFETY: this puts back what was there.
         unsafe { set_thread_pointer(own) };
         matches!(result, CoroutineResult::Return(()))
@@ -62,8 +61,9 @@ impl Coroutine {
 
 impl Drop for Coroutine {
     fn drop(&mut self) {
-        // The stack of one that has not ended stays, since lists of waiters may point into it.
-        std::mem::forget(self.inner.take_if(|inner| !inner.done()));
+        // SAFETY: what is on its stack is forgotten. Only the rest of its process can point there, and
+        // that never runs again. (`parking_lot` points into the lender's storage, which stays.)
+        unsafe { self.inner.force_reset() };
         self.lender.advance(Lender::RELEASED);
     }
 }
