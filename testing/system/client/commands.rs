@@ -135,6 +135,18 @@ fn a_move_removes_only_what_it_has_saved() {
 }
 
 #[test]
+fn no_copy_of_one_source_replaces_another_source() {
+    let shell = Shell::new();
+    shell.write("in/new/hd/old/1", "new");
+    shell.write("in/hd/old/1", "old");
+    shell.ok("cp -r in kh://farm");
+    // The first source's copy is `hd/old/1`, which is also all that the second has.
+    shell.fails("mv -r -j1 kh://farm/new/hd kh://farm/hd/old kh://farm/", 1, "also a source");
+    shell.ok("cp -r kh://farm out");
+    assert!(shell.tree("out") == shell.tree("in"));
+}
+
+#[test]
 fn a_move_keeps_a_source_that_was_replaced_meanwhile() {
     let shell = Shell::new();
     shell.write("old", random_bytes(5, MIB));

@@ -131,7 +131,11 @@ impl Job {
         // A move would otherwise remove files that are outside its folder.
         let follows_links = mode == Mode::Copy;
         let tree = self.recursive.then_some(Tree { patterns: self.patterns, follows_links });
-        let work = copy(copier.clone(), plan::roots(sources, dest)?, tree, self.jobs);
+        let roots = plan::roots(sources, dest)?;
+        if self.recursive {
+            plan::expect_apart(&roots)?;
+        }
+        let work = copy(copier.clone(), roots, tree, self.jobs);
         let result =
             if makes_files { until_interrupted(work, &copier.tasks).await } else { work.await };
         copier.bar.finish_and_clear();

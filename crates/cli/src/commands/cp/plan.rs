@@ -1,6 +1,6 @@
 //! Works out what goes where.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -57,6 +57,28 @@ pub(super) fn roots(mut sources: Vec<Location>, dest: Location) -> anyhow::Resul
         Ok(Pair { source, dest })
     };
     sources.into_iter().map(root).collect()
+}
+
+/// Fails if the tree that one of `roots` is copied to holds another's source, which could then be
+/// replaced before it had been read.
+pub(super) fn expect_apart(roots: &[Pair]) -> anyhow::Result<()> {
+    let mut folders = HashMap::new();
+    for Pair { source, dest } in roots {
+        if let Remote(url) = dest {
+            folders.insert((&*url.bucket, &*url.name), source);
+        }
+    }
+    for Pair { source, .. } in roots {
+        let Remote(url) = source else { continue };
+        for (end, _) in url.name.match_indices('/') {
+            if let Some(other) = folders.get(&(&url.bucket, &url.name[..end]))
+                && *other != source
+            {
+                bail!("cannot copy {other} over {source}, which is also a source");
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A copy of one file or object. If `dest` is a folder, the copy keeps the source's name.
