@@ -25,10 +25,20 @@ is for, so a late copy of "make it public" cannot undo "make it private".
 
 The gateway does not read the documents, so S3's policy language stays in the front. It asks instead for the rights that a document could give away.
 
-Lifecycle rules are the exception: they are the expiry rules that the keeper already followed, in the cluster map, with an id added. Tenants may
-fill only half of the map's policy, so that they cannot leave an operator without room to revoke their tokens.
+Deleting a bucket waits out the lease too, if the bucket had documents. At first it did not, and a script that deleted a public bucket, made it again and wrote to
+it had a private object served to strangers.
 
-## What it leaves
+## Lifecycle rules
 
-Deleting a bucket does not wait out the lease. If a public bucket is deleted, made again and written to within half a second, a front may serve
-that object for the rest of the half second.
+They are the expiry rules that the keeper already followed, in the cluster map, with an id added. Tenants may fill only half of the map's policy, so that they
+cannot leave an operator without room to revoke their tokens. One tenant may fill a quarter of that half.
+
+At first the map was their only home, and a gateway removed them in a second step after it had deleted their bucket. A review found three faults in that:
+
+- If the gateway died between the steps, the rules stayed, and deleted the objects of a later bucket of that name.
+- A resent delete took the second step again, and removed the later bucket's rules.
+- A change of rules did not raise the revision, so a late copy of it could bring back rules that had been replaced.
+
+Writing the bucket's date of creation into each rule would have mended the first two. Keeping the rules only in the record would have mended all three, but the keeper would then have
+to scan every bucket's settings, with no bound on what it finds. So the rules are in the record, and the map has a copy by which the keeper finds them. A rule is in force only while it is in both.
+A gateway adds the new rules to the map, commits the record, and then removes the old ones from the map. The keeper reads the record before each page that it deletes.

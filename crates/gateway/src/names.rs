@@ -1,7 +1,7 @@
 //! The operations that need only the catalog.
 
 use bytes::Bytes;
-use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
+use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES, SETTINGS_LEASE};
 use keelhaul_model::object::{CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
@@ -59,10 +59,19 @@ pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answe
 
 pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &delete.bucket, "")?;
-    call.catalog().buckets().delete(bucket, call.session.key(delete.key.as_ref())?).await?;
-    // They must not delete the objects of a later bucket of this name (O-123).
-    let forgotten = settings::set_lifecycle(&call.catalog(), bucket, &[]).await;
+    let (catalog, key) = (call.catalog(), call.session.key(delete.key.as_ref())?);
+    let has_documents = match catalog.buckets().settings(bucket).await {
+        // A resent delete gets its first result, whether or not the bucket is there.
+        Err(keelhaul_catalog::Error::BucketNotFound) => false,
+        settings => !settings?.documents.is_empty(),
+    };
+    catalog.buckets().delete(bucket, key).await?;
+    let forgotten = settings::copy_rules_to_map(&catalog, bucket, &[]).await;
     forgotten.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.to_string()))?;
+    if has_documents {
+        // They must not make public the objects of a later bucket of this name (O-122).
+        tokio::time::sleep(SETTINGS_LEASE).await;
+    }
     Ok(Bytes::new())
 }
 

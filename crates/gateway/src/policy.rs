@@ -3,6 +3,8 @@
 //! The gateway makes them itself, by compare-and-swap, so a token can be revoked while no keeper
 //! runs.
 
+use std::future::ready;
+
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, Revocation};
@@ -20,19 +22,22 @@ pub(crate) const CLOCK_SLACK_SECONDS: u64 = 86_400;
 
 /// Makes `change`, if there is one, and gives the policy in force.
 pub(crate) async fn change(catalog: &Catalog, change: Option<Change>) -> Result<Policy, Error> {
-    edit(catalog, MAX_POLICY_BYTES, |map| change.clone().map_or(Ok(()), |it| apply(it, map))).await
+    let changed = |mut map| {
+        let applied = change.clone().map_or(Ok(()), |it| apply(it, &mut map));
+        ready(applied.map(|()| map))
+    };
+    edit(catalog, MAX_POLICY_BYTES, changed).await
 }
 
 /// Applies `edit` to the latest map, unless that makes the policy grow beyond `max_bytes`.
-pub(crate) async fn edit(
+pub(crate) async fn edit<F: Future<Output = Result<ClusterMap, Error>>>(
     catalog: &Catalog,
     max_bytes: usize,
-    edit: impl Fn(&mut ClusterMap) -> Result<(), Error>,
+    edit: impl Fn(ClusterMap) -> F,
 ) -> Result<Policy, Error> {
     loop {
         let current = catalog.refresh_map().await?;
-        let mut next = ClusterMap::clone(&current);
-        edit(&mut next)?;
+        let next = edit(ClusterMap::clone(&current)).await?;
         let policy = policy_of(&next);
         if next == *current {
             return Ok(policy);

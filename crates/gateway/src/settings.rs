@@ -1,13 +1,14 @@
 //! A bucket's settings (O-120 to O-123).
 //!
-//! Documents and revoked URLs are one record in the root shard. Lifecycle rules are expiry rules in
-//! the cluster map, where the keeper finds them beside the operator's own.
+//! They are one record in the root shard. The cluster map has a copy of each lifecycle rule, where
+//! the keeper finds it beside the operator's own. A rule is in force only while it is in both. So
+//! the record's commit is what makes a change, and a copy that a crash leaves behind does nothing.
 
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
 use keelhaul_model::object::configure_bucket::{Change, Document};
-use keelhaul_model::object::{BucketSettings, ConfigureBucket, LifecycleRule};
+use keelhaul_model::object::{ConfigureBucket, LifecycleRule};
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
 use prost::Message;
@@ -24,6 +25,9 @@ const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
 
 /// Tenants must leave an operator the room to revoke their tokens.
 const MAX_POLICY_BYTES: usize = policy::MAX_POLICY_BYTES / 2;
+
+/// One tenant must leave the others room for their rules.
+const MAX_TENANT_RULE_BYTES: usize = MAX_POLICY_BYTES / 4;
 
 pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answer {
     let bucket = authorize(call, &request)?;
@@ -44,13 +48,10 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         }
     }
     body::send_report(call, (&call.gateway.list_memory, WORKING_BYTES), async {
-        let (settings, map) =
+        let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
-        let rules = map.expiry_rules.iter().filter(|rule| is_lifecycle_of(bucket, rule)).cloned();
-        let lifecycle = rules.map(|ExpiryRule { id, prefix, after_ms, disabled, .. }| {
-            LifecycleRule { id, prefix, after_ms, disabled }
-        });
-        Ok(BucketSettings { lifecycle: lifecycle.collect(), ..settings }.encode_to_vec())
+        settings.lifecycle.retain(|rule| map.expiry_rules.contains(&bucket.expiry_rule(rule)));
+        Ok(settings.encode_to_vec())
     })
     .await
 }
@@ -85,8 +86,9 @@ async fn apply(
     }
     let past = (now_ms() / 1000).saturating_sub(policy::CLOCK_SLACK_SECONDS);
     settings.revoked_urls.retain(|url| url.expires >= past);
+    let is_of_lifecycle = matches!(change, Change::Lifecycle(_));
     match change {
-        Change::Lifecycle(it) => return set_lifecycle(catalog, bucket, &it.rules).await,
+        Change::Lifecycle(it) => settings.lifecycle = it.rules,
         Change::Document(Document { name, content }) if content.is_empty() => {
             settings.documents.remove(&name);
         }
@@ -97,29 +99,43 @@ async fn apply(
         Change::RevokeUrl(url) => settings.revoked_urls.push(url),
     }
     validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
-    Ok(catalog.buckets().replace_settings(bucket, settings).await?)
+    if !is_of_lifecycle {
+        return Ok(catalog.buckets().replace_settings(bucket, settings).await?);
+    }
+    settings.lifecycle.iter().try_for_each(check_rule)?;
+    copy_rules_to_map(catalog, bucket, &settings.lifecycle).await?;
+    catalog.buckets().replace_settings(bucket, settings).await?;
+    copy_rules_to_map(catalog, bucket, &[]).await
 }
 
-/// Replaces the bucket's lifecycle rules, and leaves those of an operator.
-pub(crate) async fn set_lifecycle(
+fn check_rule(rule: &LifecycleRule) -> Result<(), Error> {
+    if rule.id.is_empty() || rule.after_ms == 0 {
+        return Err(invalid("a lifecycle rule needs an id and a time"));
+    }
+    validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)
+}
+
+/// Makes the map's lifecycle rules for the bucket those of its settings, and those that are
+/// `proposed` for it. It may be repeated at any time.
+pub(crate) async fn copy_rules_to_map(
     catalog: &Catalog,
     bucket: BucketName<'_>,
-    rules: &[LifecycleRule],
+    proposed: &[LifecycleRule],
 ) -> Result<(), Error> {
-    for rule in rules {
-        validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
-        if rule.id.is_empty() || rule.after_ms == 0 {
-            return Err(invalid("a lifecycle rule needs an id and a time"));
+    let edit = |mut map: ClusterMap| async move {
+        // Read after the map, so that a later change of both makes this edit begin again.
+        let mut current = catalog.buckets().expiry_rules(bucket).await?;
+        let rules = &mut map.expiry_rules;
+        rules.retain(|rule| !is_lifecycle_of(bucket, rule));
+        rules.extend(proposed.iter().map(|rule| bucket.expiry_rule(rule)));
+        if !proposed.is_empty() {
+            let own = rules.iter().filter(|it| it.tenant == bucket.tenant && !it.id.is_empty());
+            let bytes = own.map(Message::encoded_len).sum();
+            validate::at_most("the tenant's lifecycle rules", bytes, MAX_TENANT_RULE_BYTES)?;
         }
-    }
-    let as_expiry = |LifecycleRule { id, prefix, after_ms, disabled }| {
-        let (tenant, bucket) = (bucket.tenant.to_owned(), bucket.name.to_owned());
-        ExpiryRule { tenant, bucket, prefix, after_ms, id, disabled }
-    };
-    let edit = |map: &mut ClusterMap| {
-        map.expiry_rules.retain(|rule| !is_lifecycle_of(bucket, rule));
-        map.expiry_rules.extend(rules.iter().cloned().map(as_expiry));
-        Ok(())
+        current.retain(|rule| !rules.contains(rule));
+        rules.append(&mut current);
+        Ok(map)
     };
     policy::edit(catalog, MAX_POLICY_BYTES, edit).await.map(drop)
 }

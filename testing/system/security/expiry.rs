@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
-use keelhaul_client::{Config, ErrorKind, LifecycleRule, PutOptions};
+use keelhaul_client::{Config, ErrorKind, Key, LifecycleRule, PutOptions};
+use keelhaul_model::cluster::policy_change::Change;
 
 use crate::support::{BUCKET, Farm};
 use crate::until;
@@ -119,4 +120,53 @@ async fn o_123_an_owners_lifecycle_rule_deletes_unless_it_is_disabled() {
     owner.set_lifecycle(BUCKET, rules).await.unwrap();
     until("it expires", async || farm.read("tmp/a").await == Err(ErrorKind::NotFound)).await;
     farm.assert_holds("kept/a", &body).await;
+}
+
+fn lifecycle_rule(prefix: &str, after_ms: u64) -> LifecycleRule {
+    LifecycleRule { id: "rule".into(), prefix: prefix.into(), after_ms, disabled: false }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_b_a_resent_delete_of_a_bucket_leaves_the_lifecycle_of_a_later_one() {
+    let (farm, key) = (Farm::single().await, Some(Key::new("once")));
+    farm.client.delete_bucket_with(BUCKET, key.clone()).await.unwrap();
+    farm.client.create_bucket(BUCKET).await.unwrap();
+    let rules = vec![lifecycle_rule("tmp/", 1000)];
+    farm.client.set_lifecycle(BUCKET, rules.clone()).await.unwrap();
+    farm.client.delete_bucket_with(BUCKET, key).await.unwrap();
+    assert_eq!(farm.client.bucket_settings(BUCKET).await.unwrap().lifecycle, rules);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_123_a_rule_that_a_dead_gateway_left_in_the_map_spares_a_later_bucket() {
+    let (farm, body) = (Farm::single().await, Bytes::from("frames"));
+    farm.client.set_lifecycle(BUCKET, vec![lifecycle_rule("kept/", 1)]).await.unwrap();
+    let in_map = farm.client.admin_policy(None).await.unwrap().expiry_rules.remove(0);
+    farm.client.delete_bucket(BUCKET).await.unwrap();
+    // The map is now as a gateway leaves it that dies just after it has deleted the bucket.
+    farm.client.admin_policy(Some(Change::Expire(in_map))).await.unwrap();
+    farm.client.create_bucket(BUCKET).await.unwrap();
+    farm.put("kept/a", &body).await;
+
+    farm.put("tmp/a", &body).await;
+    farm.admin(&["expire", "kh://farm/tmp/", "--after=1s"]);
+    until("it expires", async || farm.read("tmp/a").await == Err(ErrorKind::NotFound)).await;
+    farm.assert_holds("kept/a", &body).await;
+    assert_eq!(farm.client.bucket_settings(BUCKET).await.unwrap().lifecycle, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_123_one_tenants_lifecycle_rules_leave_room_for_anothers() {
+    let farm = Farm::single().await;
+    let rude = farm.client_with(&farm.token(&["--grant=all:*", "--tenant=rude"]));
+    let rules = vec![lifecycle_rule(&"x".repeat(1000), 1000)];
+    let fill = async |number| {
+        let bucket = format!("bucket-{number}");
+        rude.create_bucket(&bucket).await.unwrap();
+        rude.set_lifecycle(&bucket, rules.clone()).await.is_ok()
+    };
+    let accepted = futures::stream::iter(0..140).map(fill).buffer_unordered(32);
+    assert!(accepted.collect::<Vec<_>>().await.contains(&false));
+    let larger = LifecycleRule { id: "y".repeat(200), ..rules[0].clone() };
+    farm.client.set_lifecycle(BUCKET, vec![larger]).await.unwrap();
 }

@@ -1,7 +1,8 @@
 //! A bucket's settings: one record in the root shard, which is replaced by compare-and-swap.
 
 use bytes::Bytes;
-use keelhaul_model::object::BucketSettings;
+use keelhaul_model::cluster::ExpiryRule;
+use keelhaul_model::object::{BucketSettings, LifecycleRule};
 
 use super::buckets::{BucketName, Buckets};
 use super::retry::Retry;
@@ -9,8 +10,27 @@ use crate::format::commands::{Entry, Swap};
 use crate::format::keys::Space;
 use crate::{Error, Result, format};
 
+impl BucketName<'_> {
+    /// The entry in the cluster map by which the keeper finds one of the bucket's lifecycle rules.
+    pub fn expiry_rule(self, rule: &LifecycleRule) -> ExpiryRule {
+        let LifecycleRule { id, prefix, after_ms, disabled } = rule.clone();
+        let (tenant, bucket) = (self.tenant.to_owned(), self.name.to_owned());
+        ExpiryRule { tenant, bucket, prefix, after_ms, id, disabled }
+    }
+}
+
 impl Buckets<'_> {
-    /// The bucket's documents and revoked URLs.
+    /// The entries that the cluster map should have for the bucket's lifecycle rules. A bucket that
+    /// does not exist has none.
+    pub async fn expiry_rules(self, bucket: BucketName<'_>) -> Result<Vec<ExpiryRule>> {
+        let settings = match self.settings(bucket).await {
+            Err(Error::BucketNotFound) => return Ok(Vec::new()),
+            settings => settings?,
+        };
+        Ok(settings.lifecycle.iter().map(|rule| bucket.expiry_rule(rule)).collect())
+    }
+
+    /// The bucket's documents, revoked URLs and lifecycle rules.
     pub async fn settings(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
         Ok(self.read_settings(&bucket.tuple(), &mut self.router.retry()).await?.0)
     }

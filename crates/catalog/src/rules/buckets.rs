@@ -75,9 +75,10 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     }
     decide(view, &name, &key, DELETE_BUCKET, Outcome::Done);
     view.remove(Space::Bucket.key(&name));
-    // A later bucket of this name is private, and the URLs that were revoked stay so.
+    // A later bucket of this name is private and expires nothing. Revoked URLs stay so.
     if let Some(mut settings) = view.get::<BucketSettings>(&Space::Settings.key(&name))? {
         settings.documents.clear();
+        settings.lifecycle.clear();
         settings.revision = settings.revision.saturating_add(1);
         view.put(Space::Settings.key(&name), &settings);
     }

@@ -103,7 +103,7 @@ async fn apply(
         page => page?,
     };
     // Asked afterwards, so that whatever is deleted was too old while the rule was in force.
-    if !keeper.catalog.refresh_map().await?.expiry_rules.contains(rule) {
+    if !is_in_force(keeper, rule).await? {
         return Ok((0, Vec::new()));
     }
     pause_point("ExpiryListed").await;
@@ -115,6 +115,14 @@ async fn apply(
         futures::stream::iter(old).map(|(name, version, _)| delete(keeper, rule, name, version));
     deletes.buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
     Ok((young.len() as u64, page.next))
+}
+
+/// An owner's rule, which has an id, may have stayed in the map after its bucket's settings lost it.
+async fn is_in_force(keeper: &Keeper, rule: &ExpiryRule) -> Result<bool, Error> {
+    let (catalog, bucket) =
+        (&keeper.catalog, BucketName { tenant: &rule.tenant, name: &rule.bucket });
+    Ok(catalog.refresh_map().await?.expiry_rules.contains(rule)
+        && (rule.id.is_empty() || catalog.buckets().expiry_rules(bucket).await?.contains(rule)))
 }
 
 async fn delete(
