@@ -1,5 +1,6 @@
 """What clients expect of S3 besides objects: regions, tags, lifecycle rules and its error codes."""
 
+import base64
 import hashlib
 
 from .harness import MIB, RawCase, fetch, noise
@@ -130,6 +131,23 @@ class Lifecycle(RawCase):
         self.assertEqual(self.expiring(), ["operator", "scratch"])
         self.s3.delete_bucket(Bucket=self.bucket)
         self.assertEqual(self.expiring(), ["operator"])
+
+    def test_no_prefix_is_read_as_shorter_than_it_was_written(self):
+        def document(narrowing: str) -> bytes:
+            rule = f"<Status>Enabled</Status>{narrowing}<Expiration><Days>1</Days></Expiration>"
+            return f"<LifecycleConfiguration><Rule>{rule}</Rule></LifecycleConfiguration>".encode()
+
+        in_cdata = document("<Filter><Prefix><![CDATA[tmp/]]></Prefix></Filter>")
+        self.assert_error(self.signed("PUT", "?lifecycle", in_cdata), 501, "NotImplemented")
+        bare = document("<Filter>tmp/</Filter>")
+        self.assert_error(self.signed("PUT", "?lifecycle", bare), 400, "MalformedXML")
+        sound = document("<Filter>\n <Prefix>tmp/</Prefix>\n</Filter>")
+        digest = {"Content-MD5": base64.b64encode(hashlib.md5(sound).digest()).decode()}
+        damaged = sound.replace(b"tmp/", b"t")
+        self.assert_error(self.signed("PUT", "?lifecycle", damaged, digest), 400, "BadDigest")
+        self.assertEqual(self.expiring(), [])
+        self.assertEqual(self.signed("PUT", "?lifecycle", sound, digest)[0], 200)
+        self.assertEqual(self.expiring(), ["tmp"])
 
     def test_a_rule_is_refused_if_its_filter_would_be_lost(self):
         for narrower in [

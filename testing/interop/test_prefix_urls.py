@@ -163,6 +163,16 @@ class Attacks(PrefixCase):
             self.assert_denied("PUT", url)
         self.assertEqual(fetch("GET", spared + "own")[0], 200)
 
+    def test_a_put_that_was_held_open_saves_nothing_once_it_is_revoked(self):
+        url = urllib.parse.urlsplit(self.all + "own")
+        held = self.enterContext(socket.create_connection((url.hostname, url.port), TIMEOUT_S))
+        head = f"PUT {url.path} HTTP/1.1\r\nContent-Length: 4\r\nExpect: 100-continue\r\n\r\n"
+        held.sendall(head.encode())
+        self.assertEqual(held.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
+        self.tool("keelhaul", "presign", "--revoke", self.all)
+        held.sendall(b"late")
+        self.assertEqual(held.recv(12), b"HTTP/1.1 403")
+
     def test_it_stays_revoked_in_a_later_bucket_of_that_name(self):
         self.tool("keelhaul", "presign", "--revoke", self.all)
         self.tool("aws", "s3", "rb", "--force", f"s3://{self.bucket}")

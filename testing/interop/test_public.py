@@ -130,12 +130,26 @@ class Attacks(PublicCase):
         options = ["--prefix", "--keys=keys.toml", "--endpoint", front.endpoint]
         url = self.tool("keelhaul", "presign", f"kh://{self.bucket}", *options).strip()
         self.assertEqual(fetch("GET", url + "secret")[0], 404)
-        self.assertEqual(fetch("GET", f"{front.endpoint}/{self.bucket}/hls/a.ts")[0], 403)
+        public = f"{front.endpoint}/{self.bucket}/hls/a.ts"
+        self.assertEqual(fetch("GET", public)[0], 403)
+
+        self.publish()
+        rule = {"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}
+        guest.put_bucket_cors(Bucket=self.bucket, CORSConfiguration={"CORSRules": [rule]})
+        for claim in ["X-Amz-Credential=guest", "awsaccesskeyid=guest&signature=x"]:
+            answer = exchange("GET", f"{public}?{claim}", None, {"Origin": "https://guest.test"})
+            self.assertEqual(answer.status, 200)
+            self.assertIsNone(answer.headers["Access-Control-Allow-Origin"], claim)
 
     def test_a_later_bucket_of_the_same_name_is_private(self):
         self.publish()
-        self.tool("aws", "s3", "rb", "--force", f"s3://{self.bucket}")
+        self.tool("aws", "s3", "rm", "--recursive", f"s3://{self.bucket}")
+        # The front has now read the policy, and may act on it for a while.
+        self.assertEqual(self.status("/hls/a.ts"), 404)
+        self.s3.delete_bucket(Bucket=self.bucket)
         self.s3.create_bucket(Bucket=self.bucket)
+        self.put("hls/a.ts", b"private")
+        self.assertEqual(self.status("/hls/a.ts"), 403)
         with self.refused(404, "NoSuchBucketPolicy"):
             self.s3.get_bucket_policy(Bucket=self.bucket)
 

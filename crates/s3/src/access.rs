@@ -16,7 +16,7 @@ use crate::accounts::{Account, Accounts};
 use crate::body_limit::BODY_LIMIT;
 use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
-use crate::unsupported::parameters;
+use crate::unsupported::{pairs, parameters};
 use crate::{signed, unsupported};
 
 /// All that a URL for a prefix can do. Its methods narrow that.
@@ -25,9 +25,24 @@ const BY_PREFIX_URL: &[&str] = &["GetObject", "HeadObject", "PutObject", "Delete
 /// Marks a request whose URL for a prefix has been verified.
 #[derive(Clone)]
 pub(crate) struct ByPrefixUrl {
+    accounts: Arc<Accounts>,
     account: Arc<Account>,
+    url: PrefixUrl,
     /// Of a put.
     pub(crate) overwrite: Option<Overwrite>,
+}
+
+impl ByPrefixUrl {
+    /// Fails if the URL has been revoked, or its key removed.
+    pub(crate) async fn check_in_force(&self) -> S3Result<()> {
+        let account = self.accounts.get(self.url.access_key())?;
+        if account.key.secret_key != self.account.key.secret_key
+            || account.settings(self.url.bucket()).await?.revoked_urls.contains(&self.url.id())
+        {
+            return Err(s3_error!(AccessDenied, "The URL has been revoked."));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone)]
@@ -47,27 +62,32 @@ impl Access {
         url.verify(&account.key, request.method())?;
         let arrival = request.extensions().get().filter(|_| request.method() == Method::PUT);
         let overwrite = arrival.map(|it| self.overwrites.begin(url.id(), url.ordinary_path(), *it));
-        if account.settings(url.bucket()).await?.revoked_urls.contains(&url.id()) {
-            return Err(s3_error!(AccessDenied, "The URL has been revoked."));
-        }
+        let admitted =
+            ByPrefixUrl { accounts: self.accounts.clone(), account, url: url.clone(), overwrite };
+        admitted.check_in_force().await?;
         let query = request.uri().query().map(|it| format!("?{it}")).unwrap_or_default();
         let uri = Uri::try_from(url.ordinary_path() + &query);
         *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI))?;
         // With no host, nothing but the path can name the bucket.
         request.headers_mut().remove(HOST);
         request.headers_mut().remove(AUTHORIZATION);
-        request.extensions_mut().insert(ByPrefixUrl { account, overwrite });
+        request.extensions_mut().insert(admitted);
         Ok(())
     }
 
-    /// The account that a request says it is signed by, true or not, or else the anonymous one.
-    /// Buckets belong to tenants, so this tells whose bucket a browser is asking about.
+    /// The account that a request says it is signed by, or else the anonymous one. Buckets belong
+    /// to tenants, so this tells whose bucket a browser is asking about.
+    ///
+    /// A key counts only beside a signature that `s3s` will verify. Otherwise a page could have its
+    /// own tenant's CORS rules applied to another's public objects.
     pub(crate) fn claimed<B>(&self, request: &Request<B>, url: Option<&PrefixUrl>) -> Arc<Account> {
-        let in_query = parameters(request.uri())
-            .find(|(name, _)| name == "x-amz-credential" || name == "awsaccesskeyid");
+        let query = request.uri().query().unwrap_or_default();
+        let parameter = |wanted| pairs(query).find(|(name, _)| name == wanted).map(|it| it.1);
+        let in_query = (parameter("Signature").and(parameter("AWSAccessKeyId")))
+            .or(parameter("X-Amz-Signature").and(parameter("X-Amz-Credential")));
         let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
         let in_header = header.and_then(|it| Some(it.split_once("Credential=")?.1));
-        let credential = in_query.as_ref().map(|(_, value)| &**value).or(in_header);
+        let credential = in_query.as_deref().or(in_header);
         let key = url.map(PrefixUrl::access_key).or(credential.and_then(|it| it.split('/').next()));
         key.and_then(|key| self.accounts.get(key).ok()).unwrap_or_else(|| self.accounts.anonymous())
     }

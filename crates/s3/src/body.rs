@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, TrailingHeaders, s3_error};
 
+use crate::access::ByPrefixUrl;
 use crate::body_limit::BodyLimit;
 use crate::checksum::{self, Algorithm, Checksum, Hasher};
 use crate::detail::Detail;
@@ -169,6 +170,9 @@ pub(crate) struct Body {
     /// See [`Detail::based_on`].
     based_on: Option<u64>,
     pub(crate) order: Order,
+    /// The URL that it came by, until that has been checked again at the body's end. Its holder
+    /// could otherwise keep a put open, and end it long after the URL had been revoked.
+    pub(crate) url: Option<Box<ByPrefixUrl>>,
 }
 
 /// Where a body stands among others for the same name: see [`crate::overwrites`].
@@ -229,6 +233,7 @@ impl Body {
             end: None,
             based_on: None,
             order: Order::Any,
+            url: None,
         }
     }
 
@@ -295,6 +300,9 @@ impl Source for &mut Body {
                     self.end = Some(self.claims.verify(&md5, self.checksum().as_ref()));
                 }
             }
+        }
+        if let (Some(Ok(())), Some(url)) = (&self.end, &self.url) {
+            (self.end, self.url) = (Some(Box::pin(url.check_in_force()).await), None);
         }
         if let (Some(Ok(())), Order::Waiting(overwrite)) = (&self.end, &self.order) {
             self.order = overwrite.turn().await.map_or(Order::Overtaken, Order::Next);

@@ -2,19 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::stream;
 use http::header::{
     ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_RANGE, EXPECT, HOST, ORIGIN,
     RANGE, SERVER, VARY,
 };
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
-use http_body_util::StreamBody;
-use hyper::body::{Body as _, Frame, Incoming};
+use hyper::body::{Body as _, Incoming};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::host::{S3Host, VirtualHost};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
-use s3s::{Body, HttpError, HttpResponse, S3Result, s3_error};
+use s3s::{HttpError, HttpResponse, S3Result, s3_error};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -27,15 +25,11 @@ use crate::error::{self, custom};
 use crate::metrics::Metrics;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::unsupported::parameters;
+use crate::xml_body::{self, MAX_XML_BYTES};
 use crate::{Config, MAX_PRESIGN_TIME, body, region};
-
-/// Enough for a completion of 10,000 parts, with checksums.
-const MAX_XML_BYTES: usize = 4 << 20;
 
 /// `s3s` refuses a form if a piece of 64 KiB follows one that ends as a boundary might begin.
 const MAX_FORM_PIECE_BYTES: usize = 32 << 10;
-
-const CDATA: &[u8] = b"<![CDATA[";
 
 pub(crate) struct Handler {
     service: S3Service,
@@ -137,9 +131,7 @@ impl Handler {
         let max_piece = if is_post { MAX_FORM_PIECE_BYTES } else { usize::MAX };
         let mut request = request.map(|body| limit.clone().wrap(body, max_piece));
         request.extensions_mut().insert(limit.clone());
-        if is_post && has_parameter(request.uri(), "delete") {
-            request = check_deletes(request, limit.clone());
-        }
+        request = xml_body::checked(request, limit.clone());
         body::set_aside_if_chunked(&mut request);
         let answer = BODY_LIMIT.scope(limit.clone(), self.service.call(request)).await;
         answer.map_err(|_| s3_error!(InternalError))
@@ -196,26 +188,6 @@ fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
 
 fn has_parameter(uri: &Uri, wanted: &str) -> bool {
     parameters(uri).any(|(name, _)| name == wanted)
-}
-
-/// `s3s` would not check the digests of a multi-delete's list, and would drop CDATA from its names.
-/// The list is read when `s3s` asks for it, which is after it has checked the signature.
-fn check_deletes(request: Request<Body>, limit: Arc<BodyLimit>) -> Request<Body> {
-    let headers = request.headers().clone();
-    let read = async move |mut list: Body| {
-        let xml = list.store_all_limited(MAX_XML_BYTES).await;
-        let xml =
-            xml.map_err(|_| s3_error!(MalformedXML, "The list is too long, or cut short."))?;
-        body::check_whole(&headers, &xml)?;
-        if xml.windows(CDATA.len()).any(|it| it == CDATA) {
-            return Err(s3_error!(NotImplemented, "CDATA is not supported."));
-        }
-        Ok(Frame::data(xml))
-    };
-    request.map(|list| {
-        let checked = async move { read(list).await.map_err(|error| limit.refuse(error)) };
-        Body::http_body_unsync(StreamBody::new(stream::once(checked)))
-    })
 }
 
 /// The end of the host names that begin with a bucket. With any other, the bucket is in the path.

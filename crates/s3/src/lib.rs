@@ -37,6 +37,7 @@ mod signed;
 mod tags;
 mod unsupported;
 mod upkeep;
+mod xml_body;
 
 pub use config::{Config, ConfigFile};
 pub use content_type::content_type_of;

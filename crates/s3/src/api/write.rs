@@ -44,8 +44,9 @@ impl Caller {
         let mut body = Body::received(&request, content, claims)?;
         let PutObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
         let condition = conditions::for_write(if_match, if_none_match)?;
+        body.url = by_prefix_url.map(Box::new);
         // A condition must be tested, and a key must get its receipt, so such a put is never skipped.
-        if let Some(overwrite) = by_prefix_url.and_then(|it| it.overwrite)
+        if let Some(overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take())
             && condition.is_none()
             && self.key.is_none()
         {
