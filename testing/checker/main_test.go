@@ -84,6 +84,14 @@ func section(newBucket bool, lines ...line) string {
 
 // check returns the cases that are broken, or else the verdict.
 func check(t *testing.T, text string, flags ...string) string {
+	report := reportOn(t, text, flags...)
+	if report.Verdict != judge.Violation {
+		return report.Verdict
+	}
+	return strings.Join(slices.Sorted(maps.Keys(report.Cases)), " ")
+}
+
+func reportOn(t *testing.T, text string, flags ...string) judge.Report {
 	path := filepath.Join(t.TempDir(), "history")
 	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
 		t.Fatal(err)
@@ -94,10 +102,7 @@ func check(t *testing.T, text string, flags ...string) string {
 	if err := json.Unmarshal(out.Bytes(), &report); err != nil || code != exitCodes[report.Verdict] {
 		t.Fatalf("exit code %d, %v: %s", code, err, &out)
 	}
-	if report.Verdict != judge.Violation {
-		return report.Verdict
-	}
-	return strings.Join(slices.Sorted(maps.Keys(report.Cases)), " ")
+	return report
 }
 
 func TestEachRuleAcceptsTheGoodHistoryAndRejectsTheBadOne(t *testing.T) {
@@ -194,6 +199,15 @@ func part(clock string, follows []string, lines ...line) string {
 
 func ahead(at, low, high int64) line {
 	return line{"type": "clock", "at_ns": at * 1e6, "low_ns": low * 1e6, "high_ns": high * 1e6}
+}
+
+func TestTheReportedDoubtCountsDriftAfterTheLastMeasurement(t *testing.T) {
+	second := section(true, ahead(0, 0, 1), get(100_000, 100_001, 1, "a"))
+	second = strings.Replace(second, "{", `{"clock":"second","part":{"index":1},`, 1)
+	report := reportOn(t, part("first", nil, put("a", 10, 20, 1))+second)
+	if len(report.Clocks) != 1 || report.Clocks[0].WidestMs != 201 {
+		t.Errorf("%+v", report.Clocks)
+	}
 }
 
 func TestClocksThatDiffer(t *testing.T) {

@@ -13,6 +13,8 @@ type Clock struct {
 	Part int
 	// Bounds are in order of time. With none, the clock is taken to be the reference.
 	Bounds []Bounds
+	// Widest is the most doubt about the start of any call. Finish sets it.
+	Widest int64
 
 	// follows are the clocks of sections that had ended before this clock's first began.
 	follows []*Clock
@@ -83,6 +85,7 @@ func (c *Clock) align() {
 	for _, call := range c.calls {
 		for i := range call.Attempts {
 			attempt := &call.Attempts[i]
+			c.Widest = max(c.Widest, latest(attempt.Start)-earliest(attempt.Start))
 			attempt.Start, attempt.End = earliest(attempt.Start), latest(attempt.End)
 		}
 		if call.WaitsUntil != 0 {

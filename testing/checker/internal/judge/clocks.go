@@ -13,7 +13,7 @@ type ClockReport struct {
 	Measurements int     `json:"measurements"`
 	LowMs        float64 `json:"low_ms"`
 	HighMs       float64 `json:"high_ms"`
-	// WidestMs is the most doubt that any one measurement left.
+	// WidestMs is the most doubt about any call's time. A stale read within that goes unseen.
 	WidestMs float64 `json:"widest_ms"`
 }
 
@@ -23,14 +23,13 @@ func describeClocks(h *history.History) []ClockReport {
 		if clock.Part == 0 {
 			continue
 		}
-		report := ClockReport{Part: clock.Part, Measurements: len(clock.Bounds)}
+		report := ClockReport{Part: clock.Part, Measurements: len(clock.Bounds), WidestMs: float64(clock.Widest) / 1e6}
 		for i, bounds := range clock.Bounds {
 			low, high := float64(bounds.Low)/1e6, float64(bounds.High)/1e6
 			if i == 0 {
 				report.LowMs, report.HighMs = low, high
 			}
 			report.LowMs, report.HighMs = min(report.LowMs, low), max(report.HighMs, high)
-			report.WidestMs = max(report.WidestMs, high-low)
 		}
 		reports = append(reports, report)
 	}
