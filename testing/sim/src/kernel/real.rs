@@ -65,8 +65,6 @@ pub(super) fn start_thread(stack_bytes: usize, start: Start, argument: *mut c_vo
     let error = unsafe {
         libc::pthread_attr_init(attributes.as_mut_ptr());
         libc::pthread_attr_setstacksize(attributes.as_mut_ptr(), stack_bytes);
-        // Stacks with no guard between them count as one against the limit on mappings.
-        libc::pthread_attr_setguardsize(attributes.as_mut_ptr(), 0);
         pthread_create()(&mut thread, attributes.as_ptr(), start, argument)
     };
     assert_eq!(error, 0, "cannot start a thread");
