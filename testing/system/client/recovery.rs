@@ -265,6 +265,8 @@ async fn relay(address: String) -> (String, watch::Sender<Duration>) {
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
     let farm = Farm::single().await;
+    // Storage refuses puts until it has the map, and the relay would hold back that refusal too.
+    farm.put("first", &random_bytes(6, 100)).await;
     let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
     let delay;
     (addresses[0], delay) = relay(addresses[0].clone()).await;
