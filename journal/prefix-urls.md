@@ -38,7 +38,8 @@ row is 30 runs that copy a 30 s master into 30 segments, on a debug build and a 
 **The playlist.** ffmpeg puts it again after each segment, and those puts overlap. All succeeded, and an early one stayed: a stream
 that stops short, with no error anywhere. A lock on the name from each put's arrival would have let one stalled client block that name,
 against promise 5. So a put takes the lock only when its body has ended. If a later put has committed by then, the earlier one is dropped and
-answered with a success. That is linearizable, since the two overlapped. It holds within one front, so send one ffmpeg's puts to one front.
+answered with a success. That is linearizable only if the dropped put was sent before anyone could read the other. The first version compared
+with the time at which the other's commit was answered, which is later; a review found that, and it now compares with the time at which that commit began. The order holds within one front, so send one ffmpeg's puts to one front.
 
 **The persistent connection.** `strace` showed ffmpeg many puts ahead of the front when it closed its socket. The next answer drew a reset,
 and a reset discards whatever the sender's kernel still holds. No reading or buffering at the front can bring those bytes back. Holding

@@ -14,17 +14,23 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
-/// When a request arrived. For the first on a connection, that is when the connection was accepted:
-/// one task accepts them all, in order, but many race to read them.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(crate) struct Arrival(pub(crate) Instant);
+/// When a request arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    /// What orders it among others. For the first on a connection, that is when the connection was
+    /// accepted: one task accepts them all, in order, but many race to read them.
+    pub(crate) order: Instant,
+    /// A time by which its client had surely begun to send it.
+    pub(crate) sent_by: Instant,
+}
 
 /// The last commit of a name, locked by the put that is making the next.
 type LastCommit = tokio::sync::Mutex<Option<Commit>>;
 
 struct Commit {
-    arrival: Arrival,
-    ended: Instant,
+    order: Instant,
+    /// Nobody can have read what it wrote before this.
+    began: Instant,
 }
 
 /// The names that are being put, by the id of the URL and the path.
@@ -36,11 +42,10 @@ pub(crate) struct Overwrites(Mutex<HashMap<(u64, String), Weak<LastCommit>>>);
 pub(crate) struct Overwrite {
     last: Arc<LastCommit>,
     arrival: Arrival,
-    began: Instant,
 }
 
 /// The right to commit a name next.
-pub(crate) struct Turn(OwnedMutexGuard<Option<Commit>>, Arrival);
+pub(crate) struct Turn(OwnedMutexGuard<Option<Commit>>, Commit);
 
 impl Overwrites {
     pub(crate) fn begin(&self, url_id: u64, path: String, arrival: Arrival) -> Overwrite {
@@ -54,7 +59,7 @@ impl Overwrites {
         let entry = names.entry((url_id, path)).or_default();
         let last = entry.upgrade().unwrap_or_default();
         *entry = Arc::downgrade(&last);
-        Overwrite { last, arrival, began: Instant::now() }
+        Overwrite { last, arrival }
     }
 }
 
@@ -62,15 +67,18 @@ impl Overwrite {
     /// Waits for the commits that are under way. Gives `None` if this put has been overtaken.
     pub(crate) async fn turn(&self) -> Option<Turn> {
         let last = self.last.clone().lock_owned().await;
-        // A connection may be older than a put that had ended before this one was sent on it.
-        let overtook = |it: &Commit| it.arrival > self.arrival && it.ended > self.began;
-        (!last.as_ref().is_some_and(overtook)).then_some(Turn(last, self.arrival))
+        let Arrival { order, sent_by } = self.arrival;
+        // On an old connection, this put may have been sent after a reader saw the last commit, and
+        // must then replace it (P4).
+        let overtook = |it: &Commit| it.order > order && it.began > sent_by;
+        let commit = Commit { order, began: Instant::now() };
+        (!last.as_ref().is_some_and(overtook)).then_some(Turn(last, commit))
     }
 }
 
 impl Turn {
     pub(crate) fn committed(mut self) {
-        *self.0 = Some(Commit { arrival: self.1, ended: Instant::now() });
+        *self.0 = Some(self.1);
     }
 }
 
@@ -84,13 +92,16 @@ mod tests {
     async fn p4_a_put_is_overtaken_only_by_a_later_one_that_it_overlaps() {
         let (overwrites, start) = (Overwrites::default(), Instant::now());
         let begin = |arrived_s| {
-            overwrites.begin(1, "/a/b".into(), Arrival(start + Duration::from_secs(arrived_s)))
+            let order = start + Duration::from_secs(arrived_s);
+            overwrites.begin(1, "/a/b".into(), Arrival { order, sent_by: Instant::now() })
         };
         let (stalled, second, third) = (begin(1), begin(2), begin(3));
         second.turn().await.unwrap().committed();
         assert!(stalled.turn().await.is_none());
-        third.turn().await.unwrap().committed();
+        // What the third writes can be read before the front hears that it has committed.
+        let committing = third.turn().await.unwrap();
         let on_an_old_connection = begin(0);
+        committing.committed();
         assert!(on_an_old_connection.turn().await.is_some());
     }
 }

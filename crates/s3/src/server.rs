@@ -99,8 +99,13 @@ impl Server {
         let connections = TaskTracker::new();
         let accepting = accept(listener, config.max_clients, IDLE_TIME).for_each(|incoming| {
             let open = metrics.connections.clone();
-            let serving =
-                serve_connection(incoming, tls.clone(), handler.clone(), shutdown.clone());
+            let serving = serve_connection(
+                incoming,
+                Instant::now(),
+                tls.clone(),
+                handler.clone(),
+                shutdown.clone(),
+            );
             open.inc();
             connections.spawn(serving.map(move |()| open.dec()));
             ready(())
@@ -137,6 +142,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 /// Until it has sent a signed request, a connection may have to make room for a newer one.
 async fn serve_connection(
     Incoming { socket, permit, accepted, .. }: Incoming,
+    spoke_by: Instant,
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
     shutdown: CancellationToken,
@@ -148,11 +154,12 @@ async fn serve_connection(
     let permit = Arc::new(permit);
     let serve = async {
         let Some(tls) = tls else {
-            return serve_http(socket, accepted, &permit, handler, shutdown).await;
+            return serve_http(socket, (accepted, Some(spoke_by)), &permit, handler, shutdown)
+                .await;
         };
         let handshake = tls.accept_with(socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
         if let Ok(Ok(socket)) = timeout(IDLE_TIME, handshake).await {
-            serve_http(socket, accepted, &permit, handler, shutdown).await;
+            serve_http(socket, (accepted, None), &permit, handler, shutdown).await;
         }
     };
     tokio::select! {
@@ -162,9 +169,10 @@ async fn serve_connection(
     }
 }
 
+/// `first_sent_by` is known if the connection's first bytes were those of a request.
 async fn serve_http<S>(
     mut socket: S,
-    accepted: Instant,
+    (accepted, first_sent_by): (Instant, Option<Instant>),
     permit: &Arc<Permit>,
     handler: Arc<Handler>,
     shutdown: CancellationToken,
@@ -177,8 +185,11 @@ async fn serve_http<S>(
     http.half_close(true);
     let (is_first, is_muted) = (AtomicBool::new(true), &AtomicBool::new(false));
     let service = service_fn(|mut request: Request<_>| {
-        let is_first = is_first.swap(false, Ordering::Relaxed);
-        request.extensions_mut().insert(Arrival(if is_first { accepted } else { Instant::now() }));
+        let now = Instant::now();
+        request.extensions_mut().insert(match is_first.swap(false, Ordering::Relaxed) {
+            true => Arrival { order: accepted, sent_by: first_sent_by.unwrap_or(now) },
+            false => Arrival { order: now, sent_by: now },
+        });
         request.extensions_mut().insert(permit.clone());
         let is_ignored = ffmpeg::ignores_answer(&request);
         handler.answer(request).inspect_ok(move |answer| {
