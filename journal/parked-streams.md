@@ -49,6 +49,28 @@ catalog could have made real memory nearly twice the budget. We chose among thes
 
 An upload keeps its writer moving while it waits for this memory, because its appends hold permits that the holders need.
 
+## The whole farm on one gateway
+
+With a slot for every stream, one gateway still delivered only half of the farm's downloads on a busy machine. We had two suspects. `generate` gave a gateway at most 8 threads. And a client takes back credit
+that has lain unused for half a second, and is then asked for it again, which gives an overloaded gateway more to do. So we built a back-off, in which each take-back that no block followed doubled the client's wait, up to 4 s.
+
+Each cell is the small get p99 in ms of one run of `farm-full`, on idle 32-core VMs of which the servers had 20. Some runs also woke a second thread before bulk work, which [changed nothing](short-path.md#one-task-begins-a-slice).
+
+| The gateway's threads | Without the back-off | With it | Delivered |
+|---|---|---|---|
+| 5 | 15,729, 2,621 | 4,915, 10,355 | 54 to 69% of the slow streams, and no ranges, either way |
+| 8 | 27 | 22 | All, with 7.4 to 7.5 cores busy |
+| 12 | 11 | 17, 12 | All |
+| 16 | 15, 11, 11 | 37, 21, 11 | All, but only 2% of the ranges in the run that took 37 |
+| 20 | 11 | | All |
+
+**The back-off was dropped.** One run on a busy machine had shown 108 ms with it against 2,998 without, but here it neither prevents a collapse nor helps when there is none. It was a dozen lines, and was not committed.
+
+**The cap now follows the memory that the operator chose:** one thread for each 256 MiB, and no fewer than 8. Sixteen for every gateway would be simpler, but `small-get` flat out then fell from 60,500 and 61,900 a second to 52,300 and 54,400.
+
+That is not the whole cure. In [the three runs of the final commit](../docs/scale.md#on-one-gateway), on a busier host, one class starved twice. Where we looked at each class, it was the ranges. They probably wait in the gateway's queue for the CPU
+behind the first reads of 170,000 downloads, since one tenant's bulk is served in order of arrival: several good runs delivered 160% of them, which is a backlog being worked off. We have not confirmed that.
+
 ## Not built
 
 A parked stream could have no task at all, and be only a record in its connection. That might halve the figure, but every operation would have to be written as a state machine by hand.

@@ -88,11 +88,33 @@ host took one or two cores.
 | `small-put`, us | 646 | 551 | 0.85 | 0.6 |
 | `bulk-get`, s/GB | 2.04 | 2.27 | 1.11 | 1 |
 
-Every aim is missed, and three figures are worse than they were.
+Every aim was missed, and three figures were worse than before.
 
 - `small-get` also lost a sixth of its throughput. Its excess is all in the catalog, which reads RocksDB where the old member had a cache.
 - With slices alone, `bulk-get` had cost 1.61 s/GB against 1.59. We did not find which later change added the rest, or whether it is the host.
 - Before the bursts, and in shorter runs, the get p99 of `farm-mix` was 3.0 ms in the quietest runs. Slices do not seem to be the cause: slices of 20 us gave 7.7 ms against 5.4, for 12% more CPU.
+
+## One task begins a slice
+
+On an idle 32-core VM the get p99 of `farm-mix` had really got worse. In three runs in turn, it was 4.5, 4.8 and 4.6 ms against 3.9, 3.4 and 4.0 for `01ce931`, and with three storage nodes, which do not code, 4.6 to 4.7 against 3.2 to 3.5.
+It was so in every second, so the uploads' first wave was not the cause. The median had risen too, from 1.3 ms to 1.7. We then changed one thing at a time, in runs of 10 s. The host disturbed the end of the first round, which is in brackets.
+
+| | Get p50, ms | Get p99, ms | CPU, s/GB |
+|---|---|---|---|
+| `01ce931` | 1.22, 1.47, 1.45 | 3.4, 3.7, 3.7 | 10.7, 12.8, 12.8 |
+| Up to four tasks begin a slice, as above | 1.53, 1.96, 1.96 | 4.0, 5.0, 5.1 | 7.4, 8.8, 8.7 |
+| ... with the old client, which sends no bursts | 1.60, 1.75, 1.67 | 3.4, 3.8, 3.9 | 11.8, 12.6, 12.0 |
+| No slices: a tokio task for each wake-up | 1.38, 1.70, 1.66 | 3.7, 4.4, 4.5 | 7.7, 9.1, 9.1 |
+| **One task begins a slice** (`d859e58`) | (1.83), 1.65, 1.55 | (30), 4.2, 3.8 | (6.7), 8.8, 8.3 |
+
+So there were two causes. The clients' bursts lengthen the tail, but they save over a quarter of the CPU and make coding possible, so they stay. And the tasks that one look at the sockets wakes belong to different requests, so putting them in one slice
+made a small request wait for bulk while other threads slept. Each now begins a slice of its own, which also deleted the code that collected them. `farm-mix` costs no more for it, but by the table above a lone get costs about 8% more.
+
+*A wrong guess:* we first blamed long steps, during which no thread looks at the sockets, and woke a second thread before encrypting or decrypting 32 KiB or more. The p99 was 4.5, 3.8 and 4.4 ms against 4.5, 4.0 and 4.2, for up to a seventh more CPU.
+Thresholds of 8 and 128 KiB did no better. None of these variants was committed.
+
+[The figures of the result](../docs/benchmarks/small-operations.md) replace those above. `bulk-get` is no dearer than it was. `small-get` flat out is, by a sixth, and not only in the catalog: that takes about a seventh of a get's CPU, of which RocksDB's search of its
+memory table is the largest part. We did not measure how much of the rest comes from this change.
 
 ## Why half is out of reach
 
