@@ -9,12 +9,12 @@ use rand::Rng;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::Error;
 use crate::failure::Failure;
 use crate::history::{Change, FeedPage, Line};
 use crate::rng::SplitMix;
 use crate::session::Session;
 use crate::timers::{OPERATION_TIMEOUT, POLL};
+use crate::{Error, rendezvous};
 
 /// How long one request waits for a change.
 const WAIT: Duration = Duration::from_secs(2);
@@ -80,6 +80,8 @@ async fn read(session: Arc<Session>, reader: u32, load_has_ended: CancellationTo
             (page.cursor, page.more) = (page.changes[last].cursor.clone(), true);
             page.changes.truncate(last + 1);
         }
+        // No history has the puts by which parts meet, so the checker would take them for invented.
+        page.changes.retain(|change| !change.name.starts_with(rendezvous::PREFIX));
         record(page.changes.into_iter().map(Change::from).collect(), page.more, None);
         if is_last && !page.more {
             return;

@@ -24,6 +24,9 @@ use crate::store::Request;
 use crate::timeline::unix_time;
 use crate::timers::{OPERATION_TIMEOUT, POLL};
 
+/// What the name of every message begins with. No set's prefix has a full stop in it.
+pub(crate) const PREFIX: &str = "bench.parts/";
+
 /// Where the leader posts its word, which is also the name of the run.
 pub(crate) const CALL: &str = "call";
 
@@ -122,7 +125,6 @@ impl Board<'_> {
     }
 }
 
-/// No set's prefix has a full stop in it.
 pub(crate) fn name(place: &str) -> String {
-    format!("bench.parts/{place}")
+    format!("{PREFIX}{place}")
 }

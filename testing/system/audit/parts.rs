@@ -24,8 +24,8 @@ const RACE: &str = r#"
 const SKEWS: [i64; 3] = [0, 700, -400];
 
 /// Runs the parts, gathers them with a clock that is far behind, and gives the histories.
-fn run_parts(cluster: &Cluster) -> Vec<PathBuf> {
-    fs::write(cluster.dir().join("w.toml"), RACE).unwrap();
+fn run_parts(cluster: &Cluster, workload: &str) -> Vec<PathBuf> {
+    fs::write(cluster.dir().join("w.toml"), workload).unwrap();
     let start = |arguments: &str, skew: i64| {
         let mut bench = cluster.command();
         bench.current_dir(cluster.dir()).args(["bench", "--bucket", "race"]);
@@ -55,7 +55,7 @@ fn judge(histories: &[PathBuf], flags: &[&str]) -> Value {
 #[test]
 fn p4_c_clocks_that_disagree_are_measured_and_cause_no_finding() {
     let cluster = small(2).start();
-    let histories = run_parts(&cluster);
+    let histories = run_parts(&cluster, RACE);
     let report = judge(&histories, &[]);
     assert_passes(&report);
     assert!(report["witnesses"].as_u64() > Some(0), "{report:#}");
@@ -74,13 +74,21 @@ fn p4_c_clocks_that_disagree_are_measured_and_cause_no_finding() {
     assert_eq!(judge(&histories, &[])["verdict"], "violation");
 }
 
+#[test]
+fn the_objects_by_which_parts_meet_cause_no_finding_in_a_feed() {
+    let cluster = small(1).start();
+    let histories = run_parts(&cluster, &format!("{RACE}feed = {{ readers = 1 }}"));
+    assert!(fs::read_to_string(&histories[0]).unwrap().contains(r#""kind":"put""#));
+    assert_passes(&judge(&histories, &[]));
+}
+
 // A release build has no defects to plant.
 #[cfg(debug_assertions)]
 #[test]
 fn p4_h_a_stale_read_is_caught_with_no_clock() {
     let cluster = small(1).env("KEELHAUL_DEFECT", "stale-read").start();
     // With this allowance, no call is known by its times to have followed any other.
-    let report = judge(&run_parts(&cluster), &["--clock-error=1h"]);
+    let report = judge(&run_parts(&cluster, RACE), &["--clock-error=1h"]);
     let findings = report["findings"].as_array().unwrap();
     assert!(!findings.is_empty(), "{report:#}");
     for finding in findings {
