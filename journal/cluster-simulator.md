@@ -23,7 +23,7 @@ the last from a trial of the real kernel with timers, blocking tasks and a conte
 
 All that Rust's threads, locks, clocks and random numbers need of Linux passes through nine functions, and the linker prefers a program's own definitions to the C library's.
 `futex` is the heart of it: a thread that waits on one is suspended, and the seed decides how long after its waking it runs. Killing a process is never running its
-threads again, so no destructor runs, just as with SIGKILL. The price is about 300 lines with `unsafe` in them, for Linux on two architectures, of which only x86-64 has been run. None of it is in the
+threads again, so no destructor runs, just as with SIGKILL. The price is about 430 lines with `unsafe` in them, for Linux on two architectures, of which only x86-64 has been run. None of it is in the
 shipped program.
 
 Sockets could have been replaced in the same way, with `epoll` and a dozen more calls. An enum in `crates/env` is safe Rust, and costs one branch beside each system
@@ -42,3 +42,49 @@ The format is the same, and the same checker judges it.
 - **The limit on open files** sizes two tables, so the simulator sets its own.
 
 Each report has a hash of the time and the thread of every step, so the test of determinism compares more than the trace shows.
+
+## What it found
+
+Each has a mutant in `testing/sim/mutants.toml`. The seeds are those of the day, and have had other histories since.
+
+| Seeds | Check | Bug | Fix |
+|---|---|---|---|
+| 1393 | `Recovery` | A storage node whose syncs failed while it started took the error for a bad sector. It left every such segment out of its index until its next start, and the report said to replace its disk, which was sound. With one other disk lost, an object could not be read, and following that advice would have destroyed it | The start fails instead |
+| 19, 50, 88 | `Recovery` | A client dates its keys by the time in its connection's welcome. One that had met a gateway's wrong clock had its writes refused for as long as the connection lasted, long after the clock was put right. A test of ours had stepped round this by making a new client for each put | The gateway notices that its clock was set, and sends GOAWAY. That serves all three client libraries, which a fix in one would not |
+| 1115 | `Recovery` | A lone copy of garbage, damaged where it names its owner, could be neither repaired nor collected, and kept the cluster unhealthy for ever | The report leaves it to the audit, which knows whether the catalog names it |
+| 50, 115 | `Recovery` | A node whose disk had failed for `dead_after` got no groups until it was restarted. A drain that needed it waited for ever, and the report gave no reason | The report has a warning, which the simulated operator acts on |
+
+**Still open:** that nameless garbage is never removed, and a move of its group cannot finish while it is there. Dropping it would be easy, but a read error can pass, and it may be a
+last copy. The checker also calls a history unlinearizable if a condition names a version that only a write in doubt has made, and that nobody has seen. No load of ours guesses versions.
+
+Four failures were the simulator's own. Its log did not keep its engine open, as the real one does. It kept the stacks of killed threads, and ran out of mappings. It required that
+the audit never calls a chunk lost, though with one disk destroyed and two nodes silent it does until they return. And its operator did not replace a disk with bad sectors.
+It also never sets a keeper's clock ahead while `retry_window` is short, because of [a stated limit](logical-clock.md#what-is-left).
+
+## What it catches
+
+All ten planted defects are caught, each within the first 30 seeds. Three were not at first. `no-fence` lost chunks of names that were soon overwritten, so now some objects
+stay until the end. `no-spare-piece` needs a disk to be lost during the faults, and not just after a healthy report. `any-position` needs two long outages, one after the other.
+We had guessed that random faults would come upon these. They did not in the runs that we gave them, and rounds with an outage were added for the purpose.
+
+Of [the bugs that three audits missed](what-audits-missed.md), these are caught when they are put back:
+
+| Bug | Mutant | Check |
+|---|---|---|
+| 1 | `domains-ignored` | `NoLoss` |
+| 2 | `losses-unreported` | `Health` |
+| 3 | `wall-clock-retention` | `Feed`, whose records age by the same clock |
+| 4 | `self-copy-unconditional` | `Script` |
+| 6, the upload | `upload-outlives-bucket` | `Script` |
+| 7 | `requests-uncharged` | `Budget`, by the real heap |
+| 8 | `unread-lists-hold-memory` | `Isolation` |
+| 9 | `strangers-never-evicted` | `Isolation` |
+| 10 | `no-reserved-slots` | `Isolation` |
+| 12, the table | `bad-sector-stops-start` | `StaysUp` |
+
+A mutant takes out the safeguard that mended its bug, and is not the old code. These have none, and would not be caught: 5 and the ETag of 12 are in the S3 front; the
+unsynced download of 6 and the full disk of `serve` in 12 are in the command line; 11 needs 20,000 parts, and its harm was time on a CPU, which takes none here; and the full root shard of 2 was etcd's.
+
+## The long run
+
+LONGRUN
