@@ -45,7 +45,7 @@ Each report has a hash of the time and the thread of every step, so the test of 
 
 ## What it found
 
-Each has a mutant in `testing/sim/mutants.toml`. The seeds are those of the day, and have had other histories since.
+Each has a mutant in `testing/sim/mutants.toml`. Those of 1393 and 1115 need about a thousand seeds, and have not been run. The seeds are those of the day, and have had other histories since.
 
 | Seeds | Check | Bug | Fix |
 |---|---|---|---|
@@ -71,7 +71,7 @@ Of [the bugs that three audits missed](what-audits-missed.md), these are caught 
 
 | Bug | Mutant | Check |
 |---|---|---|
-| 1 | `domains-ignored` | `NoLoss` |
+| 1 | `domains-ignored` | `Recovery` |
 | 2 | `losses-unreported` | `Health` |
 | 3 | `wall-clock-retention` | `Feed`, whose records age by the same clock |
 | 4 | `self-copy-unconditional` | `Script` |
@@ -87,4 +87,9 @@ unsynced download of 6 and the full disk of `serve` in 12 are in the command lin
 
 ## The long run
 
-LONGRUN
+After those fixes, 2,200 histories had 1,073,158 faults, 1,632 changes of the roster and 1,398,298 calls, in 43 simulated hours. Most faults are brief: 282,353 lasted 100 ms or more, 22,085 a second
+or more, and 5,632 destroyed or damaged a disk. It took a quarter of an hour on about twenty cores. Forty seeds, each run twice with every line traced, gave the same bytes.
+
+**One history failed, so this is not yet a million faults with no violation.** In seed 11000 the audit called three chunks lost, though no disk had been destroyed. With that check taken
+out, the alarm passed and the history kept every other promise, so no data was lost. The likely cause is not confirmed, and not mended. The records of a completed multipart upload's parts
+stay until the keeper clears them. If the object is replaced and collected first, the audit finds records that name chunks which are gone. It should pass over the parts of an upload that has ended.
