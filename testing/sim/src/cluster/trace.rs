@@ -43,7 +43,8 @@ impl Subscriber for Trace {
             let (time, name) = (kernel::now().as_secs_f64(), Pid::current().name());
             println!("{time:11.6} {name:12} {level:5} {message}{fields}");
         }
-        if MILESTONES.contains(&&*message) {
+        // Debug lines come here only when they are printed, so counting them would change the report.
+        if level <= Level::INFO && MILESTONES.contains(&&*message) {
             count(message);
         }
     }
