@@ -91,5 +91,6 @@ After those fixes, 2,200 histories had 1,073,158 faults, 1,632 changes of the ro
 or more, and 5,632 destroyed or damaged a disk. It took a quarter of an hour on about twenty cores. Forty seeds, each run twice with every line traced, gave the same bytes.
 
 **One history failed, so this is not yet a million faults with no violation.** In seed 11000 the audit called three chunks lost, though no disk had been destroyed. With that check taken
-out, the alarm passed and the history kept every other promise, so no data was lost. The likely cause is not confirmed, and not mended. The records of a completed multipart upload's parts
-stay until the keeper clears them. If the object is replaced and collected first, the audit finds records that name chunks which are gone. It should pass over the parts of an upload that has ended.
+out, the alarm passed and the history kept every other promise, so no data was lost. The records of a completed multipart upload's parts
+stay until the keeper clears them. If the object is replaced and collected first, the audit finds records that name chunks which are gone. It now passes over the parts of an upload that has ended,
+and a test of the catalog sets up that sequence. The source had changed by then, so the seed no longer gave the same history, and we have not shown that this was its cause.

@@ -23,7 +23,7 @@ use crate::format::commands::{
     Action, ClearParts, Collect, ExpireCheckpoint, ExpireMultipart, Suspect,
 };
 use crate::format::keys::{self, NamePosition, Note, Space};
-use crate::format::records::{GarbageRecord, Progress, Record, StoredPart};
+use crate::format::records::{GarbageRecord, Multipart, Progress, Record, StoredPart};
 use crate::{Error, Garbage, MultipartState, Result, Unfinished, format};
 
 /// The most rows in one read, or keys in one command, that are all of one name.
@@ -31,6 +31,13 @@ const BATCH_ROWS: usize = 256;
 /// How many parts one command clears. Their garbage shares a note, of 400 KB at the most.
 const PARTS_PER_NOTE: u32 = 64;
 const ALL_VERSIONS: RangeInclusive<Version> = Version::NONE..=Version(u64::MAX);
+
+/// Whose parts count among a name's references.
+#[derive(Clone, Copy)]
+enum Parts {
+    All,
+    OfOpenUploads,
+}
 
 /// The keeper's means of freeing chunks. Get it from [`Catalog::collector`](crate::Catalog::collector).
 #[derive(Clone, Copy)]
@@ -105,7 +112,16 @@ impl Collector<'_> {
     /// It shows which chunks to leave alone. It does not show that the others may be deleted:
     /// an upload could be about to name them.
     pub async fn references(self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
-        self.layouts(&self.position(owner).await?, uploads, ALL_VERSIONS).await
+        self.layouts(&self.position(owner).await?, uploads, Parts::All, ALL_VERSIONS).await
+    }
+
+    /// The [references](Self::references) whose chunks must still exist.
+    ///
+    /// It leaves out the parts of uploads that have ended. Their records stay until the keeper clears
+    /// them, and by then the object that they became may have been replaced and collected.
+    pub async fn live_references(self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
+        self.layouts(&self.position(owner).await?, uploads, Parts::OfOpenUploads, ALL_VERSIONS)
+            .await
     }
 
     /// The attempts that hold a checkpoint for this name, and so may well be alive.
@@ -131,7 +147,7 @@ impl Collector<'_> {
     pub async fn fence(self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
         let position = self.position(owner).await?;
         self.raise_fences(&position, uploads, &[]).await?;
-        self.layouts(&position, uploads, ALL_VERSIONS).await
+        self.layouts(&position, uploads, Parts::All, ALL_VERSIONS).await
     }
 
     /// Like [`Self::fence`], for the `uploads` that wrote the chunks of `notes`, and removes the
@@ -143,7 +159,7 @@ impl Collector<'_> {
         };
         let position = self.position(&first.owner).await?;
         self.raise_fences(&position, uploads, notes).await?;
-        self.layouts(&position, uploads, versions_to_read(notes)).await
+        self.layouts(&position, uploads, Parts::All, versions_to_read(notes)).await
     }
 
     /// Fences `uploads`, and then removes `notes`, in as few commands as will hold them.
@@ -174,6 +190,7 @@ impl Collector<'_> {
         self,
         position: &NamePosition,
         uploads: &[UploadId],
+        parts: Parts,
         versions: RangeInclusive<Version>,
     ) -> Result<Vec<Layout>> {
         let uploads: BTreeSet<_> = uploads.iter().copied().map(keys::upload_bytes).collect();
@@ -186,7 +203,16 @@ impl Collector<'_> {
         let of_checkpoint = |it: Progress| relevant(it.layout);
         let mut layouts = self.pick(Space::Checkpoint, all_of(position), of_checkpoint).await?;
         let of_part = |it: StoredPart| relevant(it.layout);
-        layouts.extend(self.pick(Space::Part, all_of(position), of_part).await?);
+        let runs = match parts {
+            Parts::All => vec![all_of(position)],
+            Parts::OfOpenUploads => {
+                let if_open = |it: Multipart| it.used.is_none().then(|| parts_of(position, it.id));
+                self.pick(Space::Multipart, all_of(position), if_open).await?
+            }
+        };
+        for run in runs {
+            layouts.extend(self.pick(Space::Part, run, of_part).await?);
+        }
         let (place, retry) = (Destination::At(position.as_bytes()), &mut self.0.retry());
         let (.., answer) = self.0.read(place, retry, |_| Query::keys([position.object()])).await?;
         layouts.extend(format::decode_value::<Record>(&answer.values[0])?.map(|it| it.layout));
@@ -230,6 +256,11 @@ impl Collector<'_> {
 /// The run of positions that holds a name's records.
 fn all_of(position: &NamePosition) -> (Vec<u8>, Option<Vec<u8>>) {
     (position.as_bytes().to_vec(), keys::successor(position.as_bytes()))
+}
+
+/// The run of positions that holds one upload's parts.
+fn parts_of(position: &NamePosition, id: UploadId) -> (Vec<u8>, Option<Vec<u8>>) {
+    (position.part(id, 0)[1..].to_vec(), Some(keys::just_after(&position.part(id, u32::MAX)[1..])))
 }
 
 /// The replaced versions that may have chunks of `notes`. A hot name has a hundred thousand

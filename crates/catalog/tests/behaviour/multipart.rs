@@ -186,6 +186,25 @@ async fn p2_f_clearing_an_upload_notes_only_the_parts_that_were_left_out() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_the_parts_of_a_collected_object_need_not_exist() {
+    let world = World::start().await;
+    let gateway = world.gateway();
+    let id = create(&gateway).await;
+    let part = put_part(&gateway, &id, 1, "old").await;
+    let (owner, writers) = (standings(&gateway).await.remove(0).owner, [writer_of(&part)]);
+    let is_live = async || {
+        gateway.collector().live_references(&owner, &writers).await.unwrap().contains(&part)
+    };
+    assert!(is_live().await, "as a part");
+    completion(&gateway, &id, &[1]).await.await.unwrap();
+    gateway.put("a", new_key(), "new").await.unwrap();
+    gateway.collector().remove_notes(&gateway.notes().await).await.unwrap();
+    // Its chunk may now be deleted, though the part's record has not been cleared.
+    assert!(gateway.collector().references(&owner, &writers).await.unwrap().contains(&part));
+    assert!(!is_live().await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p2_f_an_upload_ages_from_its_last_part() {
     let world = World::start().await;
     let gateway = world.gateway();

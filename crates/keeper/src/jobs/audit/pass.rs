@@ -165,14 +165,14 @@ impl<'a> Pass<'a> {
     }
 
     /// Judges the chunks of one name that were not found. A chunk is collected only after its last
-    /// record has gone. So one that was absent, and is still named afterwards, is lost.
+    /// live record has gone. So one that was absent, and is still named afterwards, is lost.
     async fn lost_among<'r>(
         &self,
         unfound: &[(&'r Reference, Presence)],
     ) -> Result<Vec<&'r Reference>, Error> {
         let Some((Reference { owner, .. }, _)) = unfound.first() else { return Ok(Vec::new()) };
         let uploads: Vec<_> = unfound.iter().map(|(it, _)| it.root.upload()).collect();
-        let layouts = self.keeper.catalog.collector().references(owner, &uploads).await?;
+        let layouts = self.keeper.catalog.collector().live_references(owner, &uploads).await?;
         let roots = layouts.iter().flat_map(|layout| &layout.extents).filter_map(|it| it.chunk);
         let roots: HashSet<_> = roots.map(|chunk| Key::of(&chunk)).collect();
         let still_named = unfound.iter().filter(|(reference, _)| roots.contains(&reference.root));
