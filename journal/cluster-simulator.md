@@ -33,6 +33,37 @@ variables, which cannot be reached from outside it, so a catalog member got the 
 The load is the simulator's own, and not `keelhaul bench`. That writes its history from inside the process, so a client that died would take its last calls with it.
 The format is the same, and the same checker judges it.
 
+## What the seams cost
+
+Nothing that we can measure in time or CPU. We compared `0965c18`, which has no seams, with `ef92b05`, which also has the feed and a round of refactoring. One commit between them, `d859e58`,
+[changed the scheduling on purpose](short-path.md#one-task-begins-a-slice), so the middle column is `ef92b05` without it, and is the one to judge the seams by.
+
+The three builds ran in turn, three times each, on an otherwise idle VM of 32 cores (AMD EPYC), with the load average below 19. Each run was `python3 -m bench.compare measure`, cut to between 5 and 15 s.
+A cell lists every run. No call failed, and no answer was wrong.
+
+| | | No seams | Seams | Seams and `d859e58` |
+|---|---|---|---|---|
+| `small-get` | operations a second | 54,412, 57,145, 61,377 | 55,720, 57,161, 60,902 | 61,575, 67,372, 62,232 |
+| | CPU, us an operation | 149, 144, 131 | 146, 142, 134 | 144, 129, 139 |
+| | p99, ms | 4.2, 3.9, 3.8 | 4.1, 3.8, 3.7 | 3.7, 3.7, 4.1 |
+| `small-put` | operations a second | 15,762, 16,638, 17,147 | 16,698, 17,579, 17,750 | 15,947, 17,885, 16,990 |
+| | CPU, us an operation | 542, 530, 504 | 525, 512, 500 | **599, 524, 563** |
+| | p99, ms | 12.4, 12.2, 11.7 | 11.8, 11.3, 12.0 | 12.0, 11.3, 11.7 |
+| | a plain sync's p99, ms | 2.3, 2.2, 2.4 | 2.4, 2.1, 2.7 | 2.4, 2.3, 2.6 |
+| `bulk-get` | MB/s | 3,591, 3,653, 3,508 | 3,576, 3,798, 3,522 | 3,538, 3,739, 3,578 |
+| | CPU, s/GB | 3.56, 3.48, 3.58 | 3.54, 3.37, 3.56 | 3.61, 3.43, 3.56 |
+| `bulk-put` | MB/s | 1,158, 1,195, 1,214 | 1,550, 1,227, 1,241 | 1,278, 1,021, 1,233 |
+| | CPU, s/GB | 5.47, 5.76, 5.86 | 6.24, 5.49, 5.67 | 6.03, 5.39, 5.87 |
+| | a plain sync's p99, ms | 68, 70, 67 | 20, 58, 56 | 54, 121, 63 |
+| `farm-mix`, at 380 MB/s | CPU, s/GB | 9.35, 9.49, 8.93 | 8.40, 7.67, 8.75 | 9.24, 7.87, 8.62 |
+| | get p99, ms | 5.0, 5.0, 4.7 | 4.4, 4.4, 4.6 | 4.2, 3.8, 4.0 |
+| | put p99, ms | 9.3, 9.5, 9.2 | 8.3, 8.0, 8.6 | 9.2, 7.6, 8.3 |
+| | a plain sync's p99, ms | 2.2, 2.2, 2.2 | 1.9, 1.8, 2.0 | 2.3, 1.7, 2.1 |
+| | the gateway's peak, MiB | 94, 101, 96 | **107, 109, 108** | **99, 109, 109** |
+
+Two medians are clearly worse than every run without seams. A put flat out costs 6% more CPU. That comes with `d859e58`, which also shortens the farm's get p99, so it stays.
+And the gateway's peak in `farm-mix` is about 12 MiB higher, of a budget of 1 GiB. We have not found which change added that.
+
 ## What made two runs differ
 
 - **`parking_lot`.** It hands a lock over fairly now and then, at times drawn from a generator that belongs to the lock's address. Two runs of one seed parted after

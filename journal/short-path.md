@@ -114,7 +114,8 @@ made a small request wait for bulk while other threads slept. Each now begins a 
 Thresholds of 8 and 128 KiB did no better. None of these variants was committed.
 
 [The figures of the result](../docs/benchmarks/small-operations.md) replace those above. `bulk-get` is no dearer than it was. `small-get` flat out is, by a sixth, and not only in the catalog: that takes about a seventh of a get's CPU, of which RocksDB's search of its
-memory table is the largest part. We did not measure how much of the rest comes from this change.
+memory table is the largest part. We suspected this change of the rest, and were wrong. [With and without it](cluster-simulator.md#what-the-seams-cost), a get cost 139 and 142 us, at 62,000 and 57,000 a second.
+It is a put flat out that pays for it, with a tenth more CPU. Why gets flat out are slower than in `01ce931` is still not known.
 
 ## Why half is out of reach
 
