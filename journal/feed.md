@@ -87,7 +87,15 @@ An earlier run gave 0.96 and 0.91. On so busy a machine every p99 is mostly a wa
 
 A waiting get takes 4.6 KB of its gateway, and a parked watch 3.7 KB. Each further subscription takes 140 bytes of the shard's leader.
 
-**What a feed adds to a put has no valid figure yet.** `drill feed` was run three times, and each time the load average passed the number of cores (34, 46 and 51 at its peak). Rates and latencies
+**A feed adds about 15 us of the catalog's CPU to a put.** One run of `drill feed`, at a load average of 17 and with a plain sync's p99 at 2.0 ms:
+
+| | No feed | A feed | A feed with one reader |
+|---|---|---|---|
+| Puts a second | 20,543 | 20,119 | 19,472 |
+| Put p99 | 10.6 ms | 10.9 ms | 10.5 ms |
+| CPU for each put: the catalog's; all servers' | 149; 464 us | 164; 481 us | 202; 560 us |
+
+In three earlier runs, the load average passed the number of cores (34, 46 and 51 at its peak). Rates and latencies
 then differed more between runs than between buckets. Only the catalog's CPU for each put, summed over its members, was consistent:
 
 | Load average | No feed | A feed | A feed with one reader |

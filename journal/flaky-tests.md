@@ -32,3 +32,6 @@ same race, though the test did not print what it got. They now wait too, and so 
 **"Unsynced bytes are not bounded",** once in three whole runs. It was the system. A joined write of 2 MiB could begin just short of the 4 MiB at which
 a storage node syncs its file of bulk blocks, and so leave 5.5 unsynced. Run sixty at a time, the test failed 81 times in 300. Writes are now joined
 only up to the next sync, and the unchanged test passed 1,000 times in 1,000. The benchmarks were taken before this.
+
+**Beside 100 busy loops.** After the tests that slept to set a scene were made to confirm it, the whole of `make test`, with the fault suite, was run once
+on 32 cores beside 100 busy loops, at commit `5704e95`. It passed, in 12.5 minutes.

@@ -44,5 +44,8 @@ The machine's load average was above its 32 cores in all of those runs, so their
 a small get beside the 4,000 was 0.81 to 1.32 times its p99 alone, and 2.24 times before. The smaller buffers showed no cost in the front's CPU time for a bulk get:
 1.0 to 1.2 s for each GB, against 1.3 before.
 
+Three later rounds, at a load average of 8 to 14, met both aims over plain HTTP. A stalled client cost 134, 132 and 138 KiB with its sockets. A small get's p99 was
+1.41, 1.64 and 1.46 ms alone, and 1.54, 1.60 and 1.50 ms beside the 4,000. HTTPS has not been measured.
+
 **Not measured:** HTTPS, where rustls may hold 32 KiB more for each client. **Not bounded so tightly:** a client that stalls inside one `aws-chunked` chunk
 holds that chunk for up to 20 s, and one that trickles keeps its pages until the budget runs short.
