@@ -121,7 +121,10 @@ unsynced download of 6 and the full disk of `serve` in 12 are in the command lin
 After those fixes, 2,200 histories had 1,073,158 faults, 1,632 changes of the roster and 1,398,298 calls, in 43 simulated hours. Most faults are brief: 282,353 lasted 100 ms or more, 22,085 a second
 or more, and 5,632 destroyed or damaged a disk. It took a quarter of an hour on about twenty cores. Forty seeds, each run twice with every line traced, gave the same bytes.
 
-**One history failed, so this is not yet a million faults with no violation.** In seed 11000 the audit called three chunks lost, though no disk had been destroyed. With that check taken
+**One history of that run failed.** In seed 11000 the audit called three chunks lost, though no disk had been destroyed. With that check taken
 out, the alarm passed and the history kept every other promise, so no data was lost. The records of a completed multipart upload's parts
 stay until the keeper clears them. If the object is replaced and collected first, the audit finds records that name chunks which are gone. It now passes over the parts of an upload that has ended,
 and a test of the catalog sets up that sequence. The source had changed by then, so the seed no longer gave the same history, and we have not shown that this was its cause.
+
+With that mended, at commit `61293d4`, `make sim SEEDS=2300 SEED=10000` had **1,126,676 faults and no violation**, in 45 simulated hours and nine minutes on 28 threads.
+Of those faults, 293,612 lasted 100 ms or more, and 23,513 a second or more.
