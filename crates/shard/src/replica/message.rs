@@ -101,7 +101,7 @@ impl Message {
         match kind {
             0 => {
                 let message = protobuf::Message::parse_from_carllerche_bytes(&fields).ok()?;
-                Some(Self::Raft(Box::new(message)))
+                Some(Self::Raft(Box::new(without_unknown_fields(message))))
             }
             1 => RejoinRequest::decode(fields).ok().map(Self::RejoinRequest),
             2 => RejoinReply::decode(fields).ok().map(Self::RejoinReply),
@@ -110,6 +110,21 @@ impl Message {
             _ => None,
         }
     }
+}
+
+/// Raft's protobuf library keeps the fields that it does not know, and does not always write them back
+/// as they were. Our other messages drop them, and so do these.
+fn without_unknown_fields(mut message: raft::eraftpb::Message) -> raft::eraftpb::Message {
+    message.unknown_fields = Default::default();
+    message.entries.iter_mut().for_each(|entry| entry.unknown_fields = Default::default());
+    if let Some(snapshot) = message.snapshot.as_mut() {
+        snapshot.unknown_fields = Default::default();
+        if let Some(metadata) = snapshot.metadata.as_mut() {
+            metadata.unknown_fields = Default::default();
+            metadata.conf_state.mut_iter().for_each(|it| it.unknown_fields = Default::default());
+        }
+    }
+    message
 }
 
 /// The data of one log entry. The empty entry with which a leader begins its term is the default.
