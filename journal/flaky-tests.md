@@ -35,3 +35,7 @@ only up to the next sync, and the unchanged test passed 1,000 times in 1,000. Th
 
 **Beside 100 busy loops.** After the tests that slept to set a scene were made to confirm it, the whole of `make test`, with the fault suite, was run once
 on 32 cores beside 100 busy loops, at commit `5704e95`. It passed, in 12.5 minutes.
+
+**The planted `dirty-parity` defect went unnoticed,** once, on a busy machine. The test wrote its objects twice, in the hope that the second parity would be computed in pages
+that had been used. New pages hold zeros, and nothing confirmed that the second writes were coded at all; we do not know which it was. The defect now dirties
+its pages itself, and the test confirms that the second writes were coded.

@@ -20,6 +20,8 @@ pub fn encode(scheme: Scheme, data: &[&[u8]], parity: &mut [&mut [u8]]) {
     let padded: Vec<_> = data.iter().map(|block| pad(block, parity[0].len())).collect();
     let data: Vec<_> = padded.iter().map(|block| &**block).collect();
     if Defect::DirtyParity.is_planted() {
+        // A page that is new holds zeros, and would hide the defect.
+        parity.iter_mut().for_each(|block| block.fill(0xa5));
         for (index, block) in data.iter().enumerate() {
             coder(scheme).update(index, block, parity).expect(SHAPE);
         }

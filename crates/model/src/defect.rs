@@ -20,7 +20,7 @@ pub enum Defect {
     OldDiskVotes,
     /// `wrong-index`: a gateway sends two data pieces each under the other's index.
     WrongIndex,
-    /// `dirty-parity`: parity is added to whatever its page held before.
+    /// `dirty-parity`: parity is added to a page that holds old bytes, not zeros.
     DirtyParity,
     /// `no-spare-piece`: a coded chunk counts as saved with just enough pieces to read it.
     NoSparePiece,

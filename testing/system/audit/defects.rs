@@ -219,8 +219,11 @@ fn p4_g_a_piece_under_the_wrong_index_is_caught() {
 #[test]
 fn p1_b_parity_that_was_not_zeroed_is_caught() {
     catches_when_coded("dirty-parity", "P1.f", |cluster, trial| {
-        // By now the gateway's free pages have all held something.
+        let coded = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
+        let before = coded();
+        // This time the sound gateway has pages that have held something.
         trial.run(WRITE_STRIPES);
+        assert!(coded() > before, "the second writes were all copies");
         stop_repair(cluster);
         cluster.wipe("storage-0");
     });
