@@ -39,3 +39,7 @@ on 32 cores beside 100 busy loops, at commit `5704e95`. It passed, in 12.5 minut
 **The planted `dirty-parity` defect went unnoticed,** once, on a busy machine. The test wrote its objects twice, in the hope that the second parity would be computed in pages
 that had been used. New pages hold zeros, and nothing confirmed that the second writes were coded at all; we do not know which it was. The defect now dirties
 its pages itself, and the test confirms that the second writes were coded.
+
+**Stalled watches took 84 to 90 MiB of a gateway, for a tenant limited to 64.** It was the system, and the test had passed three times on a busy machine before a quieter one showed it.
+An unread page of changes was charged at its length. Charged at twice that, the gateway grew by 59 MiB, and at three times by 47 to 51, which is what it is now charged. The allocator's rounding
+explains a quarter. We think that the rest is the freed buffers from which pages are made, but did not confirm it. Making the page in the stream's own memory, as a list is made, would be the better design.

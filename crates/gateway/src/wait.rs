@@ -62,7 +62,9 @@ pub(crate) async fn watch(call: Call<'_>, watch: Watch) -> Answer {
         let page = Box::pin(reader.read()).await?;
         if !page.changes.is_empty() || Instant::now() >= until {
             let bytes = page.encode_to_vec();
-            call.hold(bytes.capacity() as u64)?;
+            // The allocator rounds a page up by a quarter, and keeps for a while the far larger buffers
+            // from which it was made. Three times its size was measured to cover both (P5.l).
+            call.hold(3 * bytes.capacity() as u64)?;
             drop((page, reader, working_memory));
             return body::send_held(call, &bytes).await;
         }
