@@ -1,4 +1,4 @@
-//! Bodies that are not objects: pages of lists, and reports.
+//! Bodies that are not objects: pages of lists and of feeds, and reports.
 //!
 //! Each is made whole in memory, and then waits for its client to read it. Only the making may use
 //! memory that all tenants share. What waits is charged to the client's tenant, at its real size.
@@ -21,30 +21,60 @@ const PAGE_OVERHEAD_BYTES: usize = 2 << 10;
 
 /// Makes and sends one page of a list, which would take up to `most_bytes` if it were full.
 ///
-/// The body waits in pages of the stream's own account, as a download's does. `make` is told how
-/// many bytes the pages that could be had have for entries, and must cut the list short there
-/// (O-47). What `working_memory` gives is kept until `make` has ended.
+/// `make` is told how many bytes there are for entries, and must cut the list short there (O-47).
+/// What `working_memory` gives is kept until `make` has ended.
 pub(crate) async fn send_list<W, F: Future<Output = Result<Vec<u8>, Error>>>(
     call: Call<'_>,
     working_memory: impl Future<Output = Result<W, Error>>,
     most_bytes: usize,
     make: impl FnOnce(usize) -> F,
 ) -> Answer {
-    call.stream.room(0).await.map_err(gone)?;
-    {
+    let body = ListBody::reserve(call, working_memory, most_bytes).await?;
+    let list = make(body.entry_bytes()).await?;
+    body.send(list)?.await
+}
+
+/// The memory in which one page of a list is made, and that in which it then waits for its client.
+/// The second is pages of the stream's own account, as a download's is.
+pub(crate) struct ListBody<'a, W> {
+    call: Call<'a>,
+    lease: Lease,
+    _working_memory: W,
+}
+
+impl<'a, W> ListBody<'a, W> {
+    /// Waits for the client's credit, for `working_memory`, and for pages for up to `most_bytes`.
+    pub(crate) async fn reserve(
+        call: Call<'a>,
+        working_memory: impl Future<Output = Result<W, Error>>,
+        most_bytes: usize,
+    ) -> Result<Self, Error> {
+        call.stream.room(0).await.map_err(gone)?;
         let _working_memory = working_memory.await?;
-        let mut lease = lease(call, most_bytes + PAGE_OVERHEAD_BYTES).await?;
-        let body = make(lease.pages() as usize * BLOCK_SIZE - PAGE_OVERHEAD_BYTES).await?;
-        let mut position = Position { salt: 0, offset: 0 };
-        for piece in body.chunks(BLOCK_SIZE) {
+        let lease = lease(call, most_bytes + PAGE_OVERHEAD_BYTES).await?;
+        Ok(Self { call, lease, _working_memory })
+    }
+
+    /// How many bytes the pages that could be had have for entries.
+    pub(crate) fn entry_bytes(&self) -> usize {
+        self.lease.pages() as usize * BLOCK_SIZE - PAGE_OVERHEAD_BYTES
+    }
+
+    /// Queues `list`, and frees all other memory. The result waits until the client has taken it.
+    pub(crate) fn send(
+        mut self,
+        list: Vec<u8>,
+    ) -> Result<impl Future<Output = Answer> + use<'a, W>, Error> {
+        let (call, mut position) = (self.call, Position { salt: 0, offset: 0 });
+        for piece in list.chunks(BLOCK_SIZE) {
             let too_long = || Error::new(ErrorKind::Internal, "a list is longer than its pages");
-            let mut page = lease.page().ok_or_else(too_long)?;
+            let mut page = self.lease.page().ok_or_else(too_long)?;
             page.extend(piece);
             call.stream.send(page.into_block(position.checksum(piece))).map_err(gone)?;
             position = position.advance(piece.len() as u64);
         }
+        Ok(until_overdue(call.stream.flushed(), short_of_memory(call)))
     }
-    until_overdue(call.stream.flushed(), short_of_memory(call)).await
 }
 
 /// Keeps as many of `entries` as take `bytes` in a page, and says whether any were dropped.
@@ -92,11 +122,6 @@ pub(crate) async fn send_report(
     }
     drop(working_memory);
     until_overdue(sent, short_of_memory(call)).await
-}
-
-/// Sends a body for which the request has been charged already.
-pub(crate) async fn send_held(call: Call<'_>, body: &[u8]) -> Answer {
-    until_overdue(document::send(call.stream, body), short_of_memory(call)).await
 }
 
 async fn short_of_memory(call: Call<'_>) {

@@ -13,9 +13,10 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 use tokio::time::{Instant, sleep_until};
 
+use crate::body::ListBody;
 use crate::call::{Answer, Call, gone};
 use crate::cpu_queue::Step;
-use crate::{body, get, validate};
+use crate::{get, validate};
 
 /// A get that waits for its name to exist (O-100).
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
@@ -56,21 +57,29 @@ pub(crate) async fn watch(call: Call<'_>, watch: Watch) -> Answer {
         let _working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
         Box::pin(call.catalog().feeds().open(bucket, prefix, from.as_ref())).await?
     };
-    let _charge = call.charge(reader.waiting_bytes())?;
+    let charge = call.charge(reader.waiting_bytes())?;
     loop {
-        let working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
-        let page = Box::pin(reader.read()).await?;
-        if !page.changes.is_empty() || Instant::now() >= until {
-            let bytes = page.encode_to_vec();
-            // The allocator rounds a page up by a quarter, and keeps for a while the far larger buffers
-            // from which it was made. Three times its size was measured to cover both (P5.l).
-            call.hold(3 * bytes.capacity() as u64)?;
-            drop((page, reader, working_memory));
-            return body::send_held(call, &bytes).await;
+        if let Some(sent) = Box::pin(send_changes(call, &mut reader, until)).await? {
+            drop((reader, charge));
+            return Box::pin(sent).await;
         }
-        drop((page, working_memory));
         park(call, until, reader.changed()).await?;
     }
+}
+
+/// Begins to send the reader's next page, unless that is empty and there is still time to wait.
+async fn send_changes<'a>(
+    call: Call<'a>,
+    reader: &mut FeedReader,
+    until: Instant,
+) -> Result<Option<impl Future<Output = Answer> + use<'a>>, Error> {
+    let working_memory = call.take(&call.gateway.list_memory, FeedReader::READ_BYTES);
+    let body = ListBody::reserve(call, working_memory, FeedReader::PAGE_BYTES).await?;
+    let page = reader.read(body.entry_bytes()).await?;
+    if page.changes.is_empty() && Instant::now() < until {
+        return Ok(None);
+    }
+    body.send(page.encode_to_vec()).map(Some)
 }
 
 fn end_of_wait(call: Call<'_>, wait_ms: u32) -> Result<Instant, Error> {

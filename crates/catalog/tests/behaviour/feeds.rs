@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use keelhaul_catalog::{Error, Step, Waiter};
+use keelhaul_catalog::{Error, FeedReader, Step, Waiter};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::watch::From;
 use keelhaul_model::object::{Change, ChangeKind, ChangePage};
+use prost::Message;
 use tokio::time::timeout;
 
 use crate::harness::{BUCKET, Gateway, Shards, TIMEOUT, World, key, new_key};
@@ -30,7 +31,7 @@ async fn with_feed(shards: Shards) -> World {
 }
 
 async fn page(gateway: &Gateway, prefix: &str, from: Option<&From>) -> Result<ChangePage, Error> {
-    gateway.feeds().open(BUCKET, prefix.to_owned(), from).await?.read().await
+    gateway.feeds().open(BUCKET, prefix.to_owned(), from).await?.read(FeedReader::PAGE_BYTES).await
 }
 
 async fn now(gateway: &Gateway) -> From {
@@ -292,7 +293,7 @@ async fn o_100_waiters_follow_their_range_to_another_shard() {
     let (gateway, keeper, names) = (world.gateway(), world.gateway(), names("name"));
     let waiters = park(&gateway, &names).await;
     let mut reader = gateway.feeds().open(BUCKET, String::new(), None).await.unwrap();
-    reader.read().await.unwrap();
+    reader.read(FeedReader::PAGE_BYTES).await.unwrap();
     reader.changed().await.unwrap();
     // The source keeps its stale copy, and nothing is written to that.
     begin(&keeper, 2).await;
@@ -303,7 +304,7 @@ async fn o_100_waiters_follow_their_range_to_another_shard() {
     let mut seen = 0;
     while seen < names.len() {
         timeout(TIMEOUT, reader.changed()).await.unwrap().unwrap();
-        seen += reader.read().await.unwrap().changes.len();
+        seen += reader.read(FeedReader::PAGE_BYTES).await.unwrap().changes.len();
     }
 }
 
@@ -323,4 +324,24 @@ async fn o_100_waiters_outlast_a_leader_that_is_paused_or_killed() {
         join_all(names.iter().map(|name| writer.put(name, new_key(), "bytes"))).await;
         find_all(&gateway, &names, waiters).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_104_a_page_that_is_cut_short_keeps_to_its_size_and_leaves_nothing_out() {
+    const MAX_BYTES: usize = 20 << 10;
+    let world = with_feed(World::empty().shards).await;
+    let gateway = world.gateway();
+    let names = Vec::from_iter((0..50).map(|number| format!("{number:01024}")));
+    join_all(names.iter().map(|name| gateway.put(name, new_key(), "bytes"))).await;
+
+    let mut reader = gateway.feeds().open(BUCKET, String::new(), Some(&START)).await.unwrap();
+    let (mut seen, mut more) = (Vec::new(), true);
+    while more {
+        let page = reader.read(MAX_BYTES).await.unwrap();
+        assert!(page.encoded_len() <= MAX_BYTES);
+        more = page.more;
+        seen.extend(page.changes.into_iter().map(|change| change.name));
+    }
+    seen.sort();
+    assert_eq!(seen, names);
 }

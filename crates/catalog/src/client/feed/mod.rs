@@ -14,10 +14,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{select_all, try_join_all};
-use keelhaul_model::limits::MAX_CURSOR_BYTES;
+use keelhaul_model::limits::{MAX_CURSOR_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::object::watch::From;
 use keelhaul_model::object::{Change, ChangePage};
-use prost::Message;
 
 use self::cursor::{Cursor, Scope, range_id};
 use super::buckets::Known;
@@ -31,8 +30,8 @@ use crate::{BucketName, Catalog, Error, Result, Waiter, format};
 
 /// How many entries are read for one page, from all ranges together.
 const PAGE_ENTRIES: usize = 512;
-/// A page ends with the change that takes it past this.
-const PAGE_BYTES: usize = 64 << 10;
+/// The most that one more change can add to a page, with the cursor that then ends the page.
+const LAST_CHANGE_BYTES: usize = MAX_NAME_BYTES + 2 * MAX_CURSOR_BYTES + 64;
 
 /// The catalog's feeds. Get it from [`Catalog::feeds`].
 #[derive(Clone, Copy)]
@@ -103,16 +102,20 @@ struct Fetched {
 }
 
 impl FeedReader {
-    /// The most memory that [`Self::read`] uses while it runs.
-    pub const READ_BYTES: u64 = 2 * (PAGE_ENTRIES * 1280 + PAGE_BYTES) as u64;
+    /// The size of a full page. Larger pages take fewer reads, and hold more for a stalled reader.
+    pub const PAGE_BYTES: usize = (64 << 10) + LAST_CHANGE_BYTES;
+
+    /// The most memory that [`Self::read`] uses while it makes one.
+    pub const READ_BYTES: u64 = 2 * (PAGE_ENTRIES * 1280 + Self::PAGE_BYTES) as u64;
 
     /// What it holds while it waits.
     pub fn waiting_bytes(&self) -> u64 {
         self.logs.len() as u64 * (Waiter::BYTES + size_of::<Log>() as u64)
     }
 
-    /// The next changes, which may be none.
-    pub async fn read(&mut self) -> Result<ChangePage> {
+    /// The next changes, which may be none, in a page that takes at most `max_bytes` when encoded.
+    pub async fn read(&mut self, max_bytes: usize) -> Result<ChangePage> {
+        assert!(max_bytes >= LAST_CHANGE_BYTES, "a page has room for any one change");
         let mut fetched = self.fetch(PAGE_ENTRIES, &mut self.catalog.router.retry()).await?;
         let is_kept = |Fetched { index, state, .. }: &Fetched| {
             (state.feed_start..=state.feed_end).contains(&self.cursor.numbers[*index])
@@ -124,7 +127,7 @@ impl FeedReader {
         // Only each log's own order is promised. Merging by date makes the rest look natural.
         let date = |it: &Fetched| Some(it.entries.front()?.modified_ms);
         let (mut changes, mut bytes) = (Vec::new(), 0);
-        while bytes < PAGE_BYTES
+        while bytes + LAST_CHANGE_BYTES <= max_bytes
             && let Some(log) =
                 fetched.iter_mut().filter(|it| date(it).is_some()).min_by_key(|it| date(it))
             && let Some(entry) = log.entries.pop_front()
@@ -134,7 +137,7 @@ impl FeedReader {
                 let FeedEntry { name, kind, version, size, modified_ms, .. } = entry;
                 let cursor = self.cursor_text()?;
                 let change = Change { name, kind, version: version.0, size, modified_ms, cursor };
-                bytes += change.encoded_len();
+                bytes += prost::encoding::message::encoded_len(1, &change);
                 changes.push(change);
             }
         }
