@@ -115,7 +115,8 @@ impl Access {
 
     async fn check_public(&self, request: &S3AccessContext<'_>) -> S3Result<()> {
         let anonymous = self.accounts.anonymous();
-        let settings = async |bucket| anonymous.settings(bucket).await.map_err(conceal);
+        let settings =
+            async |bucket| anonymous.settings_for_stranger(bucket).await.map_err(conceal);
         let is_allowed = match (request.s3_op().name(), request.s3_path()) {
             ("GetObject" | "HeadObject", S3Path::Object { bucket, key }) => {
                 !has_dot_segment(key) && settings(bucket).await?.is_public(key)
@@ -142,7 +143,8 @@ impl Access {
         if is_signed {
             return Ok(());
         }
-        let settings = self.accounts.anonymous().settings(bucket).await.map_err(conceal)?;
+        let settings =
+            self.accounts.anonymous().settings_for_stranger(bucket).await.map_err(conceal)?;
         settings.policy.allows_list(prefix.unwrap_or_default()).then_some(()).ok_or_else(not_public)
     }
 }

@@ -115,7 +115,17 @@ impl Account {
         if !is_bucket_name(bucket) {
             return Err(s3_error!(InvalidBucketName));
         }
-        let fetch = async { self.clients.lease()?.bucket_settings(bucket).await };
+        let fetch = async || self.clients.lease()?.bucket_settings(bucket).await;
         self.settings.get(bucket, fetch).await.map_err(to_s3)
+    }
+
+    /// The same, for a request whose signature has not been checked. Its sender may be inventing
+    /// names, each of which would cost the root shard a read.
+    pub(crate) async fn settings_for_stranger(&self, bucket: &str) -> S3Result<Arc<Settings>> {
+        let list = async || self.clients.lease()?.list_buckets().await;
+        if is_bucket_name(bucket) && !self.settings.may_exist(bucket, list).await.map_err(to_s3)? {
+            return Err(s3_error!(NoSuchBucket));
+        }
+        self.settings(bucket).await
     }
 }

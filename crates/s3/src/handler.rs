@@ -87,7 +87,11 @@ impl Handler {
                 let account = self.access.claimed(&request, parsed_url);
                 let in_path = path.split('/').nth(1).unwrap_or_default();
                 let bucket = self.domain.bucket_of(&request).unwrap_or(in_path).to_owned();
-                account.settings(&bucket).await.ok().and_then(|it| wanted.allow(&it.cors))
+                account
+                    .settings_for_stranger(&bucket)
+                    .await
+                    .ok()
+                    .and_then(|it| wanted.allow(&it.cors))
             }
             None => None,
         };

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use keelhaul_client::{BucketSettings, Result};
+use keelhaul_client::{BucketInfo, BucketSettings, Result};
 use keelhaul_model::limits::SETTINGS_LEASE;
 use parking_lot::Mutex;
 use s3s::dto::CORSConfiguration;
@@ -47,41 +47,80 @@ impl Settings {
     }
 }
 
-/// Buckets' settings, each for as long as its lease lasts (O-122). Requests that come in that time
-/// share one read.
+/// What the front knows of one account's buckets.
 #[derive(Default)]
-pub(crate) struct SettingsCache(Mutex<HashMap<String, Arc<Lease>>>);
-
-struct Lease {
-    ends: Instant,
-    settings: OnceCell<Result<Arc<Settings>>>,
+pub(crate) struct SettingsCache {
+    settings: Leases<Settings>,
+    /// Its one entry is the names of all the buckets.
+    listing: Leases<HashSet<String>>,
+    /// Those names when they were last listed, however long ago.
+    last_listed: Mutex<Arc<HashSet<String>>>,
 }
 
 impl SettingsCache {
     pub(crate) async fn get(
         &self,
         bucket: &str,
-        fetch: impl Future<Output = Result<BucketSettings>>,
+        fetch: impl AsyncFnOnce() -> Result<BucketSettings>,
     ) -> Result<Arc<Settings>> {
-        // Boxed, so that the many requests that find the settings here do not carry room for it.
-        let fetch = || Box::pin(async { Ok(Arc::new(Settings::new(bucket, &fetch.await?))) });
-        self.lease(bucket).settings.get_or_init(fetch).await.clone()
+        self.settings.get(bucket, async || Ok(Settings::new(bucket, &fetch().await?))).await
     }
 
-    fn lease(&self, bucket: &str) -> Arc<Lease> {
+    /// Whether the bucket's settings are worth reading. However many names are asked about that do
+    /// not exist, they cost one listing in each lease.
+    ///
+    /// A bucket that is newer than the listing has no settings yet that a client must act on (O-122).
+    pub(crate) async fn may_exist(
+        &self,
+        bucket: &str,
+        list: impl AsyncFnOnce() -> Result<Vec<BucketInfo>>,
+    ) -> Result<bool> {
+        if self.last_listed.lock().contains(bucket) {
+            return Ok(true);
+        }
+        let list = async || Ok(list().await?.into_iter().map(|it| it.name).collect());
+        let names = self.listing.get("", list).await?;
+        *self.last_listed.lock() = names.clone();
+        Ok(names.contains(bucket))
+    }
+}
+
+/// Values that have been read from the cluster, each for as long as its lease lasts (O-122).
+/// Requests that come in that time share one read.
+struct Leases<T>(Mutex<HashMap<String, Arc<Lease<T>>>>);
+
+struct Lease<T> {
+    ends: Instant,
+    value: OnceCell<Result<Arc<T>>>,
+}
+
+impl<T> Default for Leases<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> Leases<T> {
+    async fn get(&self, key: &str, read: impl AsyncFnOnce() -> Result<T>) -> Result<Arc<T>> {
+        // Boxed, so that the many requests that find the value here do not carry room for it.
+        let read = || Box::pin(async { read().await.map(Arc::new) });
+        self.lease(key).value.get_or_init(read).await.clone()
+    }
+
+    fn lease(&self, key: &str) -> Arc<Lease<T>> {
         let (mut leases, now) = (self.0.lock(), Instant::now());
-        if let Some(lease) = leases.get(bucket).filter(|lease| now < lease.ends) {
+        if let Some(lease) = leases.get(key).filter(|lease| now < lease.ends) {
             return lease.clone();
         }
-        // Only buckets that were asked for within one lease make the table grow.
+        // Only keys that were asked for within one lease make the table grow.
         if leases.len() == leases.capacity() {
             leases.retain(|_, lease| now < lease.ends);
             // As much room again, so that this is rare.
             let live = leases.len();
             leases.reserve(live);
         }
-        let lease = Arc::new(Lease { ends: now + SETTINGS_LEASE, settings: OnceCell::new() });
-        leases.insert(bucket.to_owned(), lease.clone());
+        let lease = Arc::new(Lease { ends: now + SETTINGS_LEASE, value: OnceCell::new() });
+        leases.insert(key.to_owned(), lease.clone());
         lease
     }
 }

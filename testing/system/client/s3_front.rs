@@ -1,10 +1,13 @@
-//! What the S3 front makes of values that only a native client can store.
+//! What the S3 front makes of values that only a native client can store, and what it asks of the
+//! cluster for strangers.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use keelhaul_client::{CompleteOptions, Config, Metadata, Tag};
+use keelhaul_model::limits::SETTINGS_LEASE;
 use keelhaul_s3::{AccessKey, Server, presign};
 use tokio_util::sync::CancellationToken;
 
@@ -32,12 +35,17 @@ impl Front {
         let (path, times) =
             (format!("{BUCKET}/{name}"), (SystemTime::now(), Duration::from_mins(5)));
         let url = presign(&self.endpoint, &self.key, (method, &path), times).unwrap();
-        let (host, target) = (&self.endpoint["http://".len()..], &url[self.endpoint.len()..]);
+        let answer = self.send(method, &url[self.endpoint.len()..], header);
+        assert!(answer.starts_with("HTTP/1.1 200"), "{method} {name}: {answer}");
+        answer
+    }
+
+    fn send(&self, method: &str, target: &str, header: &str) -> String {
+        let host = &self.endpoint["http://".len()..];
         let (mut socket, mut answer) = (TcpStream::connect(host).unwrap(), String::new());
         let head = format!("Host: {host}\r\nConnection: close\r\nContent-Length: 0\r\n{header}");
         write!(socket, "{method} {target} HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
         socket.read_to_string(&mut answer).unwrap();
-        assert!(answer.starts_with("HTTP/1.1 200"), "{method} {name}: {answer}");
         answer
     }
 }
@@ -83,4 +91,24 @@ async fn a_tags_detail_is_not_taken_for_a_checksum_just_because_it_parses() {
         store(&farm, Tag { etag: String::new(), detail: detail.into() }, Metadata::default()).await;
         assert!(front.ask("GET", "", "Accept: */*").contains("<ChecksumAlgorithm>CRC64NVME<"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invented_buckets_cost_one_request_in_each_lease_and_hide_no_new_bucket() {
+    let farm = Farm::on(keelhaul_lab::Cluster::builder().gateways(1).start(), |_| {}).await;
+    let front = Front::start(&farm).await;
+    let get = |bucket: &str| front.send("GET", &format!("/{bucket}/a"), "Origin: http://a.test");
+    let served = || farm.cluster.metric("gateway-0", "keelhaul_requests_total");
+
+    let (before, began) = (served(), Instant::now());
+    for number in 0..500 {
+        assert!(get(&format!("invented-{number}")).starts_with("HTTP/1.1 403"));
+    }
+    let (cost, leases) = (served() - before, began.elapsed().div_duration_f64(SETTINGS_LEASE));
+    assert!((1.0..=leases + 2.0).contains(&cost), "{cost} requests in {leases} leases");
+
+    farm.client.create_bucket("new").await.unwrap();
+    farm.client.put("new", "a", Bytes::from("frames"), Default::default()).await.unwrap();
+    farm.client.set_document("new", "s3:acl", "public-read".into()).await.unwrap();
+    assert!(get("new").ends_with("frames"));
 }
