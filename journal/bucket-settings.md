@@ -28,6 +28,14 @@ The gateway does not read the documents, so S3's policy language stays in the fr
 Deleting a bucket waits out the lease too, if the bucket had documents. At first it did not, and a script that deleted a public bucket, made it again and wrote to
 it had a private object served to strangers.
 
+## Buckets that do not exist
+
+The cache is by name, so a stranger who invented names cost the root shard a read for each. Before a signature has been checked, a front therefore reads a bucket's settings only if that
+bucket was in its last listing of the tenant's buckets. Any other name has the buckets listed again, at most once in each lease. A bucket that the listing missed is younger than a lease, so no change of its settings has returned yet.
+A limit on lookups of unknown names would have been shorter, but a stranger could have used it up, and kept a real bucket from being found.
+
+Gateways need no such rule. A tenant's reads of invented buckets wait in the root shard's fair queue, and cost it no more than reads of one real name there would.
+
 ## Lifecycle rules
 
 They are the expiry rules that the keeper already followed, in the cluster map, with an id added. Tenants may fill only half of the map's policy, so that they
@@ -42,3 +50,6 @@ At first the map was their only home, and a gateway removed them in a second ste
 Writing the bucket's date of creation into each rule would have mended the first two. Keeping the rules only in the record would have mended all three, but the keeper would then have
 to scan every bucket's settings, with no bound on what it finds. So the rules are in the record, and the map has a copy by which the keeper finds them. A rule is in force only while it is in both.
 A gateway adds the new rules to the map, commits the record, and then removes the old ones from the map. The keeper reads the record before each page that it deletes.
+
+Every node fetches each change of the map, and a keeper's change begins again whenever it loses a race. A limit at each gateway would have grown with the number of gateways, and a time in the map would have
+needed their clocks to agree. Instead a tenant's edit waits 100 ms between its read and its compare-and-swap. It succeeds only if nobody changed the map meanwhile, so the whole cluster makes at most ten a second, and keepers and operators, who do not wait, always win.

@@ -43,6 +43,7 @@ use keelhaul_chunks::StorageClient;
 use keelhaul_mux::Server;
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{Node, Shutdown};
+use keelhaul_queue::FairQueue;
 use tokio::task::JoinSet;
 
 pub use config::Config;
@@ -114,6 +115,7 @@ pub async fn run(
         list_memory: WorkingMemory::new(memory / 32),
         status_memory: WorkingMemory::new(memory / 64),
         admin_memory: WorkingMemory::new(memory / 64),
+        lifecycle_changes: FairQueue::new([1]),
         observer,
         access,
         catalog,

@@ -4,6 +4,8 @@
 //! the keeper finds it beside the operator's own. A rule is in force only while it is in both. So
 //! the record's commit is what makes a change, and a copy that a crash leaves behind does nothing.
 
+use std::time::Duration;
+
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
@@ -11,9 +13,11 @@ use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::{ConfigureBucket, LifecycleRule};
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
+use keelhaul_queue::{Permit, overloaded};
 use prost::Message;
+use tokio::time::sleep;
 
-use crate::call::{Answer, Call};
+use crate::call::{Answer, Call, gone};
 use crate::validate::{self, invalid};
 use crate::{body, policy};
 
@@ -29,6 +33,12 @@ const MAX_POLICY_BYTES: usize = policy::MAX_POLICY_BYTES / 2;
 /// One tenant must leave the others room for their rules.
 const MAX_TENANT_RULE_BYTES: usize = MAX_POLICY_BYTES / 4;
 
+/// A tenant's edit of the cluster map waits this long between its read and its compare-and-swap, so
+/// it succeeds only if the map has not changed meanwhile. However many gateways try, tenants thus
+/// change the map at most once in this time, and lose every race with a keeper or an operator.
+/// Shorter lets them change rules faster, and has every node fetch the map more often.
+const MAP_EDIT_SPACING: Duration = Duration::from_millis(100);
+
 pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answer {
     let bucket = authorize(call, &request)?;
     let catalog = call.catalog();
@@ -36,8 +46,13 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         (None, None) => {}
         (Some(revision), Some(change)) => {
             call.hold(WORKING_BYTES)?;
+            let permit = match change {
+                Change::Lifecycle(_) => Some(queue_for_lifecycle(call).await?),
+                _ => None,
+            };
             apply(&catalog, bucket, revision, change).await?;
-            tokio::time::sleep(SETTINGS_LEASE).await;
+            drop(permit);
+            sleep(SETTINGS_LEASE).await;
         }
         (None, Some(_)) => return Err(invalid("a change needs a revision")),
         (Some(_), None) => {
@@ -72,6 +87,19 @@ fn authorize<'a>(call: Call<'a>, request: &'a ConfigureBucket) -> Result<BucketN
     }
     verbs.iter().try_for_each(|verb| session.bucket(*verb, name, "").map(drop))?;
     Ok(BucketName { tenant: &session.pass.claims.tenant, name })
+}
+
+/// A gateway makes one change of lifecycle rules at a time, and tenants get equal shares of them.
+async fn queue_for_lifecycle(call: Call<'_>) -> Result<Permit, Error> {
+    let queue = &call.gateway.lifecycle_changes;
+    if queue.is_overloaded(call.context) {
+        return Err(overloaded("the queue for changes of lifecycle rules"));
+    }
+    tokio::select! {
+        biased;
+        error = call.stream.closed() => Err(gone(error)),
+        permit = queue.acquire(call.context, 1) => Ok(permit),
+    }
 }
 
 async fn apply(
@@ -125,7 +153,7 @@ pub(crate) async fn copy_rules_to_map(
     let edit = |mut map: ClusterMap| async move {
         // Read after the map, so that a later change of both makes this edit begin again.
         let mut current = catalog.buckets().expiry_rules(bucket).await?;
-        let rules = &mut map.expiry_rules;
+        let (before, rules) = (map.expiry_rules.clone(), &mut map.expiry_rules);
         rules.retain(|rule| !is_lifecycle_of(bucket, rule));
         rules.extend(proposed.iter().map(|rule| bucket.expiry_rule(rule)));
         if !proposed.is_empty() {
@@ -135,6 +163,9 @@ pub(crate) async fn copy_rules_to_map(
         }
         current.retain(|rule| !rules.contains(rule));
         rules.append(&mut current);
+        if *rules != before {
+            sleep(MAP_EDIT_SPACING).await;
+        }
         Ok(map)
     };
     policy::edit(catalog, MAX_POLICY_BYTES, edit).await.map(drop)

@@ -7,6 +7,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::{Node, Shutdown};
+use keelhaul_queue::FairQueue;
 use tokio::sync::watch;
 
 use crate::access::Access;
@@ -29,6 +30,7 @@ pub(crate) struct Gateway {
     pub(crate) status_memory: WorkingMemory,
     /// For operators' other requests.
     pub(crate) admin_memory: WorkingMemory,
+    pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) storage: StorageClient,

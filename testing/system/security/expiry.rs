@@ -1,7 +1,10 @@
 //! Expiry rules.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use keelhaul_client::{Config, ErrorKind, Key, LifecycleRule, PutOptions};
 use keelhaul_model::cluster::policy_change::Change;
 
@@ -169,4 +172,19 @@ async fn o_123_one_tenants_lifecycle_rules_leave_room_for_anothers() {
     assert!(accepted.collect::<Vec<_>>().await.contains(&false));
     let larger = LifecycleRule { id: "y".repeat(200), ..rules[0].clone() };
     farm.client.set_lifecycle(BUCKET, vec![larger]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_123_all_gateways_together_change_lifecycles_at_most_ten_times_a_second() {
+    let farm = Farm::on(keelhaul_lab::Cluster::builder().gateways(4).start(), |_| {}).await;
+    let buckets = Vec::from_iter((0..24).map(|number| format!("bucket-{number}")));
+    for bucket in &buckets {
+        farm.client.create_bucket(bucket).await.unwrap();
+    }
+    let began = Instant::now();
+    let change = |bucket| farm.client.set_lifecycle(bucket, vec![lifecycle_rule("tmp/", 1000)]);
+    try_join_all(buckets.iter().map(|bucket| change(bucket))).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(2400), "took {:?}", began.elapsed());
+    let rules = farm.client.admin_policy(None).await.unwrap().expiry_rules;
+    assert_eq!(rules.len(), buckets.len());
 }

@@ -3630,7 +3630,7 @@ func (*ConfigureBucket_Lifecycle_) isConfigureBucket_Change() {}
 // What a bucket has besides its objects.
 type BucketSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises with every change to the documents or the revoked URLs.
+	// Rises with every change.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Stored, and never interpreted. The S3 front keeps a policy, an ACL, CORS rules and tags here.
 	Documents     map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
