@@ -129,8 +129,8 @@ use. Our member now answers plain reads itself, after the same quorum check (26a
 | about 100,000 | 30 ms; 53 ms | not measured |
 | 1,000,000 | 149 ms; 319 ms | 1.1 ms; 2.6 ms |
 
-A page of 1,000 from a million takes 5 ms. Names are hashed into *stripes*, and a list merges a scan of each. Each stripe is asked for
-its share and two standard deviations more, so one round is usually enough; a stripe whose rows were skipped by a delimiter asks for
+A page of 1,000 from a million takes 5 ms. Names are hashed into *partitions*, and a list merges a scan of each. Each partition is asked for
+its share and two standard deviations more, so one round is usually enough; a partition whose rows were skipped by a delimiter asks for
 less next time.
 
 ### Failover

@@ -51,8 +51,8 @@ That is 2,900 keys a minute, which at 600 bytes each, over two or three shards, 
 
 **Receipts that no purge took.** Nobody had suspected these. A receipt stays until its range has one that is a window newer, so that a keeper's fast clock expires
 nothing. But the purge knew only the newest that it had met *so far*. Each round of the soak has new buckets, which sort after the old ones, so through the first of
-the *stripes* that names are hashed into, it never had met a much newer one. Those receipts stayed for a day. Names that count upwards, as a farm's do, would do the
-same, and a range of one stripe would purge nothing. Our benchmarks drew names at random, and the tests had under a page of rows. A purge that ends with overdue
+the *partitions* that names are hashed into, it never had met a much newer one. Those receipts stayed for a day. Names that count upwards, as a farm's do, would do the
+same, and a range of one partition would purge nothing. Our benchmarks drew names at random, and the tests had under a page of rows. A purge that ends with overdue
 receipts left now goes through the range again.
 
 **Fences,** but by the thousand, where only 19 checkpoints were left behind. They came in bursts. By our reading, a node that is away, or comes back with an old disk, holds chunks of versions that have been collected. Nothing says any more that their uploads

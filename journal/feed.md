@@ -20,7 +20,7 @@ These were weighed on paper. Only the last was built.
 |---|---|
 | One log for each bucket, on one shard | A write would need two shards, and so a two-phase commit or an outbox with a process to drain it. One shard would also bound the bucket's rate. |
 | Raft's own log | It is trimmed within seconds, holds every tenant's effects, and does not move with a range. |
-| One log for each stripe, with a cursor of fixed size | A range can be split inside a stripe, among one bucket's names. That would have to be forbidden, which caps a bucket with a feed at 16 shards. |
+| One log for each partition, with a cursor of fixed size | A range can be split inside a partition, among one bucket's names. That would have to be forbidden, which caps a bucket with a feed at 16 shards. |
 | Entries kept beside their names | They would move with no further code, but a reader could find the new ones only by scanning every name. |
 | One log for each range, which a split ends, with two new ones after it | This is how Kinesis and DynamoDB's streams do it. A reader must finish a parent before its children, so ranges need a recorded ancestry, and a shard that leaves must hand over ended logs too. |
 | **One log for each range, which a split copies to both halves** | A split copies twice the entries that it needs, and until they are trimmed, readers of each half pass over the other's. |

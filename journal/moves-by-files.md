@@ -32,7 +32,7 @@ so the freeze is no longer needed for safety. It only lets the mover catch up. E
 
 ## Where to split
 
-Names are hashed to stripes, so a range of several stripes is split between two of them, with no read at all. A range within one stripe needs its median.
+Names are hashed to partitions, so a range of several partitions is split between two of them, with no read at all. A range within one partition needs its median.
 
 | Option | |
 |---|---|

@@ -76,14 +76,14 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Adds the shard's share of these objects, as one file for each stripe, and says how many that was.
+/// Adds the shard's share of these objects, as one file for each partition, and says how many that was.
 fn load(
     store: &RocksStore,
     sample: &Sample,
     keys: &str,
     numbers: Range<u64>,
 ) -> anyhow::Result<usize> {
-    let mut stripes = BTreeMap::<u8, Vec<_>>::new();
+    let mut partitions = BTreeMap::<u8, Vec<_>>::new();
     for number in numbers {
         let name = format!("{keys}/{number:010}");
         if sample.owns(&name) {
@@ -95,10 +95,10 @@ fn load(
             let metadata =
                 Metadata { attributes: attributes.into_iter().collect(), ..Metadata::default() };
             let (key, value) = sample.empty_object_row(&name, metadata, &mut random);
-            stripes.entry(key[1]).or_default().push((key, value));
+            partitions.entry(key[1]).or_default().push((key, value));
         }
     }
-    let rows = stripes.values().map(Vec::len).sum();
-    stripes.into_values().try_for_each(|rows| store.load(rows))?;
+    let rows = partitions.values().map(Vec::len).sum();
+    partitions.into_values().try_for_each(|rows| store.load(rows))?;
     Ok(rows)
 }

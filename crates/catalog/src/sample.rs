@@ -31,7 +31,7 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// The root shard's part. The stripes and ranges of `map` are filled in, if they are missing.
+    /// The root shard's part. The partitions and ranges of `map` are filled in, if they are missing.
     pub fn new(map: ClusterMap, bucket: BucketName<'_>) -> Self {
         Self { map: map::complete(map), bucket: bucket.tuple(), shard: ROOT }
     }
@@ -44,7 +44,7 @@ impl Sample {
 
     /// Whether `name` is in one of the shard's ranges.
     pub fn owns(&self, name: &str) -> bool {
-        let position = NamePosition::new(self.map.stripes, BUCKET_ID, name);
+        let position = NamePosition::new(self.map.partitions, BUCKET_ID, name);
         let range = self.map.ranges.iter().rfind(|range| *range.start <= *position.as_bytes());
         range.is_some_and(|range| range.shard == self.shard)
     }
@@ -67,7 +67,7 @@ impl Sample {
     /// The row that a library's put of a small object would have left, though its chunk does not exist.
     /// Its ids and checksums are random, so it compresses no better than a real one.
     ///
-    /// A key's second byte is the name's stripe. Within a stripe, keys are in the order of names.
+    /// A key's second byte is the name's partition. Within a partition, keys are in the order of names.
     pub fn object_row(&self, name: &str) -> (Bytes, Bytes) {
         let since_ms = rand::random_range(0..DAY_MS);
         let (modified_ms, size) = (MADE_MS + since_ms, rand::random_range(OBJECT_BYTES));
@@ -94,7 +94,7 @@ impl Sample {
         };
         let record =
             Record::new(&key, &receipt, Layout { extents, ..Layout::default() }, None, None);
-        (NamePosition::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
+        (NamePosition::new(self.map.partitions, BUCKET_ID, name).object(), format::encode(&record))
     }
 
     /// The row of an object that has no bytes, and so can be read, and passes an audit.
@@ -114,6 +114,6 @@ impl Sample {
             ..Receipt::lasting(&key, Stamp(0))
         };
         let record = Record::new(&key, &receipt, Layout::default(), Some(metadata), None);
-        (NamePosition::new(self.map.stripes, BUCKET_ID, name).object(), format::encode(&record))
+        (NamePosition::new(self.map.partitions, BUCKET_ID, name).object(), format::encode(&record))
     }
 }

@@ -13,7 +13,7 @@ use crate::{body, get, settings, validate};
 /// The memory that an entry may take while its page is made. The catalog returns the whole record,
 /// with its metadata and layout. Pages are set aside for this, so that it counts against the tenant.
 const ENTRY_BYTES: usize = 12 << 10;
-/// The catalog also reads a few records ahead in each of its stripes, however short the page.
+/// The catalog also reads a few records ahead in each of its hash partitions, however short the page.
 const LIST_WORKING_BYTES: u64 = 2 << 20;
 
 const BUCKET_PAGE_BYTES: usize = 80 << 10;

@@ -1,4 +1,4 @@
-//! Listing: a merge of one ordered scan for each stripe.
+//! Listing: a merge of one ordered scan for each hash partition.
 //!
 //! A page holds every write that succeeded before it was asked for, but it is no snapshot.
 
@@ -44,26 +44,26 @@ pub(super) async fn page(
         limit => limit.min(MAX_LIST_ENTRIES),
     } as usize;
     let mut from = first_name(request)?;
-    let count = router.maps.routes(retry).await?.stripes as usize;
-    let stripe = |number| Stripe::new(number as u8, bucket_id, &request.prefix, &from);
-    let mut stripes: Vec<_> = (0..count).map(stripe).collect();
+    let count = router.maps.routes(retry).await?.partitions as usize;
+    let partition = |number| Partition::new(number as u8, bucket_id, &request.prefix, &from);
+    let mut partitions: Vec<_> = (0..count).map(partition).collect();
     let AgedPage { mut page, mut ages } = AgedPage::default();
     let mut rounds = 0;
     let more = loop {
-        if stripes.iter().any(Stripe::is_starved) {
+        if partitions.iter().any(Partition::is_starved) {
             if page.entries.len() == limit || rounds >= MAX_ROUNDS && !page.entries.is_empty() {
                 break true;
             }
             rounds += 1;
-            // A stripe's share of what is missing, two standard deviations more, and one to
+            // A partition's share of what is missing, two standard deviations more, and one to
             // show what follows: one round is nearly always enough.
             let share = (limit - page.entries.len()).div_ceil(count);
             let wanted = share + 2 * share.isqrt() + 1;
-            let starved = stripes.iter_mut().filter(|stripe| stripe.is_starved());
-            try_join_all(starved.map(|stripe| stripe.refill(router, wanted))).await?;
+            let starved = partitions.iter_mut().filter(|partition| partition.is_starved());
+            try_join_all(starved.map(|partition| partition.refill(router, wanted))).await?;
             continue;
         }
-        let heads = stripes.iter_mut().filter(|stripe| !stripe.buffer.is_empty());
+        let heads = partitions.iter_mut().filter(|partition| !partition.buffer.is_empty());
         let least = heads.min_by(|a, b| a.buffer[0].0.name.cmp(&b.buffer[0].0.name));
         let Some((mut entry, mut age)) = least.and_then(|s| s.buffer.pop_front()) else {
             break false;
@@ -73,7 +73,7 @@ pub(super) async fn page(
         }
         if let Some(directory) = directory_of(&entry.name, request) {
             from = past(directory);
-            stripes.iter_mut().for_each(|stripe| stripe.skip_to(&from));
+            partitions.iter_mut().for_each(|partition| partition.skip_to(&from));
             (entry, age) = (Entry { name: directory.to_owned(), object: None }, Duration::ZERO);
         } else {
             from = keys::just_after(entry.name.as_bytes());
@@ -84,7 +84,7 @@ pub(super) async fn page(
     if more {
         page.next = [&[CURSOR_FORMAT], &from[..]].concat();
     }
-    Ok((AgedPage { page, ages }, stripes.iter().any(|stripe| stripe.closed)))
+    Ok((AgedPage { page, ages }, partitions.iter().any(|partition| partition.closed)))
 }
 
 /// The least name that the page may hold.
@@ -114,8 +114,8 @@ fn past(directory: &str) -> Vec<u8> {
     [directory.as_bytes(), &[u8::MAX]].concat()
 }
 
-/// One stripe's part of a list.
-struct Stripe {
+/// One partition's part of a list.
+struct Partition {
     number: u8,
     bucket_id: BucketId,
     /// Objects, and their ages.
@@ -128,7 +128,7 @@ struct Stripe {
     closed: bool,
 }
 
-impl Stripe {
+impl Partition {
     fn new(number: u8, bucket_id: BucketId, prefix: &str, from: &[u8]) -> Self {
         Self {
             number,
@@ -141,7 +141,7 @@ impl Stripe {
         }
     }
 
-    /// Whether the merge must wait for this stripe.
+    /// Whether the merge must wait for this partition.
     fn is_starved(&self) -> bool {
         self.buffer.is_empty() && self.next.is_some()
     }

@@ -185,7 +185,7 @@ impl Catalog {
 
     /// Makes `map` the cluster's first, unless it has one, and returns the map in force.
     ///
-    /// Missing stripes, shards and ranges are filled in. After a crash, the next call finishes
+    /// Missing partitions, shards and ranges are filled in. After a crash, the next call finishes
     /// the work, with the map that the first one was given.
     pub async fn create_map(&self, map: ClusterMap) -> Result<Arc<ClusterMap>> {
         map::create(&self.router.maps, map).await

@@ -118,7 +118,7 @@ impl Router {
         name: &str,
         retry: &mut Retry,
     ) -> Result<NamePosition> {
-        Ok(NamePosition::new(self.maps.routes(retry).await?.stripes, bucket_id, name))
+        Ok(NamePosition::new(self.maps.routes(retry).await?.partitions, bucket_id, name))
     }
 
     /// Has the owner of `place` run a command.

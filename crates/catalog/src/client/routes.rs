@@ -12,7 +12,7 @@ use crate::format::keys;
 use crate::{Error, Result};
 
 pub(crate) struct Routes {
-    pub(crate) stripes: u32,
+    pub(crate) partitions: u32,
     /// In order. The first starts at the empty position.
     pub(crate) ranges: Vec<Arc<Range>>,
     shards: Vec<(ShardId, Shard)>,
@@ -22,8 +22,8 @@ impl Routes {
     /// Checks `map`. `shards` are its shards, by id.
     pub(crate) fn new(map: &ClusterMap, shards: Vec<(ShardId, Shard)>) -> Result<Self> {
         let invalid = |what| Error::Invalid(format!("a cluster map must have {what}"));
-        if !(1..=256).contains(&map.stripes) {
-            return Err(invalid("1 to 256 stripes"));
+        if !(1..=256).contains(&map.partitions) {
+            return Err(invalid("1 to 256 partitions"));
         }
         if map.ranges.first().is_none_or(|first| !first.start.is_empty())
             || !map.ranges.is_sorted_by(|a, b| a.start < b.start)
@@ -37,7 +37,7 @@ impl Routes {
             Ok(Arc::new(Range::new(shard.clone(), range.start.clone().into(), end, range.epoch)))
         };
         let ranges = map.ranges.iter().enumerate().map(range).collect::<Result<_>>()?;
-        Ok(Self { stripes: map.stripes, ranges, shards })
+        Ok(Self { partitions: map.partitions, ranges, shards })
     }
 
     pub(crate) fn range_at(&self, position: &[u8]) -> &Arc<Range> {

@@ -5,7 +5,7 @@
 //! object's position is
 //!
 //! ```text
-//! stripe (1 byte) | bucket id (8) | name, escaped | 0x00
+//! hash partition (1 byte) | bucket id (8) | name, escaped | 0x00
 //! ```
 //!
 //! and records that a name has several of add a suffix. No position begins with another, so a
@@ -205,8 +205,8 @@ pub(crate) enum Note {
 pub(crate) struct NamePosition(#[prost(bytes = "bytes", tag = "1")] Bytes);
 
 impl NamePosition {
-    pub(crate) fn new(stripes: u32, bucket_id: BucketId, name: &str) -> Self {
-        let mut position = name_prefix(stripe_of(name, stripes), bucket_id, name.as_bytes());
+    pub(crate) fn new(partitions: u32, bucket_id: BucketId, name: &str) -> Self {
+        let mut position = name_prefix(partition_of(name, partitions), bucket_id, name.as_bytes());
         position.push(0);
         Self(position.into())
     }
@@ -275,20 +275,20 @@ pub(crate) fn owner_at(position: &[u8]) -> Result<Owner> {
     parse().ok_or_else(|| Error::Corrupt(format!("key {}", position.escape_ascii())))
 }
 
-/// What the positions of a stripe's names that begin with `prefix` begin with. It is also a lower
+/// What the positions of a partition's names that begin with `prefix` begin with. It is also a lower
 /// bound for exactly those names that are not less than `prefix`.
-pub(crate) fn name_prefix(stripe: u8, bucket_id: BucketId, prefix: &[u8]) -> Vec<u8> {
+pub(crate) fn name_prefix(partition: u8, bucket_id: BucketId, prefix: &[u8]) -> Vec<u8> {
     let mut position = Vec::with_capacity(NAME_OFFSET + prefix.len() + 1);
-    position.push(stripe);
+    position.push(partition);
     position.put_u64(bucket_id.0);
     escape(prefix, &mut position);
     position
 }
 
 /// A CRC is linear, so similar names could share its low bits. The multiplication mixes them.
-fn stripe_of(name: &str, stripes: u32) -> u8 {
+fn partition_of(name: &str, partitions: u32) -> u8 {
     let hash = u64::from(crc32c(name.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    ((hash * u64::from(stripes)) >> 32) as u8
+    ((hash * u64::from(partitions)) >> 32) as u8
 }
 
 /// `parts`, each escaped and ended with a zero: they sort as the tuple does.
@@ -374,10 +374,10 @@ mod tests {
     }
 
     #[test]
-    fn names_that_count_upwards_spread_over_the_stripes() {
+    fn names_that_count_upwards_spread_over_the_partitions() {
         let mut counts = [0; 16];
         for n in 0..16_000 {
-            counts[usize::from(stripe_of(&format!("job/7/segment-{n:06}.ts"), 16))] += 1;
+            counts[usize::from(partition_of(&format!("job/7/segment-{n:06}.ts"), 16))] += 1;
         }
         assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
     }

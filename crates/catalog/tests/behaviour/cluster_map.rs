@@ -35,13 +35,13 @@ async fn making_the_map_may_stop_at_any_step() {
         let world = World::empty();
         let (sleeper, other) = (world.gateway(), world.gateway());
         let mut pause = sleeper.tap.pause_after(step);
-        let proposal = ClusterMap { stripes: 6, ..world.map() };
+        let proposal = ClusterMap { partitions: 6, ..world.map() };
         let slow = tokio::spawn(async move { sleeper.create_map(proposal).await });
         pause.reached().await;
         assert!(matches!(other.refresh_map().await, Err(Error::Unavailable(_))));
 
         let map = other.create_map(world.map()).await.unwrap();
-        assert_eq!(map.stripes, if step == 0 { 16 } else { 6 });
+        assert_eq!(map.partitions, if step == 0 { 16 } else { 6 });
         other.buckets().create(BUCKET, new_key()).await.unwrap();
         pause.wake();
         assert_eq!(slow.await.unwrap(), Ok(map));

@@ -116,8 +116,8 @@ async fn o_103_every_cursor_gives_each_names_changes_once_and_in_order_through_m
     let (keeper, readers) = (world.gateway(), [(); 3].map(|()| world.gateway()));
     let (names, mut done) = (names("name"), Changes::new());
     let (mut place, mut seen, mut turn) = (now(&keeper).await, Vec::new(), 0);
-    for stripe in [2, 5, 2] {
-        begin(&keeper, stripe).await;
+    for partition in [2, 5, 2] {
+        begin(&keeper, partition).await;
         while let Some(step) = keeper.moves().advance().await.unwrap() {
             // A write now would lift the freeze, or finish the move.
             if !matches!(step, Step::Frozen | Step::Released | Step::Activated) {
@@ -137,10 +137,10 @@ async fn o_103_every_cursor_gives_each_names_changes_once_and_in_order_through_m
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn o_103_a_feed_outlives_a_split_among_the_names_of_one_stripe() {
+async fn o_103_a_feed_outlives_a_split_among_the_names_of_one_partition() {
     let world = World::empty();
     let (keeper, names, mut done) = (world.gateway(), names("name"), Changes::new());
-    let mut map = ClusterMap { stripes: 1, ..world.map() };
+    let mut map = ClusterMap { partitions: 1, ..world.map() };
     let second = map.shards.pop().unwrap();
     keeper.create_map(map).await.unwrap();
     keeper.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();

@@ -27,10 +27,10 @@ pub(crate) async fn edit_map(keeper: &Gateway, edit: impl FnOnce(&mut ClusterMap
     keeper.update_map(map).await.unwrap();
 }
 
-/// Begins to move the range that holds `stripe`, from there on, to the other of the two shards.
-pub(crate) async fn begin(keeper: &Gateway, stripe: u8) {
+/// Begins to move the range that holds `partition`, from there on, to the other of the two shards.
+pub(crate) async fn begin(keeper: &Gateway, partition: u8) {
     let begin = |map: &mut ClusterMap| {
-        let start = vec![stripe];
+        let start = vec![partition];
         let source = map.ranges.iter().rfind(|range| range.start <= start).cloned();
         let (destination, epoch) =
             (ShardId(1 - source.as_ref().unwrap().shard.0), map.epoch.next());
@@ -212,8 +212,8 @@ async fn p3_e_rival_movers_under_load_lose_no_write_and_bring_back_no_deleted_ob
     };
     let gateways = [world.gateway(), world.gateway()].into_iter().cycle();
     let writers: Vec<_> = gateways.zip(names("busy")).map(churn).collect();
-    for stripe in [4, 12, 8, 4, 1] {
-        begin(&keeper, stripe).await;
+    for partition in [4, 12, 8, 4, 1] {
+        begin(&keeper, partition).await;
         rival.refresh_map().await.unwrap();
         let request =
             List { bucket: BUCKET.name.into(), prefix: "still".into(), ..List::default() };
@@ -228,10 +228,10 @@ async fn p3_e_rival_movers_under_load_lose_no_write_and_bring_back_no_deleted_ob
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_shard_that_leaves_gives_up_its_ranges_and_an_empty_one_gets_half_of_one() {
-    // With a single stripe, the split has to be found among the names.
+    // With a single partition, the split has to be found among the names.
     let world = World::empty();
     let keeper = world.gateway();
-    let mut map = ClusterMap { stripes: 1, ..world.map() };
+    let mut map = ClusterMap { partitions: 1, ..world.map() };
     let second = map.shards.pop().unwrap();
     keeper.create_map(map).await.unwrap();
     keeper.buckets().create(BUCKET, new_key()).await.unwrap();

@@ -13,7 +13,7 @@ use keelhaul_shard::RocksStore;
 use crate::harness::{BUCKET, Member, Shard};
 use crate::load::name;
 
-/// Each of the 16 stripes gets one file from so many names, of about the size that compaction makes.
+/// Each of the 16 partitions gets one file from so many names, of about the size that compaction makes.
 const NAMES_AT_ONCE: u64 = 6_000_000;
 const THREADS: usize = 12;
 
@@ -50,12 +50,12 @@ fn fill(store: &RocksStore, objects: u64) {
     let work = || {
         let starts = std::iter::repeat_with(|| next.fetch_add(NAMES_AT_ONCE, Relaxed));
         for start in starts.take_while(|start| *start < objects) {
-            let mut stripes = BTreeMap::<u8, Vec<_>>::new();
+            let mut partitions = BTreeMap::<u8, Vec<_>>::new();
             for number in start..objects.min(start + NAMES_AT_ONCE) {
                 let (key, value) = sample.object_row(&name(number));
-                stripes.entry(key[1]).or_default().push((key, value));
+                partitions.entry(key[1]).or_default().push((key, value));
             }
-            stripes.into_values().for_each(|rows| store.load(rows).unwrap());
+            partitions.into_values().for_each(|rows| store.load(rows).unwrap());
         }
     };
     let threads = THREADS.min(keelhaul_node::machine::cores());

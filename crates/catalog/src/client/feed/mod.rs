@@ -54,8 +54,8 @@ impl Feeds<'_> {
             Some(From::Cursor(text)) => Cursor::from_text(text, scope)?,
             _ => Cursor { ranges: vec![range_id(&routes.ranges[0])], numbers: vec![0] },
         };
-        let (stripes, logs) = (routes.stripes, Vec::new());
-        let mut reader = FeedReader { catalog, bucket, prefix, stripes, scope, cursor, logs };
+        let (partitions, logs) = (routes.partitions, Vec::new());
+        let mut reader = FeedReader { catalog, bucket, prefix, partitions, scope, cursor, logs };
         reader.follow_map(retry).await?;
         if !matches!(from, Some(From::Cursor(_))) {
             let is_from_start = from == Some(&From::Start(true));
@@ -78,7 +78,7 @@ pub struct FeedReader {
     catalog: Catalog,
     bucket: Known,
     prefix: String,
-    stripes: u32,
+    partitions: u32,
     scope: Scope,
     /// It has one number for each of `logs`.
     cursor: Cursor,
@@ -158,7 +158,7 @@ impl FeedReader {
 
     fn selects(&self, name: &str, range: &Range) -> bool {
         name.starts_with(&self.prefix)
-            && range.contains(NamePosition::new(self.stripes, self.bucket.id, name).as_bytes())
+            && range.contains(NamePosition::new(self.partitions, self.bucket.id, name).as_bytes())
     }
 
     fn cursor_text(&self) -> Result<String> {

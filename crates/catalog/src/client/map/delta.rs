@@ -85,7 +85,7 @@ mod tests {
             ..Group::default()
         };
         let groups = groups.into_iter().map(group).collect();
-        ClusterMap { groups, stripes: 16, ..ClusterMap::default() }.encode_to_vec()
+        ClusterMap { groups, partitions: 16, ..ClusterMap::default() }.encode_to_vec()
     }
 
     proptest! {

@@ -16,8 +16,8 @@ use crate::format::keys::{DRAFT_MAP, MAP, MAP_EPOCH, RESTORING};
 use crate::format::records::Counter;
 use crate::{Error, Result, format};
 
-/// More stripes spread consecutive names over more shards, and a list must read every one of them.
-const DEFAULT_STRIPES: u32 = 16;
+/// More partitions spread consecutive names over more shards, and a list must read every one of them.
+const DEFAULT_PARTITIONS: u32 = 16;
 
 /// The first map is stored as a draft, then each of its ranges gets a guard, and then it is
 /// published. Whoever finds a draft finishes that one.
@@ -71,8 +71,8 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
         let Some(stored) = stored.filter(|stored| stored.epoch.next() == next.epoch) else {
             return Err(retry.failure(Error::Conflict));
         };
-        if stored.stripes != next.stripes {
-            return Err(Error::Invalid("the number of stripes cannot change".into()));
+        if stored.partitions != next.partitions {
+            return Err(Error::Invalid("the number of partitions cannot change".into()));
         }
         let delta = Delta::between(&stored.encode_to_vec(), &next.encode_to_vec());
         let mut writes = Vec::from(entries(&next));
@@ -92,20 +92,20 @@ pub(crate) fn entries(map: &ClusterMap) -> [Entry; 2] {
     [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&Counter { value: map.epoch.0 }))]
 }
 
-/// Gives each shard one range of whole stripes.
+/// Gives each shard one range of whole partitions.
 pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
     map.epoch = Epoch(1);
     if map.shards.is_empty() {
         map.shards.push(Shard::default());
     }
     let shards = map.shards.len() as u32;
-    if map.stripes == 0 {
-        map.stripes = DEFAULT_STRIPES.max(shards);
+    if map.partitions == 0 {
+        map.partitions = DEFAULT_PARTITIONS.max(shards);
     }
     if map.ranges.is_empty() {
         let range = |(index, shard): (u32, &Shard)| {
-            let stripe = (index.saturating_mul(map.stripes) / shards) as u8;
-            let start = if index == 0 { Vec::new() } else { vec![stripe] };
+            let partition = (index.saturating_mul(map.partitions) / shards) as u8;
+            let start = if index == 0 { Vec::new() } else { vec![partition] };
             KeyRange { start, shard: shard.id, epoch: Epoch(1) }
         };
         map.ranges = (0..).zip(&map.shards).map(range).collect();

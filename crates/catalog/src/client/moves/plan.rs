@@ -17,9 +17,11 @@ pub(super) async fn plan(router: &Router) -> Result<bool> {
     let Some((index, destination)) = choose(&map) else { return Ok(false) };
     let range = &map.ranges[index];
     let is_leaving = map.shards.iter().any(|shard| shard.id == range.shard && shard.leaving);
-    let start = match stripes_of(&map, index) {
+    let start = match partitions_of(&map, index) {
         _ if is_leaving => Some(range.start.clone()),
-        stripes if stripes.len() > 1 => Some(vec![stripes.start.midpoint(stripes.end) as u8]),
+        partitions if partitions.len() > 1 => {
+            Some(vec![partitions.start.midpoint(partitions.end) as u8])
+        }
         _ => median(router, &maps.plan(&map)?.ranges[index]).await?,
     };
     let Some(start) = start else { return Ok(false) };
@@ -51,21 +53,24 @@ fn choose(map: &ClusterMap) -> Option<(usize, ShardId)> {
     Some((index, lightest))
 }
 
-/// Names are hashed to stripes, so all stripes weigh the same. Ranges that share one split it.
+/// Names are hashed to partitions, so all partitions weigh the same. Ranges that share one split it.
 fn weights(map: &ClusterMap) -> Vec<u64> {
-    const STRIPE: u64 = 1 << 32;
-    let spans: Vec<_> = (0..map.ranges.len()).map(|index| stripes_of(map, index)).collect();
-    let sharers = |stripe| spans.iter().filter(|span| span.contains(&stripe)).count() as u64;
-    spans.iter().map(|span| span.clone().map(|stripe| STRIPE / sharers(stripe)).sum()).collect()
+    const PARTITION: u64 = 1 << 32;
+    let spans: Vec<_> = (0..map.ranges.len()).map(|index| partitions_of(map, index)).collect();
+    let sharers = |partition| spans.iter().filter(|span| span.contains(&partition)).count() as u64;
+    spans
+        .iter()
+        .map(|span| span.clone().map(|partition| PARTITION / sharers(partition)).sum())
+        .collect()
 }
 
-/// The stripes that a range has any part of.
-fn stripes_of(map: &ClusterMap, index: usize) -> std::ops::Range<u32> {
-    let first = map.ranges[index].start.first().map_or(0, |&stripe| stripe.into());
+/// The partitions that a range has any part of.
+fn partitions_of(map: &ClusterMap, index: usize) -> std::ops::Range<u32> {
+    let first = map.ranges[index].start.first().map_or(0, |&partition| partition.into());
     let end = match map.ranges.get(index + 1).map(|next| &next.start[..]) {
-        Some(&[stripe]) => stripe.into(),
-        Some(&[stripe, ..]) => u32::from(stripe) + 1,
-        _ => map.stripes,
+        Some(&[partition]) => partition.into(),
+        Some(&[partition, ..]) => u32::from(partition) + 1,
+        _ => map.partitions,
     };
     first..end
 }

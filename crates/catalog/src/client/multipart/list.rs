@@ -1,4 +1,4 @@
-//! Lists a bucket's multipart uploads, by merging those of its stripes.
+//! Lists a bucket's multipart uploads, by merging those of its partitions.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -10,8 +10,8 @@ use crate::format::keys::{self, Space};
 use crate::format::records::Multipart;
 use crate::{BucketName, Buckets, Result, format};
 
-/// How many uploads each stripe offers for a page.
-const UPLOADS_PER_STRIPE: usize = 16;
+/// How many uploads each partition offers for a page.
+const UPLOADS_PER_PARTITION: usize = 16;
 
 /// Positions and values.
 type Rows = Vec<(Bytes, Bytes)>;
@@ -23,22 +23,23 @@ pub(super) async fn page(
 ) -> Result<MultipartPage> {
     let (router, retry) = (buckets.router, &mut buckets.router.retry());
     let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
-    let stripes = 0..router.maps.routes(retry).await?.stripes;
-    let scans = stripes.map(|stripe| stripe_uploads(router, stripe as u8, bucket.id, request));
+    let partitions = 0..router.maps.routes(retry).await?.partitions;
+    let scans =
+        partitions.map(|partition| partition_uploads(router, partition as u8, bucket.id, request));
     let scans = try_join_all(scans).await?;
     merge(&scans, buckets.current_record(&bucket, retry).await?.generation)
 }
 
-/// A stripe's next uploads.
-async fn stripe_uploads(
+/// A partition's next uploads.
+async fn partition_uploads(
     router: &Router,
-    stripe: u8,
+    partition: u8,
     bucket_id: BucketId,
     request: &ListMultiparts,
 ) -> Result<Rows> {
-    let start = keys::name_prefix(stripe, bucket_id, request.prefix.as_bytes());
+    let start = keys::name_prefix(partition, bucket_id, request.prefix.as_bytes());
     let until = keys::successor(&start);
-    let mut after = keys::name_prefix(stripe, bucket_id, request.after_name.as_bytes());
+    let mut after = keys::name_prefix(partition, bucket_id, request.after_name.as_bytes());
     match &request.after_id[..] {
         [] => after.push(1),
         id => after.extend([&[0], id, &[0]].concat()),
@@ -47,21 +48,21 @@ async fn stripe_uploads(
     if until.as_ref().is_some_and(|until| from >= *until) {
         return Ok(Vec::new());
     }
-    let (until, limit) = (until.as_deref(), UPLOADS_PER_STRIPE);
+    let (until, limit) = (until.as_deref(), UPLOADS_PER_PARTITION);
     router.first_rows(Bounds { space: Space::Multipart, from: &from, until, limit }).await
 }
 
-/// The stripes' uploads in order, as far as every stripe has been read.
-fn merge(stripes: &[Rows], generation: u64) -> Result<MultipartPage> {
+/// The partitions' uploads in order, as far as every partition has been read.
+fn merge(partitions: &[Rows], generation: u64) -> Result<MultipartPage> {
     let order = |info: &MultipartInfo| (info.name.clone(), info.id.clone());
     let parse = |(position, value): &(Bytes, Bytes)| -> Result<_> {
         let record: Multipart = format::decode(value)?;
         Ok((record.is_open(generation), describe(keys::owner_at(position)?.name, record)))
     };
     let (mut uploads, mut frontiers) = (Vec::new(), Vec::new());
-    for rows in stripes {
+    for rows in partitions {
         let rows = rows.iter().map(parse).collect::<Result<Vec<_>>>()?;
-        frontiers.extend(rows.get(UPLOADS_PER_STRIPE - 1).map(|(_, info)| info.clone()));
+        frontiers.extend(rows.get(UPLOADS_PER_PARTITION - 1).map(|(_, info)| info.clone()));
         uploads.extend(rows.into_iter().filter_map(|(is_open, info)| is_open.then_some(info)));
     }
     let next = frontiers.into_iter().min_by_key(order);

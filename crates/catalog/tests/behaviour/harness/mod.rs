@@ -280,10 +280,10 @@ pub(crate) fn new_key() -> WriteKey {
 /// The rows of a catalog that has these objects, in order. Its map lists no member, so a process
 /// goes on using the ones that it was given.
 pub(crate) fn sample_rows(
-    stripes: u32,
+    partitions: u32,
     names: impl Iterator<Item = String>,
 ) -> Vec<(Bytes, Bytes)> {
-    let sample = Sample::new(ClusterMap { stripes, ..ClusterMap::default() }, BUCKET);
+    let sample = Sample::new(ClusterMap { partitions, ..ClusterMap::default() }, BUCKET);
     let mut rows = sample.base_rows();
     rows.extend(names.map(|name| sample.object_row(&name)));
     rows.sort();
