@@ -31,7 +31,7 @@ In the sixth the leader becomes slow, and must hand over within a further minute
 
 ## What it does not model
 
-- The server around the replica: RocksDB, raft-engine, the data folder, sockets, TLS and relayed requests. The simulator's driver is written to the same contract, and a server that breaks that contract would not be noticed.
+- The server around the member's state machine: RocksDB, raft-engine, the data folder, sockets, TLS and relayed requests. The simulator's driver is written to the same contract, and a server that breaks that contract would not be noticed.
 - Damaged data and failed reads. A failed write is a crash, and damage is an empty disk, which is what the server makes of them.
 - The catalog's real rules, several shards, and the client's choice of members and its timers.
 - Monotonic clocks that run fast, which would make records seem older than they are, and machines that are restored with their memory.

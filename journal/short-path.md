@@ -134,7 +134,7 @@ Long slices come near the first figure, but they lose up to a quarter of the thr
 | | Measured | |
 |---|---|---|
 | Sending entries to one follower at once, and to the other every 50 ms | A put 16% cheaper in the catalog, and up to 8% in all | A commit could then wait for one slow disk, so it needs a timer to hedge, and leaves less slack |
-| Followers that apply entries only at their ticks | 5% in the catalog, and 2% in all | More state in the replica |
+| Followers that apply entries only at their ticks | 5% in the catalog, and 2% in all | More state in each member |
 | Filling the Raft log's files with zeros | Under 5% of the catalog's CPU, and no shorter wait, with and without a journal | In `004765a` |
 | One batch of reads in flight to a shard, in place of two | 7 to 14% of `small-get` flat out, within the noise | One read from a shard's disk would hold up all the others |
 | Letting a slice run on while only one task waits | 2% of a get | |

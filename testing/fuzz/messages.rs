@@ -62,7 +62,7 @@ pub fn message(input: &[u8]) {
 
 /// A message from one member of a catalog shard to another.
 fn reread_among_members(bytes: &[u8]) {
-    use keelhaul_shard::replica::Message;
+    use keelhaul_shard::member::Message;
     if let Some(message) = Message::decode(&bytes.to_vec().into()) {
         let mut again = Vec::new();
         message.encode(&mut again);

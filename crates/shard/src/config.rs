@@ -8,7 +8,7 @@ use keelhaul_node::ConfigPath;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::replica::{MemberId, Settings};
+use crate::member::{MemberId, Settings};
 
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
 const FORMAT: u32 = 1;
@@ -24,7 +24,7 @@ pub struct Config {
     /// Where it keeps its log and its store.
     pub data_dir: ConfigPath,
     /// The shard's members, this one included: one, three or five.
-    pub members: Vec<Member>,
+    pub members: Vec<MemberConfig>,
     /// How long a leader may be silent before another is elected. Raise it if a sync can take that
     /// long. Default: 500 ms.
     #[serde(default = "millis::<500>")]
@@ -48,7 +48,7 @@ pub struct Config {
 /// One member of a shard. Its name is for ever, and its address may change.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-pub struct Member {
+pub struct MemberConfig {
     /// As in its certificate.
     pub name: String,
     /// Its `host:port`.
@@ -73,7 +73,7 @@ impl Config {
         node: keelhaul_node::Config,
         shard: ShardId,
         data_dir: impl Into<ConfigPath>,
-        members: Vec<Member>,
+        members: Vec<MemberConfig>,
     ) -> Self {
         Self {
             node,
@@ -90,7 +90,7 @@ impl Config {
 
     /// The only member of a root shard, with every default. It does not survive losing its disk.
     pub fn alone(node: keelhaul_node::Config, data_dir: impl Into<ConfigPath>) -> Self {
-        let member = Member { name: node.name.clone(), address: node.listen.to_string() };
+        let member = MemberConfig { name: node.name.clone(), address: node.listen.to_string() };
         Self::new(node, ShardId(0), data_dir, vec![member])
     }
 
@@ -105,7 +105,7 @@ impl Config {
         if ![1, 3, 5].contains(&members.len()) {
             return invalid(format!("a shard has 1, 3 or 5 `members`, not {}", members.len()));
         }
-        for (index, Member { name, address }) in members.iter().enumerate() {
+        for (index, MemberConfig { name, address }) in members.iter().enumerate() {
             if members[..index].iter().any(|it| it.name == *name || it.address == *address) {
                 return invalid(format!("member {name} shares its name or address with another"));
             }
@@ -133,7 +133,7 @@ impl Config {
     }
 
     /// In the order of their [ids](MemberId).
-    pub(crate) fn sorted_members(&self) -> Vec<Member> {
+    pub(crate) fn sorted_members(&self) -> Vec<MemberConfig> {
         let mut members = self.members.clone();
         members.sort_by(|a, b| a.name.cmp(&b.name));
         members

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use keelhaul_catalog::engine::remote::protocol::{Found, Query};
 use keelhaul_mux::{ClientStream, ServerStream};
 
-use crate::replica::{DiskError, LogReader, LogWrite, Store, StoredLog};
+use crate::member::{DiskError, LogReader, LogWrite, Store, StoredLog};
 use crate::{Config, Error};
 
 /// A member's data folder. Its methods may block.
@@ -52,7 +52,7 @@ pub trait Log: LogReader + Clone + Send + Sync + 'static {
     fn bytes(&self) -> u64;
 }
 
-/// A [`Store`] that many threads read while the replica writes it. Clones share the keys.
+/// A [`Store`] that many threads read while the member writes it. Clones share the keys.
 pub trait Database: Store + Clone + Send + Sync + 'static {
     /// The value of `key`.
     fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError>;

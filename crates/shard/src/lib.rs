@@ -3,15 +3,15 @@
 //! A *shard* is a Raft group of one, three or five *members*, which hold the same keys. Its leader
 //! runs the catalog's rules, and the log carries their effects to every member's *store*.
 //!
-//! - [`replica`] is a member as a state machine, with no I/O: raft-rs, the rules for a member that
+//! - [`member`] is the state machine, with no I/O: raft-rs, the rules for a member that
 //!   rejoins, and the leader's sequencer. The simulator drives it too.
 //! - [`engine`] is what a member needs of its disk, and `disk` provides it with raft-engine and RocksDB.
-//! - `server` joins a replica and an engine to the network.
+//! - `server` joins a member and an engine to the network.
 
 mod config;
 mod disk;
 pub mod engine;
-pub mod replica;
+pub mod member;
 mod server;
 mod timers;
 
@@ -23,11 +23,11 @@ use keelhaul_node::{Node, Role, Shutdown, reload};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-pub use self::config::{Config, Member};
+pub use self::config::{Config, MemberConfig};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
 use self::engine::{Engine, Log};
-use self::replica::{DiskError, Store};
+use self::member::{DiskError, Store};
 use self::server::{CLOSED_POLL, Server, open_folder, start_raft_thread};
 
 /// Why a member cannot start, or cannot go on.
@@ -129,7 +129,7 @@ pub async fn run_on(
             });
             checked.map_err(|reason| keelhaul_node::Error::Config { path: path.clone(), reason })
         };
-        let apply = |listed: &Vec<Member>| {
+        let apply = |listed: &Vec<MemberConfig>| {
             members.send_replace(listed.clone());
             Ok(())
         };

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_shard::replica::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
+use keelhaul_shard::member::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 use raft::eraftpb::Entry;
 
 /// What a member's log holds.

@@ -7,7 +7,7 @@ use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
 use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
-use keelhaul_shard::Member;
+use keelhaul_shard::MemberConfig;
 use toml::{Table, Value};
 
 use super::{Node, Topology};
@@ -78,7 +78,7 @@ fn defaults(
         Role::Catalog => {
             let shard = node.shard.unwrap_or(ShardId(0));
             let member =
-                |it: &&Node| Member { name: it.name.clone(), address: topology.address(it) };
+                |it: &&Node| MemberConfig { name: it.name.clone(), address: topology.address(it) };
             let members: Vec<_> = topology.shards()[&shard].iter().map(member).collect();
             fields.extend([
                 data_dir,

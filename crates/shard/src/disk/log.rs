@@ -14,7 +14,7 @@ use super::Folder;
 use super::log_files::LogFiles;
 use super::sync_count::SyncCount;
 use crate::engine::Log;
-use crate::replica::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
+use crate::member::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
 const GROUP: u64 = 1;

@@ -14,7 +14,7 @@ use std::io;
 pub(crate) use self::folder::{Folder, OVERRIDE};
 pub(crate) use self::log::DiskLog;
 pub use self::store::RocksStore;
-use crate::replica::DiskError;
+use crate::member::DiskError;
 
 impl From<io::Error> for DiskError {
     fn from(error: io::Error) -> Self {

@@ -21,7 +21,7 @@ use rocksdb::{
 
 use super::{Folder, transfer};
 use crate::engine::{Database, Figures, ReadError, Tier};
-use crate::replica::{Applied, DiskError, Store};
+use crate::member::{Applied, DiskError, Store};
 
 /// It sorts after the catalog's keys, all of which begin with an ASCII character.
 const APPLIED_KEY: &[u8] = b"\xffapplied";

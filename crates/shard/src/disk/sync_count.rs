@@ -10,7 +10,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use crate::replica::DiskError;
+use crate::member::DiskError;
 
 /// How many writes to the log have been synced.
 pub(super) struct SyncCount {

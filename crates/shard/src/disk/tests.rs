@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use super::{DiskLog, Folder, RocksStore};
 use crate::engine::{Database, Log, ReadError, Tier};
-use crate::replica::{Applied, DiskError, LogPosition, LogReader, LogState, LogWrite, Store};
+use crate::member::{Applied, DiskError, LogPosition, LogReader, LogState, LogWrite, Store};
 
 fn new_folder() -> (TempDir, Arc<Folder>) {
     let path = TempDir::new().unwrap();

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::{RocksStore, blocking};
 use crate::engine::Database;
-use crate::replica::DiskError;
+use crate::member::DiskError;
 
 /// Files are read and written in pieces of this size, while the previous piece is on the network.
 const PIECE_BYTES: u64 = 1 << 20;

@@ -1,4 +1,4 @@
-//! The one task that owns the replica. It never waits for a sync or a socket.
+//! The one task that owns the member. It never waits for a sync or a socket.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,9 +9,9 @@ use keelhaul_node::Shutdown;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Event, INBOX_EVENTS, Replica, Run};
+use super::{Event, INBOX_EVENTS, Member, Run};
 use crate::engine::{Database, Engine, Log};
-use crate::replica::{Action, DiskError, LogWrite, Store};
+use crate::member::{Action, DiskError, LogWrite, Store};
 
 /// Far more than Raft has in flight, unless the disk has hung through many elections.
 const QUEUED_WRITES: usize = 4096;
@@ -20,7 +20,7 @@ const OWN_REPLIES: usize = 2;
 
 pub(super) struct Driver<E: Engine> {
     run: Arc<Run<E>>,
-    replica: Replica<E>,
+    member: Member<E>,
     writer: std::sync::mpsc::SyncSender<LogWrite>,
     /// The task that is copying another member's store.
     copying: Option<AbortOnDropHandle<()>>,
@@ -29,13 +29,13 @@ pub(super) struct Driver<E: Engine> {
 }
 
 impl<E: Engine> Driver<E> {
-    pub(super) fn new(run: Arc<Run<E>>, replica: Replica<E>) -> Result<Self, DiskError> {
+    pub(super) fn new(run: Arc<Run<E>>, member: Member<E>) -> Result<Self, DiskError> {
         let (writer, writes) = std::sync::mpsc::sync_channel(QUEUED_WRITES);
         let (log, inbox) = (run.log.clone(), run.inbox.clone());
         let syncs = run.server.metrics.sync_duration.clone();
         let thread = std::thread::Builder::new().name("catalog-log".into());
         thread.spawn(move || write_log(&log, &writes, &inbox, |took| syncs.observe(took)))?;
-        Ok(Self { run, replica, writer, copying: None, failed_copies: 0 })
+        Ok(Self { run, member, writer, copying: None, failed_copies: 0 })
     }
 
     /// Runs until `shutdown`, or until the disk fails.
@@ -52,17 +52,17 @@ impl<E: Engine> Driver<E> {
             for event in events.drain(..) {
                 self.handle(event, now)?;
             }
-            self.replica.advance(now, now_ms())?;
+            self.member.advance(now, now_ms())?;
             self.publish();
-            self.run.subscribers.report(self.replica.written_keys());
+            self.run.subscribers.report(self.member.written_keys());
             self.act(inbox.is_empty())?;
 
-            if stop_by.is_some_and(|at| now >= at || !self.replica.status().is_serving) {
+            if stop_by.is_some_and(|at| now >= at || !self.member.status().is_serving) {
                 // The vote that elects the successor may still be waiting for this member's disk,
                 // but the other members are a majority.
                 return Ok(());
             }
-            let wake = self.replica.next_wake(now);
+            let wake = self.member.next_wake(now);
             if wake <= now {
                 // The links share this thread, and must get to send what has just been queued.
                 tokio::task::yield_now().await;
@@ -80,42 +80,42 @@ impl<E: Engine> Driver<E> {
             }
             if stop_by.is_none() && shutdown.is_cancelled() {
                 // After this long the others would have elected a successor anyway.
-                let limit = 2 * self.replica.election_timeout();
-                let wait = if self.replica.hand_over() { limit } else { Duration::ZERO };
+                let limit = 2 * self.member.election_timeout();
+                let wait = if self.member.hand_over() { limit } else { Duration::ZERO };
                 stop_by = Some(now + wait);
             }
         }
     }
 
-    fn id(&self) -> crate::replica::MemberId {
+    fn id(&self) -> crate::member::MemberId {
         self.run.server.settings.id
     }
 
     fn handle(&mut self, event: Event<E>, now: Instant) -> Result<(), DiskError> {
         match event {
-            Event::Message(from, message) => self.replica.receive(from, message, now),
-            Event::Call(call) => self.replica.submit(call),
-            Event::Written(number) => self.replica.written(number, now),
-            Event::Measured(usage) => self.replica.measured(usage),
+            Event::Message(from, message) => self.member.receive(from, message, now),
+            Event::Call(call) => self.member.submit(call),
+            Event::Written(number) => self.member.written(number, now),
+            Event::Measured(usage) => self.member.measured(usage),
             Event::Copied(copy) => {
                 self.copying = None;
                 self.failed_copies += u64::from(copy.is_none());
                 copy.map_or(Ok(()), |copy| self.install(copy))?;
             }
-            Event::ProceedWithoutProof => self.replica.proceed_without_proof(),
+            Event::ProceedWithoutProof => self.member.proceed_without_proof(),
             Event::Failed(error) => return Err(error),
         }
         Ok(())
     }
 
     fn install(&mut self, copy: E::Database) -> Result<(), DiskError> {
-        let unwanted = if self.replica.wants(copy.applied()) {
+        let unwanted = if self.member.wants(copy.applied()) {
             // This waits for the disk, but a member that needs a copy has nothing else to do.
             self.run.folder.adopt(&copy)?;
             *self.run.store.write() = copy.clone();
             self.run.subscribers.dismiss_all();
             self.run.server.metrics.refills.inc();
-            self.replica.install(copy)
+            self.member.install(copy)
         } else {
             copy
         };
@@ -124,7 +124,7 @@ impl<E: Engine> Driver<E> {
     }
 
     fn publish(&self) {
-        let (status, server) = (self.replica.status(), &self.run.server);
+        let (status, server) = (self.member.status(), &self.run.server);
         let old = std::mem::replace(&mut *self.run.status.write(), status);
         server.metrics.applied_entries.set(status.applied.position.index as i64);
         server.metrics.applied_checksum.set(status.applied.checksum.into());
@@ -132,7 +132,7 @@ impl<E: Engine> Driver<E> {
             return;
         }
         self.run.subscribers.dismiss_all();
-        let name = |id: crate::replica::MemberId| self.run.member(id).name;
+        let name = |id: crate::member::MemberId| self.run.member(id).name;
         let (term, leader) = (status.term, status.leader.map(name));
         match status.waiting {
             Some(reason) if old.waiting != status.waiting => tracing::info!(%reason, "not ready"),
@@ -147,7 +147,7 @@ impl<E: Engine> Driver<E> {
 
     fn act(&mut self, mut is_idle: bool) -> Result<(), DiskError> {
         let mut answers = Vec::new();
-        for action in self.replica.take_actions() {
+        for action in self.member.take_actions() {
             is_idle &= matches!(action, Action::Answer(..));
             match action {
                 Action::Send(to, message) => self.run.peers.send(to, message),
@@ -182,7 +182,7 @@ impl<E: Engine> Driver<E> {
 }
 
 impl<E: Engine> Drop for Driver<E> {
-    /// A request that is still being served must not report the term of a replica that is gone.
+    /// A request that is still being served must not report the term of a member that is gone.
     fn drop(&mut self) {
         let mut status = self.run.status.write();
         (status.term, status.leader, status.is_serving) = (0, None, false);

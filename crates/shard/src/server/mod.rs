@@ -1,8 +1,8 @@
-//! A member as a server: it drives a [`Replica`](crate::replica::Replica) with real sockets, disks
+//! The server, which drives a [`Member`](crate::member::Member) with real sockets, disks
 //! and clocks.
 //!
 //! It has three kinds of thread. The caller's runtime serves clients, and does all that can be done
-//! in parallel: TLS, reads and prefetching. One thread runs the replica and the links to the other
+//! in parallel: TLS, reads and prefetching. One thread runs the member and the links to the other
 //! members, so that Raft's messages cross no thread and wait for no client. One more syncs the log.
 //! When either of those two has nothing else to do, it sends the replies that its work has made due.
 
@@ -33,9 +33,9 @@ use self::peers::Peers;
 use self::subscribers::Subscribers;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
-use crate::replica::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
+use crate::member::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
 use crate::timers::RETRY_AFTER;
-use crate::{Config, Error, Member};
+use crate::{Config, Error, MemberConfig};
 
 /// How many events may wait for the driver before those who bring more must wait too.
 const INBOX_EVENTS: usize = 1024;
@@ -44,12 +44,12 @@ const INBOX_EVENTS: usize = 1024;
 pub(crate) const CLOSED_POLL: Duration = Duration::from_millis(10);
 
 type Caller = oneshot::Sender<Result<Vec<Bytes>, CallError>>;
-type Replica<E> = replica::Replica<<E as Engine>::Database, <E as Engine>::Log, Caller>;
+type Member<E> = member::Member<<E as Engine>::Database, <E as Engine>::Log, Caller>;
 
-/// Something that the driver must pass on to its replica.
+/// Something that the driver must pass on to its member.
 enum Event<E: Engine> {
     Message(MemberId, Message),
-    Call(replica::Call<Caller>),
+    Call(member::Call<Caller>),
     /// The log writes up to this number are on the disk.
     Written(u64),
     Measured(DiskUsage),
@@ -65,7 +65,7 @@ pub(crate) struct Server {
     settings: Settings,
     node: Node,
     /// In the order of their ids, with their present addresses.
-    members: watch::Receiver<Vec<Member>>,
+    members: watch::Receiver<Vec<MemberConfig>>,
     metrics: Metrics,
     workers: Handle,
     raft_thread: Handle,
@@ -79,7 +79,7 @@ struct Run<E: Engine> {
     log: E::Log,
     /// Changes only when a copy is installed.
     store: RwLock<E::Database>,
-    /// The replica's, as of the driver's last step.
+    /// The member's, as of the driver's last step.
     status: RwLock<Status>,
     inbox: mpsc::Sender<Event<E>>,
     peers: Peers,
@@ -90,7 +90,7 @@ impl Server {
     pub(crate) fn new(
         config: Config,
         node: Node,
-        members: watch::Receiver<Vec<Member>>,
+        members: watch::Receiver<Vec<MemberConfig>>,
         raft_thread: Handle,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
@@ -154,12 +154,12 @@ impl Server {
         let (log, store) = blocking(move || Ok(opened.open_files(&server.config))).await??;
 
         let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
-        let replica =
-            Replica::<E>::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
+        let member =
+            Member::<E>::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
         let (inbox, events) = mpsc::channel(INBOX_EVENTS);
         let (peers, outboxes) = Peers::new(&self.settings);
         // The driver announces a leader when that changes, and a member that is alone starts as one.
-        let status = Status { leader: None, ..replica.status() };
+        let status = Status { leader: None, ..member.status() };
         let (server, store, status) = (self.clone(), store.into(), status.into());
         let subscribers = Subscribers::new(self.metrics.subscriptions.clone());
         let run = Arc::new(Run { server, folder, log, store, status, inbox, peers, subscribers });
@@ -180,9 +180,9 @@ impl Server {
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
 
-        let driver = Driver::new(run, replica)?.drive(events, shutdown.clone());
+        let driver = Driver::new(run, member)?.drive(events, shutdown.clone());
         let result = task::spawn_on(self.raft_thread.clone(), driver).await;
-        let result = result.expect("a member cannot go on after its replica has panicked");
+        let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
         Ok(result?)
     }
@@ -228,7 +228,7 @@ mod tests {
         let (name, address) = ("catalog-0", "127.0.0.1:1");
         let authority = Authority::generate("test").unwrap();
         let node = authority.provision(folder, Role::Catalog, name, address.parse().unwrap());
-        let members = vec![Member { name: name.into(), address: address.into() }];
+        let members = vec![MemberConfig { name: name.into(), address: address.into() }];
         Config::new(node.unwrap(), ShardId(0), folder.join("data"), members)
     }
 

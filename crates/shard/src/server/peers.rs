@@ -18,9 +18,9 @@ use tokio::sync::{Notify, mpsc};
 
 use super::service::Session;
 use super::{Event, Run};
-use crate::Member;
+use crate::MemberConfig;
 use crate::engine::Engine;
-use crate::replica::{MemberId, Message, Settings};
+use crate::member::{MemberId, Message, Settings};
 use crate::timers::RETRY_AFTER;
 
 /// Messages for a member beyond this many are dropped, as the network might drop them.
@@ -86,7 +86,7 @@ impl Peers {
 }
 
 impl<E: Engine> Run<E> {
-    pub(super) fn member(&self, id: MemberId) -> Member {
+    pub(super) fn member(&self, id: MemberId) -> MemberConfig {
         self.server.members.borrow()[id.0 as usize - 1].clone()
     }
 
@@ -98,7 +98,7 @@ impl<E: Engine> Run<E> {
     }
 
     /// Resolves when the config no longer lists `member` as it is.
-    async fn replaced(&self, member: &Member) {
+    async fn replaced(&self, member: &MemberConfig) {
         if self.server.members.clone().wait_for(|all| !all.contains(member)).await.is_err() {
             std::future::pending().await
         }
@@ -112,7 +112,7 @@ impl<E: Engine> Run<E> {
         if shard != own {
             return Err(format!("this is {own}, and not {shard}"));
         }
-        let caller = Member { name: name.to_owned(), address };
+        let caller = MemberConfig { name: name.to_owned(), address };
         let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
         let id = id.ok_or_else(|| format!("{name} at {} is not listed here", caller.address))?;
         Ok(Session::Member(id, caller, (!is_for_copy).then(|| self.server.raft_thread.clone())))
@@ -120,7 +120,7 @@ impl<E: Engine> Run<E> {
 
     pub(super) async fn dial(
         &self,
-        member: &Member,
+        member: &MemberConfig,
         purpose: Purpose,
     ) -> Result<Connection, keelhaul_mux::Error> {
         let server = &self.server;
@@ -170,7 +170,7 @@ impl<E: Engine> Run<E> {
     pub(super) async fn receive_messages(
         &self,
         id: MemberId,
-        member: &Member,
+        member: &MemberConfig,
         mut stream: ServerStream,
     ) {
         self.peers.get(id).inspect(|peer| peer.has_dialled_us.notify_one());

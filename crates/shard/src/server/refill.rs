@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use super::peers::Purpose;
 use super::{Event, Run};
 use crate::engine::{Database, Engine};
-use crate::replica::{MemberId, Store};
+use crate::member::{MemberId, Store};
 use crate::timers::{REST, RETRY_AFTER};
 
 impl<E: Engine> Run<E> {

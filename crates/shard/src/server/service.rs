@@ -15,9 +15,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::{Event, Run, blocking};
-use crate::Member;
+use crate::MemberConfig;
 use crate::engine::{Database, Engine, ReadError, Tier};
-use crate::replica::{Call, CallError, MemberId, Prefetched, Status};
+use crate::member::{Call, CallError, MemberId, Prefetched, Status};
 
 /// Who is at the other end of a connection, by its certificate.
 pub(super) enum Session {
@@ -26,7 +26,7 @@ pub(super) enum Session {
     /// A storage node, which only follows the cluster map.
     Reader,
     /// Another member. If the connection is its link, this has the thread that is to serve it.
-    Member(MemberId, Member, Option<Handle>),
+    Member(MemberId, MemberConfig, Option<Handle>),
 }
 
 impl<E: Engine> Service for Run<E> {

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::{Event, Run, blocking};
 use crate::engine::{Database, Engine, Figures, Log};
-use crate::replica::{DiskError, DiskUsage, Waiting};
+use crate::member::{DiskError, DiskUsage, Waiting};
 use crate::timers::{REST, RETRY_AFTER};
 
 /// Longer than an ordinary start takes, so that no operator is told of the override without need.

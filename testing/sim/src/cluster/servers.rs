@@ -9,7 +9,7 @@ use keelhaul_keeper::Roster;
 use keelhaul_model::ShardId;
 use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_node::{CatalogConfig, Node, Role, Shutdown};
-use keelhaul_shard::Member;
+use keelhaul_shard::MemberConfig;
 use keelhaul_storage::Storage;
 
 use super::credentials::Credentials;
@@ -37,7 +37,7 @@ impl Server {
         (machine, role): (&Machine, Role),
         (settings, credentials): (&Settings, &Credentials),
         roster: &Roster,
-        shard: Option<(ShardId, Vec<Member>)>,
+        shard: Option<(ShardId, Vec<MemberConfig>)>,
     ) -> Self {
         let (certificate, key) = credentials.issue(role, machine.name);
         let memory_mib = match role {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_node::Role;
-use keelhaul_shard::Member;
+use keelhaul_shard::MemberConfig;
 
 use super::credentials::Credentials;
 use super::disk::{CatalogDisk, Device, Disk, StorageDisk};
@@ -74,8 +74,10 @@ impl World {
     pub(super) fn add_shard(&self) {
         let new = |_| self.new_machine(Some(Role::Catalog));
         let machines = Vec::from_iter((0..self.plan.size.members).map(new));
-        let member =
-            |it: &Rc<Machine>| Member { name: it.name.into(), address: it.address().to_string() };
+        let member = |it: &Rc<Machine>| MemberConfig {
+            name: it.name.into(),
+            address: it.address().to_string(),
+        };
         let members = Vec::from_iter(machines.iter().map(member));
         let shard = ShardId(self.roster.borrow().shards.len() as u32);
         self.roster.borrow_mut().shards.push(members.iter().map(|it| it.address.clone()).collect());
@@ -124,7 +126,7 @@ impl World {
         machine
     }
 
-    fn install(&self, machine: &Machine, shard: Option<(ShardId, Vec<Member>)>) {
+    fn install(&self, machine: &Machine, shard: Option<(ShardId, Vec<MemberConfig>)>) {
         let (role, device) = (machine.role.expect("a server"), Device::default());
         device.condition().latency = self.plan.disk_latency;
         machine.disk.replace(match role {

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use keelhaul_catalog::engine::remote::{is_confirmed, protocol};
 use keelhaul_model::ShardId;
-use keelhaul_shard::replica::{Call, CallError, Prefetched, Status};
+use keelhaul_shard::member::{Call, CallError, Prefetched, Status};
 use prost::Message as _;
 
 use super::member::Input;
@@ -251,7 +251,7 @@ impl World {
             self.end(call, false);
             return Ok(());
         };
-        let version = self.oracle.at(process.replica.store().applied.position.index).version;
+        let version = self.oracle.at(process.member.store().applied.position.index).version;
         let response = Some((self.on_the_wire(seat, status), version));
         if let Some(Attempt { work: Work::Read(read), seen, .. }) =
             self.clients.attempts.get_mut(&call)

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Effect, Keys};
-use keelhaul_shard::replica::{Applied, DiskError, LogReader, Store};
+use keelhaul_shard::member::{Applied, DiskError, LogReader, Store};
 use raft::eraftpb::Entry;
 
 use super::rules;

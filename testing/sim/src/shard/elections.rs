@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelhaul_shard::replica::{LogPosition, MemberId, Message, Status};
+use keelhaul_shard::member::{LogPosition, MemberId, Message, Status};
 use raft::eraftpb::MessageType;
 
 use super::disk::Loss;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_shard::replica::Message;
+use keelhaul_shard::member::Message;
 
 use super::disk::{Disk, Loss};
 use super::member::ProcessEvent;
@@ -142,7 +142,7 @@ impl World {
 
     pub(super) fn hand_over(&mut self, seat: Seat) {
         if let Some(process) = &mut self.members[seat].process {
-            process.replica.hand_over();
+            process.member.hand_over();
             self.wake(seat, self.now);
         }
     }

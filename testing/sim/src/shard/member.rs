@@ -1,4 +1,4 @@
-//! Drives each replica as the server does: it passes on what has happened, calls `advance`,
+//! Drives each member as the server does: it passes on what has happened, calls `advance`,
 //! publishes the status, and carries out the actions.
 
 use std::cell::RefCell;
@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use keelhaul_model::ShardId;
-use keelhaul_shard::replica::{
-    Action, Call, DiskError, DiskUsage, LogWrite, MemberId, Message, Replica, Settings, Status,
+use keelhaul_shard::member::{
+    Action, Call, DiskError, DiskUsage, LogWrite, Member, MemberId, Message, Settings, Status,
 };
 
 use super::clients::CallId;
@@ -20,7 +20,7 @@ use super::{Check, Count, Verdict, Violation, rules};
 use crate::MemoryLog;
 
 /// A machine, which outlives its processes.
-pub(super) struct Member {
+pub(super) struct Machine {
     pub(super) disk: Rc<RefCell<Disk>>,
     /// Earlier states of the disk, oldest first.
     pub(super) backups: Vec<Disk>,
@@ -38,7 +38,7 @@ pub(super) struct Member {
 /// One run of a member, from its start until it crashes.
 pub(super) struct Process {
     pub(super) run: u64,
-    pub(super) replica: Replica<MemoryStore, Reader, CallId>,
+    pub(super) member: Member<MemoryStore, Reader, CallId>,
     /// As last published.
     pub(super) status: Status,
     pub(super) paused_until: Duration,
@@ -54,7 +54,7 @@ pub(super) struct Process {
     is_copying: bool,
 }
 
-/// Something for a replica.
+/// Something for a member.
 pub(super) enum Input {
     Message(MemberId, Message),
     Call(Call<CallId>),
@@ -79,7 +79,7 @@ pub(super) enum ProcessEvent {
     Crash,
 }
 
-impl Member {
+impl Machine {
     pub(super) fn new() -> Self {
         Self {
             disk: Rc::new(RefCell::new(Disk::created())),
@@ -132,11 +132,11 @@ impl World {
 
         let reader = Reader { disk, reads: self.oracle.disk_reads.clone() };
         let now = self.epoch + self.now.mul_f64(clock_rate);
-        let replica = Replica::start(self.settings(seat), run, store, (reader, log.stored()), now)?;
+        let member = Member::start(self.settings(seat), run, store, (reader, log.stored()), now)?;
         self.members[seat].process = Some(Process {
             run,
-            status: replica.status(),
-            replica,
+            status: member.status(),
+            member,
             paused_until: Duration::ZERO,
             log,
             clock_rate,
@@ -237,8 +237,8 @@ impl World {
         // Nothing may depend on the wall clock, so each reading is wrong by any amount.
         let wall_ms = self.rng.u64(..);
         let process = self.process(seat);
-        process.replica.advance(now, wall_ms)?;
-        let (run, actions) = (process.run, process.replica.take_actions().collect::<Vec<_>>());
+        process.member.advance(now, wall_ms)?;
+        let (run, actions) = (process.run, process.member.take_actions().collect::<Vec<_>>());
 
         // The oracle must know an entry before it hears that the entry was applied.
         let mut evaluations = rules::take_evaluations();
@@ -268,7 +268,7 @@ impl World {
         answers.into_iter().try_for_each(|(call, answer)| self.on_answer(call, answer))?;
 
         let process = self.process(seat);
-        let rest = (process.replica.next_wake(now) - now).div_f64(process.clock_rate);
+        let rest = (process.member.next_wake(now) - now).div_f64(process.clock_rate);
         process.next_step = Duration::MAX;
         self.wake(seat, self.now + rest + Duration::from_micros(1));
         self.spring_ambush(seat, &sent);
@@ -292,14 +292,14 @@ impl World {
         }
         let process = self.process(seat);
         match input {
-            Input::Message(from, message) => process.replica.receive(from, message, now),
-            Input::Call(call) => process.replica.submit(call),
-            Input::Written(number) => process.replica.written(number, now),
-            Input::Measured(usage) => process.replica.measured(usage),
-            Input::ProceedWithoutProof => process.replica.proceed_without_proof(),
+            Input::Message(from, message) => process.member.receive(from, message, now),
+            Input::Call(call) => process.member.submit(call),
+            Input::Written(number) => process.member.written(number, now),
+            Input::Measured(usage) => process.member.measured(usage),
+            Input::ProceedWithoutProof => process.member.proceed_without_proof(),
             Input::Copied(copy) => {
                 process.is_copying = false;
-                if let Some(copy) = copy.filter(|copy| process.replica.wants(copy.applied)) {
+                if let Some(copy) = copy.filter(|copy| process.member.wants(copy.applied)) {
                     self.install(seat, copy);
                 }
             }
@@ -308,10 +308,10 @@ impl World {
 
     fn publish(&mut self, seat: Seat) -> Verdict {
         let process = self.process(seat);
-        let new = process.replica.status();
+        let new = process.member.status();
         let old = std::mem::replace(&mut process.status, new);
         if new.applied != old.applied {
-            let store = process.replica.store().clone();
+            let store = process.member.store().clone();
             process.unflushed.push(store.clone());
             trace!(self, "m{} has applied {:?}", seat + 1, new.applied.position);
             self.oracle.on_applied(&store, self.now, &mut self.counts)?;
@@ -397,7 +397,7 @@ impl World {
                 && it.status.waiting.is_none()
                 && it.status.applied.position.index >= at_least
         });
-        let copy = process.map(|process| process.replica.store().clone());
+        let copy = process.map(|process| process.member.store().clone());
         let most = self.plan.timeout * self.rng.pick(&[1, 4, 16]) / 8;
         let took = self.rng.up_to(most);
         self.schedule_for(seat, took, ProcessEvent::CopyEnded(copy));
@@ -409,7 +409,7 @@ impl World {
         self.members[seat].disk.borrow_mut().store = copy.clone();
         let process = self.process(seat);
         process.unflushed.clear();
-        process.replica.install(copy);
+        process.member.install(copy);
         if self.is_faulty && self.rng.chance(0.15) {
             self.counts.note(Count::CrashWhileInstalling);
             self.bounce(seat);

@@ -1,4 +1,4 @@
-//! One catalog shard: the production [`Replica`](keelhaul_shard::replica::Replica)s, with simulated
+//! One catalog shard: the production [`Member`](keelhaul_shard::member::Member)s, with simulated
 //! disks, links, clocks and clients.
 //!
 //! - `plan` draws the shard, its load and its kinds of fault from the seed.

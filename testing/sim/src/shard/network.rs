@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_shard::replica::{MemberId, Message};
+use keelhaul_shard::member::{MemberId, Message};
 use raft::eraftpb::MessageType;
 
 use super::Count;

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_shard::replica::{LogPosition, LogWrite};
+use keelhaul_shard::member::{LogPosition, LogWrite};
 
 use super::clients::CallId;
 use super::disk::{Contents, MemoryStore};

@@ -88,7 +88,7 @@ pub(super) struct Conditions {
     pub(super) loss: f64,
     pub(super) repeat: f64,
     pub(super) late: f64,
-    /// See [`DiskUsage::log_limit`](keelhaul_shard::replica::DiskUsage::log_limit).
+    /// See [`DiskUsage::log_limit`](keelhaul_shard::member::DiskUsage::log_limit).
     pub(super) log_limit: u64,
 }
 

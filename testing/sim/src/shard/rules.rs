@@ -69,7 +69,7 @@ pub(super) fn take_evaluations() -> Vec<Evaluation> {
     EVALUATIONS.take()
 }
 
-/// What the replicas are given as their rules.
+/// What the members are given as their rules.
 pub(super) fn observed(command: &Bytes, keys: &mut dyn Keys, context: &Context) -> Evaluated {
     let command = Command::decode(command.clone()).expect("a client encoded it");
     let evaluated = evaluate(&command, keys, context);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_shard::replica::{Status, Waiting};
+use keelhaul_shard::member::{Status, Waiting};
 
 use super::disk::Loss;
 use super::member::Input;

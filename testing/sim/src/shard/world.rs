@@ -8,7 +8,7 @@ use fastrand::Rng;
 use super::clients::{ClientEvent, Clients};
 use super::elections::Elections;
 use super::faults::Ambush;
-use super::member::{Member, ProcessEvent};
+use super::member::{Machine, ProcessEvent};
 use super::network::{Network, Packet};
 use super::oracle::Oracle;
 use super::plan::{Conditions, Plan};
@@ -43,7 +43,7 @@ pub(super) struct World {
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
 
-    pub(super) members: Vec<Member>,
+    pub(super) members: Vec<Machine>,
     pub(super) network: Network,
     pub(super) clients: Clients,
     pub(super) ambush: Option<Ambush>,
@@ -69,7 +69,7 @@ impl World {
             epoch: Instant::now(),
             events: BTreeMap::new(),
             scheduled: 0,
-            members: (0..plan.size).map(|_| Member::new()).collect(),
+            members: (0..plan.size).map(|_| Machine::new()).collect(),
             network: Network::new(plan.size),
             clients: Clients::new(plan.clients),
             ambush: None,

@@ -66,7 +66,7 @@ impl Shards {
                 1 => address.to_string(),
                 _ => relay::start(&relay_host, address.to_string(), move || is_deaf.load(SeqCst)),
             };
-            keelhaul_shard::Member { name: format!("member-{id}-{index}"), address }
+            keelhaul_shard::MemberConfig { name: format!("member-{id}-{index}"), address }
         };
         let listed = Vec::from_iter(addresses.iter().enumerate().map(listed));
         let start = |index: usize| {

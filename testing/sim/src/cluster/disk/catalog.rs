@@ -12,7 +12,7 @@ use keelhaul_catalog::engine::remote::protocol::{self, Found, Query, Row, Span, 
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{Database, Engine, Figures, Log, ReadError, Tier};
-use keelhaul_shard::replica::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};
+use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};
 use keelhaul_shard::{Config, Error};
 use keelhaul_sim::MemoryLog;
 use prost::Message;

@@ -1,4 +1,4 @@
-//! The values that a replica exchanges with its driver.
+//! The values that a member exchanges with its driver.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use super::{Message, Prefetched};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MemberId(pub u64);
 
-/// Who a replica is, and how it behaves.
+/// Who a member is, and how it behaves.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// This member.
@@ -133,7 +133,7 @@ pub struct StoredLog {
 }
 
 /// One atomic change to the log. Writes must reach the disk in order, and each must be synced
-/// before it is [reported](super::Replica::written).
+/// before it is [reported](super::Member::written).
 #[derive(Clone, Debug, Default)]
 pub struct LogWrite {
     /// Rises with each write.
@@ -157,7 +157,7 @@ pub struct DiskUsage {
     pub is_full: bool,
 }
 
-/// A failure of a member's own disk. The replica must be dropped, and started anew.
+/// A failure of a member's own disk. The member must be dropped, and started anew.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum DiskError {
     /// What was read is not what was written, so the files are of no further use.
@@ -204,7 +204,7 @@ pub enum Action<C> {
     Write(LogWrite),
     /// Answer a call.
     Answer(C, Result<Vec<Bytes>, CallError>),
-    /// Copy another member's store and [install](super::Replica::install) it, unless a copy is
+    /// Copy another member's store and [install](super::Member::install) it, unless a copy is
     /// under way. It is asked for again for as long as it is needed.
     FetchStore {
         /// The member that asked for this. Any other will do too.
@@ -214,7 +214,7 @@ pub enum Action<C> {
     },
 }
 
-/// What a replica shows to readers. The driver must publish it before it takes the [`Action`]s
+/// What a member shows to readers. The driver must publish it before it takes the [`Action`]s
 /// that came with it, so that no vote leaves while readers still see the earlier term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {

@@ -1,7 +1,7 @@
 //! One member of a shard as a state machine, with no socket, thread or clock of its own.
 //!
-//! A *driver* gives a [`Replica`] what has happened (messages, calls, finished writes), then calls
-//! [`Replica::advance`], publishes its [`Status`], and takes the [`Action`]s. The server and the
+//! A *driver* gives a [`Member`] what has happened (messages, calls, finished writes), then calls
+//! [`Member::advance`], publishes its [`Status`], and takes the [`Action`]s. The server and the
 //! simulator are two such drivers, so both run the same code.
 
 mod consensus;
@@ -39,7 +39,7 @@ const PING_TICKS: u64 = 10;
 const MAX_WAITING: usize = 16_384;
 
 /// One member of a shard. `C` stands for a caller who waits for an answer.
-pub struct Replica<S, L: LogReader, C> {
+pub struct Member<S, L: LogReader, C> {
     settings: Settings,
     store: S,
     consensus: Consensus<L>,
@@ -55,7 +55,7 @@ pub struct Replica<S, L: LogReader, C> {
     written_keys: Vec<KeyHash>,
 }
 
-impl<S: Store, L: LogReader, C> Replica<S, L, C> {
+impl<S: Store, L: LogReader, C> Member<S, L, C> {
     /// Starts from what is on the disk. `run` must be random.
     pub fn start(
         settings: Settings,

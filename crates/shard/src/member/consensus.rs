@@ -19,7 +19,7 @@ use super::{Applied, RejoinReply, RejoinRequest};
 pub(super) const ELECTION_TICKS: usize = 20;
 const HEARTBEAT_TICKS: usize = 4;
 /// Each member waits this much longer than the one before it to stand for election. That avoids
-/// split votes as random timeouts do, and keeps a replica deterministic.
+/// split votes as random timeouts do, and keeps a member deterministic.
 const STAGGER_TICKS: usize = 2;
 
 /// Together these bound what is read from the disk at once for a follower that is far behind, and
