@@ -61,7 +61,7 @@ Many figures were taken on shared machines, and those entries give the load aver
 | [Linearizable reads in one round trip](catalog-reads.md) | The leader answers, while another member confirms that it still leads. |
 | [Every wait is counted by the shard's own clock](logical-clock.md) | No wall clock can shorten a wait, and a wrong one blocks no write for long. |
 | [A catalog that stops growing](catalog-size.md) | Most writes' results are kept for minutes, and not for a day. |
-| [A catalog member rejoins by fencing its old terms](rejoin-by-fencing.md) | A member that starts moves a majority to a new term, so that promises which it may have forgotten no longer count. |
+| [A catalog member rejoins by moving its shard to a new term](rejoin-term.md) | A member that starts moves a majority to a new term, so that promises which it may have forgotten no longer count. |
 | [A slow leader hands over](slow-leader.md) | Raft replaces only a silent leader, so a slow one gives way by itself. |
 | [What a catalog member trusts RocksDB and raft-engine to do](shard-libraries.md) | They are trusted to checksum and to recover from a crash, and we guard against six traps in them. |
 | [A second reading of the Raft catalog](catalog-review.md) | A damaged end of the log is told from a torn one, a caller names its shard, and a restore keeps objects' ages. |
@@ -167,6 +167,6 @@ These describe designs that are gone. They are kept for their figures and their 
 | [Making the catalog cheap, and where its requests are batched](catalog-speed.md) | A batch protocol to etcd, in place of gRPC. | Our own Raft shard |
 | [Tuning the catalog member](catalog-node-tuning.md) | Threads, elections and compaction in the etcd member. | Our own Raft shard |
 | [A flipped bit in a catalog member](catalog-damage.md) | Two ways in which a flipped bit got past the etcd member's checksums. | Our own Raft shard |
-| [A catalog member that comes back with an old or empty disk](catalog-rejoin.md) | A member that started asked both others how far their logs went. | Rejoining by fencing |
+| [A catalog member that comes back with an old or empty disk](catalog-rejoin.md) | A member that started asked both others how far their logs went. | The rejoin term |
 | [When `retention` trusted clocks](retention-and-clocks.md) | A wrong wall clock could have a write applied twice. | The logical clock |
 | [Taking turns](taking-turns.md) | Tenants were served round-robin, and nothing was refused. | One fair queue |

@@ -54,7 +54,7 @@ Three smaller choices were made by argument, and only the chosen side was built.
 | Linearizable reads | The simulator runs the client's own check of witnesses. The checker judges every history |
 | Years of other people's production | Nothing. This is the cost of the decision |
 
-We also own [the rule for a member that starts](rejoin-by-fencing.md), which etcd never had.
+We also own [the rule for a member that starts](rejoin-term.md), which etcd never had.
 
 ## What failed, and what we had wrong
 

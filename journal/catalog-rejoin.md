@@ -1,6 +1,6 @@
 # A catalog member that comes back with an old or empty disk
 
-**Replaced** by [rejoining by fencing](rejoin-by-fencing.md), because the rule here could stall after one lost disk, and did not extend to five
+**Replaced** by [the rejoin term](rejoin-term.md), because the rule here could stall after one lost disk, and did not extend to five
 members.
 
 A catalog member that started asked both other members how far their logs went, and did not vote for a candidate with less. That kept a member
@@ -101,7 +101,7 @@ etcd knows each member by an address that cannot be dialled, and we link it to t
 place, and three more things follow:
 
 - Member ids and the first log entries are the same whenever they are made. An empty disk is just the oldest disk, and has no path of its own.
-- Replacing a machine is an empty disk at a new address. The membership never changes, and the run id fences the old machine.
+- Replacing a machine is an empty disk at a new address. The membership never changes, and the run id shuts out the old machine.
 - Making a shard is a separate act, `--create`, which marks a folder as having promised nothing. Three empty folders wait; they never become a new, empty shard.
 
 The cost is that we use `etcdserver` directly and not the `embed` package, and reach four private fields by reflection (`internal/engine/internals.go`).

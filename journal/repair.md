@@ -53,19 +53,19 @@ blocks, under the same 2 MiB bound (ef9bea6). From a wiped node's start until `h
 ## A move is a repair
 
 A move begins with one swap of the map: a new member, the old one listed as a *leaver*, and a new *epoch*, which is the number of the
-group's membership. From there it is the repair routine with a step at each end. First the keeper *fences* the nodes, so that they
+group's membership. From there it is the repair routine with a step at each end. First the keeper raises the nodes' *minimum epoch*, so that they
 refuse seals of an older epoch. Afterwards it takes the leaver off the map and frees its disk. Nothing records progress, so there is
 nothing to recover. Adding a node, draining one, and giving a share back to one that was taken for dead differ only in who is swapped.
 
-- **Which two to fence.** After the swap, the map does not say which members are old. Rather than store that, the keeper fences all it
+- **Which two to tell.** After the swap, the map does not say which members are old. Rather than store that, the keeper tells all it
   can reach, and ends a move only if that is every member and all leavers but one. This stays right when a second move overlaps the
   first.
 - **A returning node is not simply emptied.** The plan was to drop whatever a node holds of groups that it has left. But take a write
   saved on A and L. L dies, the move starts, and A is wiped before the copy. L now has the only copy, and we would have deleted it. So
   such a node, a *stray*, is a source like any other, and is emptied only when the members have all that it has.
-- **A failing disk cannot record a fence.** At first that failed the whole repair, so the sickest node blocked the cure. Now it is
+- **A failing disk cannot record an epoch.** At first that failed the whole repair, so the sickest node blocked the cure. Now it is
   copied from, and counts as the one node unheard. If it keeps failing it is drained.
-- **A paused leader** that wakes with an order to drop a group is refused by the node, which has since been fenced at a later epoch.
+- **A paused leader** that wakes with an order to drop a group is refused by the node, which has since recorded a later epoch.
 
 ## `healthy`
 

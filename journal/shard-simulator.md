@@ -5,7 +5,7 @@ showed no violation and no stall, and each of 35 safeguards, taken out in turn, 
 
 ## The problem
 
-raft-rs gives us consensus, but the loop around it is ours: [rejoining](rejoin-by-fencing.md), the leader's sequencer, the logical clock, trimming, and copies of the store. etcd had
+raft-rs gives us consensus, but the loop around it is ours: [rejoining](rejoin-term.md), the leader's sequencer, the logical clock, trimming, and copies of the store. etcd had
 been tested by others for such things. The [fault suite](fault-suite.md) runs real processes, so it sees a few elections a minute and cannot replay one. The bugs that matter here
 need five or six things to go wrong in order.
 
@@ -70,9 +70,9 @@ Each mutant is a small change to a copy of the source. *Harm* counts the histori
 | Mutant | What is wrong | Histories | Harm | Lemma only | Most often |
 |---|---|--:|--:|--:|---|
 | `no-rejoin` | A member trusts its disk at every start. | 1,000 | 725 | 18 | `NoPanic` |
-| `witnesses-not-fenced` | The witnesses' logs are taken without moving them to the fence. | 1,000 | 11 | 1 | `CommittedEntry` |
-| `fence-too-low` | The fence is the witnesses' latest term, and not the one after it. | 1,000 | 172 | 31 | `NoPanic` |
-| `votes-in-fence-term` | It votes in the term of its fence. | 3,000 | 0 | 17 | `LemmaOneVote` |
+| `witnesses-not-moved` | The witnesses' logs are taken without moving them to the rejoin term. | 1,000 | 11 | 1 | `CommittedEntry` |
+| `rejoin-term-too-low` | The rejoin term is the witnesses' latest term, and not the one after it. | 1,000 | 172 | 31 | `NoPanic` |
+| `votes-in-rejoin-term` | It votes in its rejoin term. | 3,000 | 0 | 17 | `LemmaOneVote` |
 | `candidate-log-unchecked` | It does not compare a candidate's log with the witnesses'. | 1,000 | 27 | 2 | `CommittedEntry` |
 | `stands-with-short-log` | It stands for election with less than a witness has. | 1,000 | 72 | 4 | `CommittedEntry` |
 | `empty-disk-votes` | It votes with an empty disk. | 1,000 | 164 | 0 | `CatchesUpFirst` |
@@ -81,11 +81,11 @@ Each mutant is a small change to a copy of the source. *Harm* counts the histori
 | `too-few-witnesses` | It counts itself among its witnesses. | 1,000 | 536 | 108 | `CatchesUpFirst` |
 | `pre-vote-from-any-term` | A pre-vote is granted without reaching the term before. | 1,000 | 0 | 157 | `LemmaTermOrder` |
 | `pre-vote-for-any-term` | A pre-vote for one term counts for another. | 1,000 | 0 | 44 | `LemmaTermOrder` |
-| `fence-before-bound` | The fence is asked for before a majority has reached the term before it. | 1,000 | 0 | 405 | `LemmaTermOrder` |
+| `rejoin-term-before-bound` | The rejoin term is asked for before a majority has reached the term before it. | 1,000 | 0 | 405 | `LemmaTermOrder` |
 | `replies-from-before-start` | Replies to an earlier process are believed. | 1,000 | 47 | 3 | `NoPanic` |
 | `keeps-best-log` | The best log ever seen is waited for, even after its holder has lost it. | 1,000 | 49 | 0 | `Recovery` |
-| `caught-up-early` | Any entry of the term before the fence counts as having caught up. | 1,000 | 82 | 11 | `CommittedEntry` |
-| `vouches-before-fence` | Readers are shown the term on the disk before the fence is known. | 1,000 | 0 | 300 | `LemmaFence` |
+| `caught-up-early` | Any entry of the term before the rejoin term counts as having caught up. | 1,000 | 82 | 11 | `CommittedEntry` |
+| `vouches-too-early` | Readers are shown the term on the disk before the rejoin term is known. | 1,000 | 0 | 300 | `LemmaRejoinTerm` |
 | `override-alone` | An override takes effect before any member has replied. | 1,000 | 20 | 0 | `NoPanic` |
 | `evaluates-at-once` | A new leader evaluates before it has applied an entry of its term. | 1,000 | 510 | 203 | `Evaluation` |
 | `sequencer-outlives-term` | The overlay and the waiting answers are kept when the term ends. | 1,000 | 196 | 15 | `Evaluation` |
@@ -105,7 +105,7 @@ Each mutant is a small change to a copy of the source. *Harm* counts the histori
 | `follower-ahead-of-leader` | Followers may apply what the leader has not. | 1,000 | 50 | 289 | `Read` |
 | `slow-leader-stays` | A slow leader never hands over. | 1,000 | 89 | 0 | `HandOver` |
 
-Six mutants were noticed by lemmas alone. For them the simulator shows that the argument needs the safeguard, and not that a client would have been harmed without it. Two of the six, `votes-in-fence-term` and
+Six mutants were noticed by lemmas alone. For them the simulator shows that the argument needs the safeguard, and not that a client would have been harmed without it. Two of the six, `votes-in-rejoin-term` and
 `pre-vote-from-any-term`, did make a member vote twice in one term. No safeguard proved needless.
 
 ## The bugs
@@ -117,14 +117,14 @@ The first three were found by reading the code while the simulator was being des
    that follower led, and was slow to reach its store, then saw a write that the next read did not. A leader now tells followers of no commit that it has not applied.
 3. **A copy could make a member acknowledge entries that it did not have** (`install-keeps-term`). A store may end with an entry of an earlier term than the one that committed it. A follower acknowledges its commit index to any leader of its
    term without comparing logs, so a deposed leader could have counted that for other entries. A store now carries the term in which it was applied, and installing it raises the member's term.
-4. **An early override caused a panic** (`override-alone`). If no member had replied yet, the fence was term 1, and a living leader's next heartbeat named an entry that the empty log lacked. The override now waits until the member and
+4. **An early override caused a panic** (`override-alone`). If no member had replied yet, the rejoin term was term 1, and a living leader's next heartbeat named an entry that the empty log lacked. The override now waits until the member and
    those that reply are a majority.
 
 Its first two failures were its own. It took the first member that applied an entry for the one that committed it, and it missed that a write which survives a crash can complete a member's catching up.
 
 ## Wrong guesses
 
-**That random faults would be enough.** With them alone, five mutants passed 1,000 histories, and three more failed in only one. Among those was the classic loss of writes, because fencing makes the leader stand again at once, and it nearly always
+**That random faults would be enough.** With them alone, five mutants passed 1,000 histories, and three more failed in only one. Among those was the classic loss of writes, because the rejoin term makes the leader stand again at once, and it nearly always
 wins. Six scripted *attacks* now run among the random faults, each with random parts. They took `candidate-log-unchecked` from 1 history in 1,000 to 29, and `caught-up-early` from none to 93. So the 100,000 histories are good evidence about
 the dangers that someone has thought of, and weaker evidence about others.
 

@@ -158,7 +158,7 @@ After a failed `fdatasync`, Linux marks the pages clean, and the next one succee
 ## How we know it recovers
 
 The store runs on a simulated disk that tears writes at any byte, forgets unsynced names, and lies
-after a failed sync as Linux does. A property test mixes seals, deletes, compactions, fences, errors,
+after a failed sync as Linux does. A property test mixes seals, deletes, compactions, minimum epochs, errors,
 kills and power cuts (during recovery too), and checks each restart against what was promised.
 
 It passed 10,000 histories, and then a later run found a leak. When a large chunk's seal failed, its

@@ -5,7 +5,7 @@ messages hold those types too, with the same bytes as before, so there is no lay
 
 ## The problem
 
-All of them were `u32` or `u64`, and `fence(node, group, epoch)` compiled with its first two arguments swapped. Worse, `group` meant two things. To the
+All of them were `u32` or `u64`, and `raise_min_epoch(node, group, epoch)` compiled with its first two arguments swapped. Worse, `group` meant two things. To the
 keeper and the catalog it was a placement group. To a storage node it was a *column*, which is one position of a group, and whose id equals the group's
 only for copies. A mistake between those passes every test that has no coded chunk.
 

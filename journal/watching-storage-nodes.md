@@ -17,7 +17,7 @@ says. The profile was flat: 41% kernel, and nothing of ours above 3%. We first a
 | Nodes push heartbeats | not built | Halves the messages, needs a second mechanism for digests, and tests the wrong direction. |
 | Ask 16 nodes, and each asks up to 31 others | 0.62 to 0.85 at 500 nodes | Removed in 11c75d1. |
 
-The last had a flaw. A node that its neighbour could reach, and the keeper could not, counted as up, although no repair, fence or deletion could be sent to it. It
+The last had a flaw. A node that its neighbour could reach, and the keeper could not, counted as up, although no repair, move or deletion could be sent to it. It
 also needed a second kind of link between storage nodes, and let them ask each other for what only a keeper may know. Our wrong guess was the aim itself: a cluster
 has one leading keeper, so a tenth of a core is not worth a mechanism.
 

@@ -33,7 +33,7 @@ const TYPED_FIELDS: &[(&str, &[&str])] = &[
             "RangeMove.epoch",
             "Seal.epoch",
             "NodeStatus.map_epoch",
-            "GroupDigest.fence",
+            "GroupDigest.min_epoch",
             "GroupEpoch.epoch",
             "DropGroup.epoch",
             "Fetch.epoch",

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Chunk, ChunkId, DropGroup, Extent, Fence, Fetch, Fetched, Find, Found, GroupEpoch, Inventory,
-    InventoryPage, Layout, NodeStatus, Remove, Request, Status,
+    Chunk, ChunkId, DropGroup, Extent, Fetch, Fetched, Find, Found, GroupEpoch, Inventory,
+    InventoryPage, Layout, NodeStatus, RaiseMinEpoch, Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
@@ -78,14 +78,14 @@ impl StorageAdmin {
         Ok(self.ask::<Found>(node, Operation::Find(Find { chunks }), REQUEST_TIMEOUT).await?.held)
     }
 
-    pub(crate) async fn fence(
+    pub(crate) async fn raise_min_epoch(
         &self,
         node: NodeId,
         group: GroupId,
         epoch: Epoch,
     ) -> Result<(), Error> {
         let groups = vec![GroupEpoch { group, epoch }];
-        self.ask(node, Operation::Fence(Fence { groups }), REQUEST_TIMEOUT).await
+        self.ask(node, Operation::RaiseMinEpoch(RaiseMinEpoch { groups }), REQUEST_TIMEOUT).await
     }
 
     pub(crate) async fn fetch(&self, node: NodeId, fetch: Fetch) -> Result<Fetched, Error> {

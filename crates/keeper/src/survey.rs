@@ -119,7 +119,7 @@ impl GroupSurvey {
     /// time since the last move ended can be heard, each saved chunk is on one that can.
     ///
     /// A coded chunk is saved on all members but one. So with as many unheard as there are pieces of
-    /// parity, enough are fenced to stop any write, and enough are heard to show every chunk.
+    /// parity, enough refuse old epochs to stop any write, and enough are heard to show every chunk.
     pub(crate) fn can_finish_move(&self) -> bool {
         let unheard = self.group.scheme().parity().max(1);
         self.members.len() == self.group.members.len()

@@ -1,7 +1,7 @@
 //! The storage node: immutable, checksummed chunks on one disk.
 //!
 //! Gateways append blocks to open chunks, seal them, and read them back. The keeper compares,
-//! fences, copies and deletes them. The requests are those of [`keelhaul_model::chunk`].
+//! copies and deletes them. The requests are those of [`keelhaul_model::chunk`].
 //!
 //! There are three layers. `service` speaks to the network, `store` keeps chunks safe through
 //! crashes, and `disk` is all the file I/O that the store does. `journal/storage-layout.md` says

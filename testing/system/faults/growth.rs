@@ -8,7 +8,7 @@ use keelhaul_lab::{Lab, wait_until};
 /// The two steps after `Released` are left for later moves: a waiting gateway takes them.
 const RANGE_STEPS: [&str; 7] =
     ["Planned", "Marked", "Copied", "Frozen", "Released", "Swept", "Finished"];
-const GROUP_STEPS: [&str; 3] = ["GroupFenced", "GroupCopied", "GroupRetired"];
+const GROUP_STEPS: [&str; 3] = ["GroupEpochRaised", "GroupCopied", "GroupRetired"];
 
 fn flawless() -> Plan {
     Plan { min_success: 1.0, ..crate::plan() }

@@ -104,8 +104,8 @@ async fn p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had(size: usi
 cases!(p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had:
     three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
 
-/// The same, but the holders die before the forgetful member has moved them to its fence.
-async fn p1_c_a_witness_that_died_before_the_fence_does_not_count(size: usize, disk: Disk) {
+/// The same, but the holders die before the forgetful member has moved them to its rejoin term.
+async fn p1_c_a_witness_that_died_before_the_rejoin_term_does_not_count(size: usize, disk: Disk) {
     let Trap { mut shard, ledger, holders, lagging, forgetful } = Trap::set(size, disk, "").await;
     shard.launch(&holders);
     shard.launch(&[forgetful]);
@@ -123,7 +123,7 @@ async fn p1_c_a_witness_that_died_before_the_fence_does_not_count(size: usize, d
     shard.bring_back(&holders).await;
     ledger.verify(&shard).await;
 }
-cases!(p1_c_a_witness_that_died_before_the_fence_does_not_count:
+cases!(p1_c_a_witness_that_died_before_the_rejoin_term_does_not_count:
     three_old(3, Old), three_empty(3, Empty), five_old(5, Old), five_empty(5, Empty));
 
 async fn p4_h_each_member_in_turn_comes_back_with_a_bad_disk_under_load(size: usize, disk: Disk) {

@@ -1,6 +1,6 @@
 //! Makes one group whole. Repairs and moves are the same work:
 //!
-//! 1. If the group is moving, fence its nodes, so that no write under an older epoch can succeed.
+//! 1. If the group is moving, raise its nodes' minimum epoch, so that no older write can succeed.
 //! 2. Give each member every chunk that any node holds: a copy, or the piece for its position.
 //!    Absence never deletes.
 //! 3. If that left nothing out, take the leavers off the map, and free their disks.
@@ -37,9 +37,10 @@ impl GroupRepair {
         let storage = &self.keeper.storage;
         let (members, holders) =
             (ids(&self.group_survey.members), ids(self.group_survey.holders()));
-        let fenced = if self.group_survey.is_moving() { Some(self.fence().await) } else { None };
-        if fenced.is_some() {
-            crash_point("GroupFenced");
+        let raised =
+            if self.group_survey.is_moving() { Some(self.raise_min_epoch().await) } else { None };
+        if raised.is_some() {
+            crash_point("GroupEpochRaised");
         }
 
         let is_short = |copies: &Copies| {
@@ -52,39 +53,42 @@ impl GroupRepair {
             whole &= self.copy(comparison.describe(&short).await?, &members).await?;
         }
 
-        let Some(fenced) = fenced else { return Ok(whole) };
-        if !(whole && fenced.can_finish_move()) {
+        let Some(raised) = raised else { return Ok(whole) };
+        if !(whole && raised.can_finish_move()) {
             return Ok(false);
         }
         crash_point("GroupCopied");
         self.retire_leavers().await?;
         crash_point("GroupRetired");
         // If this is cut short, the rest are strays, and get the same treatment again.
-        let outsiders = ids(fenced.leavers.iter().chain(&fenced.strays));
+        let outsiders = ids(raised.leavers.iter().chain(&raised.strays));
         assert!(!members.iter().any(|it| outsiders.contains(it)), "a member would lose its chunks");
         let outsiders = outsiders.into_iter();
-        try_join_all(outsiders.map(|holder| storage.drop_group(holder, fenced.group.epoch)))
+        try_join_all(outsiders.map(|holder| storage.drop_group(holder, raised.group.epoch)))
             .await?;
         Ok(true)
     }
 
-    /// Gives the survey of just the nodes that are now fenced. A node whose disk is too sick to
-    /// record a fence is still worth copying from, but proves nothing.
-    async fn fence(&self) -> GroupSurvey {
+    /// Gives the survey of just the nodes that now refuse older epochs. A node whose disk is too sick
+    /// to record that is still worth copying from, but proves nothing.
+    async fn raise_min_epoch(&self) -> GroupSurvey {
         let GroupSurvey { number, group, .. } = &self.group_survey;
-        let fence = async |holder: Holder| {
-            let fenced = self.keeper.storage.fence(holder.node, *number, group.epoch).await;
-            fenced
-                .inspect_err(|error| tracing::warn!(group = %number, %error, "cannot fence"))
+        let raise = async |holder: Holder| {
+            let raised =
+                self.keeper.storage.raise_min_epoch(holder.node, *number, group.epoch).await;
+            raised
+                .inspect_err(
+                    |error| tracing::warn!(group = %number, %error, "cannot raise an epoch"),
+                )
                 .ok()?;
             Some(holder)
         };
-        let done = join_all(ids(self.group_survey.holders()).into_iter().map(fence)).await;
-        let mut fenced = self.group_survey.clone();
-        for holders in [&mut fenced.members, &mut fenced.leavers, &mut fenced.strays] {
+        let done = join_all(ids(self.group_survey.holders()).into_iter().map(raise)).await;
+        let mut raised = self.group_survey.clone();
+        for holders in [&mut raised.members, &mut raised.leavers, &mut raised.strays] {
             holders.retain(|(holder, _)| done.contains(&Some(*holder)));
         }
-        fenced
+        raised
     }
 
     /// Says whether every member now has each of these chunks, garbage aside.

@@ -79,11 +79,11 @@ impl<L: LogReader> Consensus<L> {
 
     /// The current term, or 0 while this member may have voted in a later one than it knows of.
     pub(super) fn term(&self) -> u64 {
-        if self.is_fenced() { self.node.raft.term } else { 0 }
+        if self.has_rejoin_term() { self.node.raft.term } else { 0 }
     }
 
-    fn is_fenced(&self) -> bool {
-        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.fence().is_some())
+    fn has_rejoin_term(&self) -> bool {
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.term().is_some())
     }
 
     pub(super) fn leader(&self) -> Option<MemberId> {
@@ -108,7 +108,7 @@ impl<L: LogReader> Consensus<L> {
     }
 
     pub(super) fn tick(&mut self) {
-        if self.is_fenced() {
+        if self.has_rejoin_term() {
             self.node.tick();
         }
     }
@@ -157,20 +157,20 @@ impl<L: LogReader> Consensus<L> {
         if self.rejoin.as_mut().is_some_and(|rejoin| rejoin.receive(from, reply, own_term)) {
             self.ask_peers(actions);
         }
-        self.move_to_fence();
+        self.move_to_rejoin_term();
     }
 
     pub(super) fn proceed_without_proof(&mut self) {
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.proceed_without_proof(self.node.raft.term);
             self.log().mark_intact();
-            self.move_to_fence();
+            self.move_to_rejoin_term();
         }
     }
 
-    fn move_to_fence(&mut self) {
-        if let Some(fence) = self.rejoin.as_ref().and_then(Rejoin::fence) {
-            self.raise_term(fence);
+    fn move_to_rejoin_term(&mut self) {
+        if let Some(rejoin_term) = self.rejoin.as_ref().and_then(Rejoin::term) {
+            self.raise_term(rejoin_term);
         }
     }
 
@@ -290,8 +290,8 @@ impl<L: LogReader> Consensus<L> {
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Vec<Entry>, DiskError> {
-        let fence = self.rejoin.as_ref().and_then(Rejoin::fence);
-        if fence.is_some_and(|fence| self.last().term >= fence) {
+        let rejoin_term = self.rejoin.as_ref().and_then(Rejoin::term);
+        if rejoin_term.is_some_and(|rejoin_term| self.last().term >= rejoin_term) {
             self.rejoin = None;
             self.log().mark_intact();
         }

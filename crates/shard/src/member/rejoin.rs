@@ -9,18 +9,18 @@
 //!
 //! 1. No member enters a term until a majority has reached the term before. So if the latest term
 //!    among the witnesses is T, this member has promised nothing in any term after T + 1, and has
-//!    acknowledged no entry in any term after T. T + 1 is its *fence*.
-//! 2. It moves the witnesses to the fence. From then on no leader of an earlier term can commit,
+//!    acknowledged no entry in any term after T. T + 1 is its *rejoin term*.
+//! 2. It moves the witnesses to that term. From then on no leader of an earlier term can commit,
 //!    whatever acknowledgements it holds, and the witnesses' logs cover all that was committed.
-//! 3. It moves to the fence itself, and never votes in that term. In later ones it votes only for a
+//! 3. It moves to that term itself, and never votes in it. In later ones it votes only for a
 //!    log that is as up to date as each witness's, so only as it would had it forgotten nothing.
-//! 4. Once its log has an entry of the fence's term or later, it holds every earlier committed
+//! 4. Once its log has an entry of the rejoin term or later, it holds every earlier committed
 //!    entry. It has caught up, and these rules end.
 //!
 //! This is safe if at most one member has forgotten anything at a time. If that member is this one,
 //! the witnesses are sound. If it is another, the rules here only withhold votes, which is always
 //! safe. A member that *knows* that it lost its disk is no witness for another such member, so five
-//! members also survive two empty disks. `journal/rejoin-by-fencing.md` has the alternatives.
+//! members also survive two empty disks. `journal/rejoin-term.md` has the alternatives.
 
 use std::collections::BTreeMap;
 
@@ -38,7 +38,7 @@ pub(super) struct Rejoin {
     replies: BTreeMap<MemberId, RejoinReply>,
     /// T, once enough members have replied.
     bound: Option<u64>,
-    /// The ends of the witnesses' logs, once enough of them have reached the fence.
+    /// The ends of the witnesses' logs, once enough of them have reached the rejoin term.
     logs: Option<Vec<LogPosition>>,
     /// An operator has said to go on with whichever members have replied.
     is_overridden: bool,
@@ -89,13 +89,13 @@ impl Rejoin {
             self.bound = attempt.map(|attempt| attempt.fold(own_term, u64::max));
         }
         let Some(bound) = self.bound else { return };
-        let fence = bound + 1;
-        // The fence is a term like any other, so a majority must first reach the one before it.
-        let next = if self.witnesses(bound).is_some() { fence } else { bound };
+        let rejoin_term = bound + 1;
+        // The rejoin term is a term like any other, so a majority must first reach the one before it.
+        let next = if self.witnesses(bound).is_some() { rejoin_term } else { bound };
         self.request.term = self.request.term.max(next);
         // Each set of witnesses proves enough by itself, so the latest replaces the earlier ones.
         // Keeping the best log ever seen would wait for ever once its only holder had lost it.
-        if let Some(witnesses) = self.witnesses(fence) {
+        if let Some(witnesses) = self.witnesses(rejoin_term) {
             let intact = witnesses.into_iter().filter(|reply| reply.is_intact);
             self.logs = Some(intact.map(|reply| reply.log).collect());
         }
@@ -105,7 +105,7 @@ impl Rejoin {
     fn witnesses(&self, term: u64) -> Option<Vec<RejoinReply>> {
         let mut usable: Vec<_> = self.usable().filter(|reply| reply.term >= term).collect();
         if self.is_overridden {
-            // With fewer it could not serve anyway, and its fence might miss a leader that is alive.
+            // With fewer it could not serve anyway, and it might miss the term of a living leader.
             let is_enough = usable.len() + 1 >= self.majority;
             return (is_enough && usable.len() == self.replies.len()).then_some(usable);
         }
@@ -125,14 +125,14 @@ impl Rejoin {
         lost + usize::from(!self.is_intact) >= self.majority
     }
 
-    /// The fence, once the witnesses have reached it. Until then Raft must hear nothing.
-    pub(super) fn fence(&self) -> Option<u64> {
+    /// The rejoin term, once the witnesses have reached it. Until then Raft must hear nothing.
+    pub(super) fn term(&self) -> Option<u64> {
         self.logs.as_ref().and(self.bound).map(|bound| bound + 1)
     }
 
     /// Whether Raft may see `message`, when this member's log ends at `own`.
     pub(super) fn admits(&self, message: &Message, own: LogPosition) -> bool {
-        let (Some(fence), Some(logs)) = (self.fence(), &self.logs) else { return false };
+        let (Some(rejoin_term), Some(logs)) = (self.term(), &self.logs) else { return false };
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 let candidate = LogPosition { term: message.log_term, index: message.index };
@@ -141,7 +141,7 @@ impl Rejoin {
                 let is_needed = logs.iter().filter(|log| **log > own).count() < self.majority;
                 self.is_intact
                     && is_needed
-                    && message.term > fence
+                    && message.term > rejoin_term
                     && logs.iter().all(|log| candidate >= *log)
             }
             // Only these two make a member a candidate, which is a vote for itself.
@@ -153,7 +153,7 @@ impl Rejoin {
     }
 
     pub(super) fn waiting(&self, has_leader: bool) -> Waiting {
-        match self.fence() {
+        match self.term() {
             Some(_) if has_leader => Waiting::Entries,
             Some(_) => Waiting::Election,
             None if self.is_beyond_repair() => Waiting::Operator,

@@ -1,7 +1,7 @@
 //! Repair: copying chunks from other nodes.
 //!
 //! A fetched chunk is written and sealed like any other, against the id, size and checksum that the
-//! keeper names. So repair cannot copy damage, and cannot get past a fence.
+//! keeper names. So repair cannot copy damage, and cannot seal at an old epoch.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -3,7 +3,7 @@
 use keelhaul_model::checksum::Position;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Fence, Find, Found, GroupEpoch, Inventory, NodeStatus, Remove, Status,
+    Find, Found, GroupEpoch, Inventory, NodeStatus, RaiseMinEpoch, Remove, Status,
 };
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::ServerStream;
@@ -36,9 +36,9 @@ impl StorageService {
             Operation::Find(Find { chunks }) => {
                 send_result(stream, Found { held: self.store.upkeep().find(&chunks) }).await
             }
-            Operation::Fence(Fence { groups }) => {
-                let fences = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
-                Ok(self.store.upkeep().fence(fences).await?)
+            Operation::RaiseMinEpoch(RaiseMinEpoch { groups }) => {
+                let epochs = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
+                Ok(self.store.upkeep().raise_min_epochs(epochs).await?)
             }
             Operation::Remove(Remove { column, ids }) => {
                 let keys = ids.into_iter().map(|id| Key::try_from(Some(id)));

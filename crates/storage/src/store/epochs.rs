@@ -22,7 +22,7 @@ pub(super) struct Epochs {
 
 struct State {
     /// `None` until a map has been read. Until then the node may have missed any number of
-    /// changes, and a disk that was swapped for an older one has lost its fences too.
+    /// changes, and a disk that was swapped for an older one has lost its minimum epochs too.
     map_epoch: Option<Epoch>,
     known: FxHashMap<GroupId, Epoch>,
     /// The group and epoch of each chunk that is being sealed.
@@ -36,8 +36,8 @@ pub(super) struct Claim {
 }
 
 impl Epochs {
-    pub(super) fn new(fences: &BTreeMap<GroupId, Epoch>) -> Self {
-        let known = fences.iter().map(|(&group, &epoch)| (group, epoch)).collect();
+    pub(super) fn new(min_epochs: &BTreeMap<GroupId, Epoch>) -> Self {
+        let known = min_epochs.iter().map(|(&group, &epoch)| (group, epoch)).collect();
         let state = State { map_epoch: None, known, claims: FxHashMap::default() };
         Self { state: Mutex::new(state), released: Condvar::new() }
     }
@@ -81,11 +81,11 @@ impl Epochs {
     }
 
     /// Refuses seals with earlier epochs, and blocks until those under way have ended.
-    pub(super) fn shut_out(&self, fences: &BTreeMap<GroupId, Epoch>) {
+    pub(super) fn shut_out(&self, min_epochs: &BTreeMap<GroupId, Epoch>) {
         let mut state = self.state.lock();
-        fences.iter().for_each(|(&group, &epoch)| state.raise(group, epoch));
-        let is_fenced = |(group, epoch): &(GroupId, Epoch)| fences.get(group) > Some(epoch);
-        self.released.wait_while(&mut state, |state| state.claims.values().any(is_fenced));
+        min_epochs.iter().for_each(|(&group, &epoch)| state.raise(group, epoch));
+        let is_too_old = |(group, epoch): &(GroupId, Epoch)| min_epochs.get(group) > Some(epoch);
+        self.released.wait_while(&mut state, |state| state.claims.values().any(is_too_old));
     }
 }
 

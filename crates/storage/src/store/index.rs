@@ -221,7 +221,7 @@ impl Index {
             bytes: totals.bytes,
             digest: totals.fingerprints,
             damaged_chunks: column.damaged.len() as u64,
-            fence: Epoch(0),
+            min_epoch: Epoch(0),
         }
     }
 }

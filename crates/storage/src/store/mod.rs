@@ -150,7 +150,7 @@ struct Core {
     heap: Heap,
     open: OpenChunks,
     epochs: Arc<Epochs>,
-    /// Held to delete, move or fence, so that none of them meets another half way. It holds
+    /// Held to delete, move or raise an epoch, so that none of them meets another half way. It holds
     /// whether they are still allowed.
     upkeep: Mutex<bool>,
     removals: removals::Removals,
@@ -168,7 +168,7 @@ impl Store {
         let core = Arc::new(Core {
             tuning: options.tuning,
             disk_id: superblock.disk_id,
-            epochs: Arc::new(Epochs::new(&superblock.fences())),
+            epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
             superblock: Mutex::new(superblock),
             files: Files::new(disk),
             space: Space::new(options.capacity_bytes),

@@ -14,7 +14,7 @@ use super::chunk::Key;
 use super::upkeep::Upkeep;
 use super::{Core, Error};
 
-/// A deletion takes no further request once it has so many chunks. Fences and compaction wait for it.
+/// A deletion takes no further request once it has so many chunks. Other upkeep waits for it.
 const BATCH_CHUNKS: usize = 8192;
 
 /// As long as its callers make it: each is a request that holds a stream.

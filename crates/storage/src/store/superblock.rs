@@ -1,4 +1,4 @@
-//! The file that says whose folder this is, in what format, and which groups are fenced.
+//! The file that says whose folder this is, in what format, and its groups' minimum epochs.
 //!
 //! ```text
 //! "KEELHAUL" | format u32 | length u32 | protobuf | CRC-32C of all before | zeros to a whole page
@@ -33,22 +33,22 @@ pub(super) struct Superblock {
     pub(super) node_name: String,
     #[prost(fixed64, tag = "3")]
     pub(super) disk_id: u64,
-    /// For each fenced group, the earliest epoch at which it may be sealed into.
+    /// For each group that has moved, the earliest epoch at which it may be sealed into.
     #[prost(btree_map = "uint32, uint64", tag = "4")]
-    fences: BTreeMap<u32, u64>,
+    min_epochs: BTreeMap<u32, u64>,
     /// The node has read a cluster map, so a catalog that has none is not new, but lost.
     #[prost(bool, tag = "5")]
     pub(super) has_served: bool,
 }
 
 impl Superblock {
-    pub(super) fn fences(&self) -> BTreeMap<GroupId, Epoch> {
-        self.fences.iter().map(|(&group, &epoch)| (GroupId(group), Epoch(epoch))).collect()
+    pub(super) fn min_epochs(&self) -> BTreeMap<GroupId, Epoch> {
+        self.min_epochs.iter().map(|(&group, &epoch)| (GroupId(group), Epoch(epoch))).collect()
     }
 
-    pub(super) fn raise_fence(&mut self, group: GroupId, epoch: Epoch) {
-        let fence = self.fences.entry(group.0).or_default();
-        *fence = epoch.0.max(*fence);
+    pub(super) fn raise_min_epoch(&mut self, group: GroupId, epoch: Epoch) {
+        let min_epoch = self.min_epochs.entry(group.0).or_default();
+        *min_epoch = epoch.0.max(*min_epoch);
     }
 
     /// Reads the superblock and checks that it is this node's, or formats a folder that has no data.

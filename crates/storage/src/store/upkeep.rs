@@ -1,4 +1,4 @@
-//! What the keeper asks of a store: to report, list, fence and delete.
+//! What the keeper asks of a store: to report, list, raise minimum epochs and delete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -83,12 +83,12 @@ impl Upkeep<'_> {
     ) -> Result<Vec<GroupDigest>, Error> {
         let core = Arc::clone(&self.0.core);
         let digests = self.0.status_blocking_pool.run(move || {
-            let fences = core.superblock.lock().fences();
+            let min_epochs = core.superblock.lock().min_epochs();
             let mut numbers = BTreeSet::from_iter(core.index.read().columns());
-            numbers.extend(fences.keys().map(|&group| Column { group, position: None }.id()));
+            numbers.extend(min_epochs.keys().map(|&group| Column { group, position: None }.id()));
             numbers.retain(|column| columns.is_empty() || columns.contains(column));
             let digest = |column: ColumnId| GroupDigest {
-                fence: fences.get(&column.group()).copied().unwrap_or_default(),
+                min_epoch: min_epochs.get(&column.group()).copied().unwrap_or_default(),
                 ..core.index.read().digest(column, skipped_ms.clone())
             };
             numbers.into_iter().map(digest).collect()
@@ -140,16 +140,16 @@ impl Upkeep<'_> {
     }
 
     /// Durably refuses seals from before each group's epoch, and waits for those under way.
-    pub(crate) async fn fence(
+    pub(crate) async fn raise_min_epochs(
         self,
-        fences: impl IntoIterator<Item = (GroupId, Epoch)>,
+        min_epochs: impl IntoIterator<Item = (GroupId, Epoch)>,
     ) -> Result<(), Error> {
         let mut by_group = BTreeMap::new();
-        for (group, epoch) in fences {
-            let fence = by_group.entry(group).or_default();
-            *fence = epoch.max(*fence);
+        for (group, epoch) in min_epochs {
+            let min_epoch = by_group.entry(group).or_default();
+            *min_epoch = epoch.max(*min_epoch);
         }
-        self.0.blocking(move |core| core.fence(&by_group)).await
+        self.0.blocking(move |core| core.raise_min_epochs(&by_group)).await
     }
 
     /// Durably records that this disk has served under a cluster map.
@@ -160,10 +160,10 @@ impl Upkeep<'_> {
         self.0.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
     }
 
-    /// Fences a group and deletes its chunks, for as long as `epoch` is its latest.
+    /// Raises a group's minimum epoch and deletes its chunks, for as long as `epoch` is its latest.
     pub(crate) async fn drop_group(self, column: ColumnId, epoch: Epoch) -> Result<(), Error> {
         self.0.core.epochs.check(column.group(), epoch)?;
-        self.fence([(column.group(), epoch)]).await?;
+        self.raise_min_epochs([(column.group(), epoch)]).await?;
         while self.0.blocking(move |core| core.drop_some(column, epoch)).await? {}
         Ok(())
     }
@@ -214,11 +214,11 @@ impl Core {
         Ok(Some(Holding { chunk: Some(chunk), owner: owner.ok(), damaged }))
     }
 
-    fn fence(&self, fences: &BTreeMap<GroupId, Epoch>) -> Result<(), Error> {
-        self.epochs.shut_out(fences);
+    fn raise_min_epochs(&self, min_epochs: &BTreeMap<GroupId, Epoch>) -> Result<(), Error> {
+        self.epochs.shut_out(min_epochs);
         self.edit_superblock(|next| {
-            for (&group, &epoch) in fences {
-                next.raise_fence(group, epoch);
+            for (&group, &epoch) in min_epochs {
+                next.raise_min_epoch(group, epoch);
             }
         })
     }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Abandon, Append, Chunk, DropGroup, Fence, Fetch, Fetched, GroupEpoch, Health, Holding,
-    Inventory, InventoryPage, NodeStatus, Remove, Request, Seal, Status,
+    Abandon, Append, Chunk, DropGroup, Fetch, Fetched, GroupEpoch, Health, Holding, Inventory,
+    InventoryPage, NodeStatus, RaiseMinEpoch, Remove, Request, Seal, Status,
 };
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ColumnId, Epoch, ErrorKind, GroupId, NodeId};
@@ -240,7 +240,7 @@ async fn p4_f_repair_makes_a_good_copy_out_of_damaged_ones() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_keeper_lists_fences_removes_and_drops() {
+async fn the_keeper_lists_raises_epochs_removes_and_drops() {
     let site = Site::new();
     let node = site.start(site.config("a")).await;
     let keeper = site.call(Role::Keeper, &node).await;
@@ -257,7 +257,7 @@ async fn the_keeper_lists_fences_removes_and_drops() {
     assert_eq!(last_page, InventoryPage { holdings: holdings[1000..].to_vec(), more: false });
 
     let groups = vec![GroupEpoch { group: GroupId(3), epoch: Epoch(2) }];
-    keeper.ask::<()>(Operation::Fence(Fence { groups })).await.unwrap();
+    keeper.ask::<()>(Operation::RaiseMinEpoch(RaiseMinEpoch { groups })).await.unwrap();
     assert_eq!(keeper.put(&Sample::new(2000, 1)).await, Err(ErrorKind::StaleEpoch));
     assert_eq!(fetch(&keeper, &[&samples[0]], &[], Epoch(1)).await, [ErrorKind::StaleEpoch]);
 
@@ -265,7 +265,7 @@ async fn the_keeper_lists_fences_removes_and_drops() {
     keeper.ask::<()>(Operation::Remove(Remove { column: ColumnId(3), ids })).await.unwrap();
     assert_eq!(keeper.get(&samples[7]).await, Err(ErrorKind::ChunkMissing));
     let digest = keeper.status().await.digests[0];
-    assert_eq!((digest.chunks, digest.bytes, digest.fence), (999, 99_900, Epoch(2)));
+    assert_eq!((digest.chunks, digest.bytes, digest.min_epoch), (999, 99_900, Epoch(2)));
 
     keeper
         .ask::<()>(Operation::DropGroup(DropGroup { column: ColumnId(3), epoch: Epoch(2) }))

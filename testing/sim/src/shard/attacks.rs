@@ -106,7 +106,7 @@ impl World {
     }
 
     /// Of five members, one votes for a candidate that nobody else has heard, and forgets. One of its
-    /// witnesses then stands in the same term, just before it would have been moved to the fence.
+    /// witnesses then stands in the same term, just before it would have reached the rejoin term.
     fn forget_vote(&mut self, followers: &[Seat]) -> Verdict {
         let (timeout, victim, first) = (self.plan.timeout, followers[0], followers[1]);
         trace!(self, "ATTACK m{} forgets a vote", victim + 1);
@@ -171,8 +171,8 @@ impl World {
         self.network.heal();
         self.block(timeout, None, Harm::Drop, is_cut);
         self.run_for(timeout / 2)?;
-        let is_fenced = self.members[victim].status().is_some_and(|status| status.term > 0);
-        if is_fenced {
+        let has_rejoin_term = self.members[victim].status().is_some_and(|status| status.term > 0);
+        if has_rejoin_term {
             self.copy(source, victim, 0);
         }
         self.run_for(timeout)

@@ -128,7 +128,11 @@ impl World {
         let is_in_order = reached > self.plan.size / 2;
         require!(is_in_order, LemmaTermOrder, "m{id} is in term {term} with {reached} just behind");
         let before = voters[seat].term;
-        require!(old.term > 0 || term >= before, LemmaFence, "m{id} went from {before} to {term}");
+        require!(
+            old.term > 0 || term >= before,
+            LemmaRejoinTerm,
+            "m{id} went from {before} to {term}"
+        );
         let in_term = self.oracle.at(new.applied.position.index).in_term;
         require!(in_term <= term, LemmaCommitTerm, "m{id} in {term} has a commit of {in_term}");
         Ok(())

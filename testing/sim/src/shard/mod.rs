@@ -116,7 +116,7 @@ pub enum Check {
     /// No member enters a term until a majority has reached the one before.
     LemmaTermOrder,
     /// A member that takes part again is in a term as late as any that it was in before it started.
-    LemmaFence,
+    LemmaRejoinTerm,
     /// A store has applied nothing that was committed in a later term than its member's.
     LemmaCommitTerm,
     /// No store is ahead of that of a leader whose reads would be confirmed.

@@ -165,7 +165,7 @@ enum Step {
     /// Removes the chunks whose numbers' bits are set in this mask, while reclaiming.
     Remove(u64),
     Reclaim,
-    Fence,
+    RaiseMinEpoch,
     Plan(Fault, u32),
     /// `fault` may strike during recovery, which is then tried again.
     Restart {
@@ -182,7 +182,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
         2 => Just(Step::Retry),
         3 => any::<u64>().prop_map(Step::Remove),
         3 => Just(Step::Reclaim),
-        1 => Just(Step::Fence),
+        1 => Just(Step::RaiseMinEpoch),
         5 => (fault, 0..14u32).prop_map(|(fault, after)| Step::Plan(fault, after)),
         4 => (any::<bool>(), 0..20u32).prop_map(|(loses_power, fault)| Step::Restart { loses_power, fault }),
     ];
@@ -201,7 +201,7 @@ struct Tracked {
 struct Model {
     chunks: Vec<Tracked>,
     epoch: Epoch,
-    fence: u64,
+    min_epoch: u64,
 }
 
 impl Model {
@@ -246,7 +246,8 @@ impl Model {
         assert!(listed.iter().map(key_of).eq(present.map(|chunk| chunk.sample.label.key)));
         assert_eq!(store.upkeep().status().damaged_chunks, 0);
         assert!(
-            self.fence == 0 || store.core.epochs.check(GroupId(0), Epoch(self.fence - 1)).is_err()
+            self.min_epoch == 0
+                || store.core.epochs.check(GroupId(0), Epoch(self.min_epoch - 1)).is_err()
         );
     }
 }
@@ -287,10 +288,15 @@ async fn play(seed: u64, steps: Vec<Step>) {
             }
             Step::Remove(mask) => model.remove(&store, mask).await,
             Step::Reclaim => while matches!(store.reclaim().await, Ok(true)) {},
-            Step::Fence => {
+            Step::RaiseMinEpoch => {
                 model.epoch = model.epoch.next();
-                if store.upkeep().fence(BTreeMap::from([(GroupId(0), model.epoch)])).await.is_ok() {
-                    model.fence = model.epoch.0;
+                if store
+                    .upkeep()
+                    .raise_min_epochs(BTreeMap::from([(GroupId(0), model.epoch)]))
+                    .await
+                    .is_ok()
+                {
+                    model.min_epoch = model.epoch.0;
                 }
             }
             Step::Plan(fault, after) => disk.plan(fault, after),

@@ -1,4 +1,4 @@
-//! Appends, seals, fences, and what may wait for what.
+//! Appends, seals, minimum epochs, and what may wait for what.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -122,18 +122,19 @@ async fn p4_h_a_restarted_node_seals_nothing_before_it_has_a_map() {
 }
 
 #[tokio::test]
-async fn a_fence_waits_for_seals_under_way_and_outlives_a_power_cut() {
+async fn raising_an_epoch_waits_for_seals_under_way_and_outlives_a_power_cut() {
     let (disk, store) = fresh();
     let [early, late] = [1, 2].map(|number| Sample::new(number, KIB));
     {
         disk.stall_syncs(Some(".small"));
         let mut sealing = pin!(early.put(&store, Epoch(1)));
         assert!(poll!(&mut sealing).is_pending());
-        let mut fencing = pin!(store.upkeep().fence(BTreeMap::from([(GroupId(0), Epoch(2))])));
-        let waited = tokio::time::timeout(Duration::from_millis(100), &mut fencing).await;
+        let mut raising =
+            pin!(store.upkeep().raise_min_epochs(BTreeMap::from([(GroupId(0), Epoch(2))])));
+        let waited = tokio::time::timeout(Duration::from_millis(100), &mut raising).await;
         disk.stall_syncs(None);
         assert!(waited.is_err());
-        fencing.await.unwrap();
+        raising.await.unwrap();
         assert_eq!(list(&store, ColumnId(0)).await.len(), 1);
     }
     let store = cut_power(&disk, store);

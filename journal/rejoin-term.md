@@ -1,4 +1,4 @@
-# A catalog member rejoins by fencing its old terms
+# A catalog member rejoins by moving its shard to a new term
 
 A member that starts may have an old or empty disk, and cannot tell. It asks a majority of the *other* members for their terms, moves them and itself to the
 next term, and votes only for logs that are as good as theirs until it has caught up. This replaces [the earlier rule](catalog-rejoin.md), which could stall
@@ -34,9 +34,9 @@ reached. With five, one of which may be down, a member must go on after three re
 |---|---|---|
 | Crash vectors, as in *Recovering Shared Objects Without Stable Storage* (Michael, Ports, Sharma and Szekeres, 2017) | Every message carries the latest known incarnation of each member. A quorum counts only if none of its replies is from an incarnation that another reply knows to be over. | It changes every message, and the counting of votes and acknowledgements inside raft-rs. We would own a fork of the part that we most want to leave alone. |
 | Wait until the others commit something without this member | A new commit by a majority of the others outdates all that it promised. | After a power cut every member is waiting, so there is no such majority. It needs a second procedure, which would run rarely and matter most. |
-| **Fence by term** | Raft already makes every promise of an earlier term worthless once a majority has left that term. | Chosen. Every start ends the leader's term. |
+| **Move to a new term** | Raft already makes every promise of an earlier term worthless once a majority has left that term. | Chosen. Every start ends the leader's term. |
 
-Only the last was built, so this table is argument and not measurement. Fencing adds only three things to Raft: it drops messages, raises the term, and stands for
+Only the last was built, so this table is argument and not measurement. It adds only three things to Raft: it drops messages, raises the term, and stands for
 election early. Raft tolerates each at any moment, so raft-rs is used unchanged.
 
 ## The rule
@@ -44,11 +44,11 @@ election early. Raft tolerates each at any moment, so raft-rs is used unchanged.
 A member's *witnesses* are a majority of the shard that does not count the member itself, and that has replied since it started. Every majority that it was ever
 part of holds at least one of them. Requests carry a random run id, so no earlier reply is believed.
 
-1. It lets T be the latest term among its witnesses and on its own disk. T + 1 is its *fence*. Until step 3, Raft hears nothing and readers are told no term.
-2. Once a majority has reached T, it asks the others to move to the fence. Each replies, after a sync, with the end of its log.
-3. When a majority has, it moves to the fence itself. It never votes in that term. In later terms it votes, for another or for itself, only for a log that is as up
+1. It lets T be the latest term among its witnesses and on its own disk. T + 1 is its *rejoin term*. Until step 3, Raft hears nothing and readers are told no term.
+2. Once a majority has reached T, it asks the others to move to the rejoin term. Each replies, after a sync, with the end of its log.
+3. When a majority has, it moves to the rejoin term itself. It never votes in that term. In later terms it votes, for another or for itself, only for a log that is as up
    to date as each witness's.
-4. When its log has an entry of the fence's term or later, it has caught up, and these rules end.
+4. When its log has an entry of the rejoin term or later, it has caught up, and these rules end.
 
 It keeps asking, and the latest set of witnesses replaces the earlier ones. That is what ends the stall: each set proves enough by itself, so a log that has
 been lost is simply no longer waited for. No floor is passed on.
@@ -63,7 +63,7 @@ that has not, the rule only withholds votes, which is always safe. For the one t
 
 **No member enters a term until a majority has reached the term before.** A candidate enters a term only on a majority's pre-votes. We add two rules to make that count: a
 member moves to term t - 1 before it grants a pre-vote for t, and a pre-vote counts only for the term that it names. A hand-over starts from a leader, whose term a
-majority has reached. The fence obeys the same order, by step 2.
+majority has reached. The rejoin term obeys the same order, by step 2.
 
 **So the member promised nothing after T + 1, and acknowledged nothing after T.** If it was ever in term t, a majority had reached t - 1, and one of them is a witness. If it acknowledged an entry
 in term t, that term had a leader, so a majority had reached t.
@@ -105,7 +105,7 @@ beyond its log.
 - **A start needs a majority of the others.** One of three that starts while another is dead waits, even with a perfect disk; so does one of five while two are dead. It cannot tell
   its case from the one at the top of this page. An operator can override the wait, at the risk of losing writes. The override takes effect once the member and those that
   reply are a majority.
-- **A start can cost a shard of three its leader.** If another member dies between the fence and the new member's catching up, and the new member is behind both, the shard waits
+- **A start can cost a shard of three its leader.** If another member dies between the rejoin term and the new member's catching up, and the new member is behind both, the shard waits
   for the dead one or an operator.
 - **A shard of one has no witness.** It believes its disk, even an empty one.
 - **A machine that is restored with its memory** is the same run, and is not noticed.
