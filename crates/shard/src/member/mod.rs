@@ -112,10 +112,10 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// The log writes up to this number have been synced.
     pub fn written(&mut self, number: u64, now: Instant) {
-        if let Some(took) = self.consensus.writes.end(number, now) {
+        if let Some(took) = self.consensus.raft.writes.end(number, now) {
             self.health.synced(took);
         }
-        self.consensus.release(&mut self.actions);
+        self.consensus.raft.release(&mut self.actions);
     }
 
     /// The disk has been measured.
@@ -125,13 +125,13 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// Whether a copied store that has got so far should be [installed](Self::install).
     pub fn wants(&self, applied: Applied) -> bool {
-        self.consensus.lacks(applied.position)
+        self.consensus.raft.lacks(applied.position)
     }
 
     /// Replaces the store with a copy that it [wants](Self::wants), and returns the old one. The copy
     /// must be on the disk in full, as the store that the next start would open.
     pub fn install(&mut self, store: S) -> S {
-        self.consensus.restart_at(store.applied());
+        self.consensus.raft.restart_at(store.applied());
         std::mem::replace(&mut self.store, store)
     }
 
@@ -142,8 +142,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// If this member leads, asks the fastest follower to take over. Says whether there is one.
     pub fn hand_over(&mut self) -> bool {
-        let successor = self.fastest_follower().filter(|_| self.consensus.is_leader());
-        successor.inspect(|(_, id)| self.consensus.hand_over(*id)).is_some()
+        let successor = self.fastest_follower().filter(|_| self.consensus.raft.is_leader());
+        successor.inspect(|(_, id)| self.consensus.raft.hand_over(*id)).is_some()
     }
 
     /// Does the work that is due. `wall_ms` is only passed on to the rules.
@@ -161,9 +161,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// When [`Self::advance`] must be called again, if nothing happens before.
     pub fn next_wake(&self, now: Instant) -> Instant {
-        let can_propose = self.consensus.can_propose();
+        let can_propose = self.consensus.raft.can_propose();
         let sequencer = self.sequencer.as_ref().filter(|it| can_propose && it.has_room());
-        if self.consensus.has_work() || sequencer.is_some() && !self.waiting.is_empty() {
+        if self.consensus.raft.has_work() || sequencer.is_some() && !self.waiting.is_empty() {
             return now;
         }
         let tick = self.next_tick + self.quiet_ticks() * self.tick_period();
@@ -175,7 +175,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         let term = self.consensus.term();
         Status {
             term,
-            leader: self.consensus.leader(),
+            leader: self.consensus.raft.leader(),
             is_serving: self.sequencer.as_ref().is_some_and(|it| it.term == term),
             applied: self.store.applied(),
             waiting: self.consensus.waiting(),
@@ -236,33 +236,33 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     }
 
     fn sync_time(&self, now: Instant) -> Duration {
-        self.health.sync_time(self.consensus.writes.age(now))
+        self.health.sync_time(self.consensus.raft.writes.age(now))
     }
 
     fn fastest_follower(&self) -> Option<(Duration, MemberId)> {
-        self.health.fastest(|id| self.consensus.is_replicating_to(id))
+        self.health.fastest(|id| self.consensus.raft.is_replicating_to(id))
     }
 
     fn compare_speeds(&mut self, now: Instant) {
         let own = self.health.commit_time(self.sync_time(now));
-        let fastest = self.fastest_follower().filter(|_| self.consensus.is_leader());
+        let fastest = self.fastest_follower().filter(|_| self.consensus.raft.is_leader());
         if let Some(successor) = self.health.successor(own, fastest, self.consensus.term(), now) {
             tracing::warn!(
                 ?own,
                 ?fastest,
                 "handing over, since this member's disk or link is slow"
             );
-            self.consensus.hand_over(successor);
+            self.consensus.raft.hand_over(successor);
         }
     }
 
     fn drain(&mut self, now: Instant) -> Result<(), DiskError> {
         // This comes before applying, since the entries of a later term are not this sequencer's.
-        let (leads, term) = (self.consensus.is_leader(), self.consensus.term());
+        let (leads, term) = (self.consensus.raft.is_leader(), self.consensus.term());
         if let Some(ended) = self.sequencer.take_if(|it| !leads || it.term != term) {
             ended.abandon(&mut self.actions);
         }
-        if self.consensus.has_work() {
+        if self.consensus.raft.has_work() {
             let committed = self.consensus.drain(now, &mut self.actions)?;
             self.apply(committed, now)?;
         }
@@ -295,10 +295,10 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             Effect::DeleteSpan(..) | Effect::Ingest(_) => None,
         }));
         self.store.apply(effects, applied)?;
-        self.consensus.applied(applied.position.index);
+        self.consensus.raft.applied(applied.position.index);
         if let Some(trim) = trim {
             // The log is the store's only write-ahead log.
-            self.consensus.log().trim(trim.min(self.usage.flushed));
+            self.consensus.raft.log().trim(trim.min(self.usage.flushed));
         }
         if let Some(sequencer) = &mut self.sequencer {
             let next_tick = now + self.settings.clock_period;
@@ -308,12 +308,12 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     }
 
     fn propose(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
-        let leads = self.consensus.is_leader();
+        let leads = self.consensus.raft.is_leader();
         let refusal = if leads { CallError::Overloaded } else { CallError::NotLeader };
         while let Some(call) = self.waiting.pop_front_if(|call| !leads || call.deadline <= now) {
             self.actions.push(Action::Answer(call.caller, Err(refusal)));
         }
-        let can_propose = self.consensus.can_propose();
+        let can_propose = self.consensus.raft.can_propose();
         let Some(sequencer) = self.sequencer.as_mut().filter(|it| can_propose && it.has_room())
         else {
             return Ok(());
@@ -321,7 +321,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         let inputs = Inputs {
             settings: &self.settings,
             store: &self.store,
-            index: self.consensus.last().index + 1,
+            index: self.consensus.raft.last().index + 1,
             now,
             wall_ms,
             is_full: self.health.is_shard_full(self.usage.is_full),
@@ -332,10 +332,10 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             return Ok(());
         };
         if payload.clock_ms.is_some() {
-            let too_old = self.consensus.log().index_within(self.usage.log_limit);
-            payload.trim = Some(self.consensus.replicated_everywhere().max(too_old));
+            let too_old = self.consensus.raft.log().index_within(self.usage.log_limit);
+            payload.trim = Some(self.consensus.raft.replicated_everywhere().max(too_old));
         }
-        self.consensus.propose(payload.encode_to_vec());
+        self.consensus.raft.propose(payload.encode_to_vec());
         Ok(())
     }
 }

@@ -1,0 +1,158 @@
+//! raft-rs, under the rules of [rejoining](super::rejoin).
+//!
+//! All that is added to Raft here is dropping messages, raising the term, and standing for election
+//! early. Raft tolerates each of those at any moment.
+
+mod node;
+
+use std::time::Instant;
+
+use keelhaul_model::defect::Defect;
+use raft::eraftpb::{self, Entry, MessageType};
+
+pub(super) use self::node::ELECTION_TICKS;
+use self::node::Raft;
+use super::log::Log;
+use super::rejoin::Rejoin;
+use super::{Action, DiskError, LogPosition, LogReader, MemberId, Message, Settings, Waiting};
+use super::{RejoinReply, RejoinRequest};
+
+pub(super) struct Consensus<L: LogReader> {
+    pub(super) raft: Raft<L>,
+    id: MemberId,
+    peers: Vec<MemberId>,
+    /// Until this member has caught up.
+    rejoin: Option<Rejoin>,
+}
+
+impl<L: LogReader> Consensus<L> {
+    pub(super) fn new(settings: &Settings, run: u64, mut log: Log<L>, applied: u64) -> Self {
+        // A member that is alone has nobody to ask.
+        let rejoin = (settings.size > 1 && !Defect::OldDiskVotes.is_planted())
+            .then(|| Rejoin::new(settings.majority(), run, log.is_intact()));
+        if rejoin.is_none() {
+            log.mark_intact();
+        }
+        let raft = Raft::new(settings, log, applied);
+        Self { raft, id: settings.id, peers: settings.peers().collect(), rejoin }
+    }
+
+    /// The current term, or 0 while this member may have voted in a later one than it knows of.
+    pub(super) fn term(&self) -> u64 {
+        if self.has_rejoin_term() { self.raft.term() } else { 0 }
+    }
+
+    fn has_rejoin_term(&self) -> bool {
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.term().is_some())
+    }
+
+    pub(super) fn waiting(&self) -> Option<Waiting> {
+        self.rejoin.as_ref().map(|rejoin| rejoin.waiting(self.raft.leader().is_some()))
+    }
+
+    pub(super) fn tick(&mut self) {
+        if self.has_rejoin_term() {
+            self.raft.tick();
+        }
+    }
+
+    /// How many of the next ticks would only be counted, if no message came.
+    pub(super) fn quiet_ticks(&self) -> usize {
+        if self.rejoin.is_some() { 0 } else { self.raft.quiet_ticks() }
+    }
+
+    /// Sends the request of a member that is rejoining.
+    pub(super) fn ask_peers<C>(&mut self, actions: &mut Vec<Action<C>>) {
+        if let Some(request) = self.rejoin.as_mut().map(Rejoin::next_request) {
+            let send = |peer: &MemberId| Action::Send(*peer, Message::RejoinRequest(request));
+            actions.extend(self.peers.iter().map(send));
+        }
+    }
+
+    pub(super) fn on_rejoin_request(&mut self, from: MemberId, request: RejoinRequest) {
+        let RejoinRequest { run, round, term } = request;
+        self.raft.regaining_lead(|raft| raft.raise_term(term));
+        let (term, log, is_intact) =
+            (self.raft.term(), self.raft.last(), self.raft.log().is_intact());
+        let reply = RejoinReply { run, round, term, log, is_intact };
+        self.raft.replies.push((from, Message::RejoinReply(reply)));
+    }
+
+    pub(super) fn on_rejoin_reply<C>(
+        &mut self,
+        from: MemberId,
+        reply: RejoinReply,
+        actions: &mut Vec<Action<C>>,
+    ) {
+        let own_term = self.raft.term();
+        if self.rejoin.as_mut().is_some_and(|rejoin| rejoin.receive(from, reply, own_term)) {
+            self.ask_peers(actions);
+        }
+        self.move_to_rejoin_term();
+    }
+
+    pub(super) fn proceed_without_proof(&mut self) {
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.proceed_without_proof(self.raft.term());
+            self.raft.log().mark_intact();
+            self.move_to_rejoin_term();
+        }
+    }
+
+    fn move_to_rejoin_term(&mut self) {
+        if let Some(rejoin_term) = self.rejoin.as_ref().and_then(Rejoin::term) {
+            self.raft.raise_term(rejoin_term);
+        }
+    }
+
+    pub(super) fn on_raft_message<C>(
+        &mut self,
+        from: MemberId,
+        message: eraftpb::Message,
+        actions: &mut Vec<Action<C>>,
+    ) {
+        let is_addressed = message.from == from.0 && message.to == self.id.0;
+        let is_admitted =
+            self.rejoin.as_ref().is_none_or(|it| it.admits(&message, self.raft.last()));
+        // A message with no term is a proposal, which only the leader itself may make.
+        if !is_addressed || !is_admitted || message.term == 0 {
+            return;
+        }
+        // Rejoining relies on no member entering a term before a majority has reached the one
+        // before. So a pre-vote is granted only from that term, and counts only for its own.
+        match message.msg_type {
+            MessageType::MsgRequestPreVote => self.raft.raise_term(message.term - 1),
+            MessageType::MsgRequestPreVoteResponse
+                if !message.reject && message.term != self.raft.term() + 1 =>
+            {
+                return;
+            }
+            MessageType::MsgSnapshot => {
+                let metadata = message.get_snapshot().get_metadata();
+                let start = LogPosition { term: metadata.term, index: metadata.index };
+                if self.raft.lacks(start) {
+                    if message.term >= self.raft.term() {
+                        actions.push(Action::FetchStore { leader: from, at_least: start.index });
+                    }
+                    return;
+                }
+            }
+            _ => {}
+        }
+        self.raft.step(message);
+    }
+
+    /// Hands out the writes and the messages that are due, and returns entries to apply.
+    pub(super) fn drain<C>(
+        &mut self,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) -> Result<Vec<Entry>, DiskError> {
+        let rejoin_term = self.rejoin.as_ref().and_then(Rejoin::term);
+        if rejoin_term.is_some_and(|rejoin_term| self.raft.last().term >= rejoin_term) {
+            self.rejoin = None;
+            self.raft.log().mark_intact();
+        }
+        self.raft.drain(now, actions)
+    }
+}

@@ -1,0 +1,243 @@
+//! raft-rs, with the writes and the messages that it asks for turned into [`Action`]s.
+//!
+//! What could make a member vote or stand for election is visible only to [`Consensus`](super::Consensus).
+
+use std::time::Instant;
+
+use raft::eraftpb::{self, Entry, MessageType};
+use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
+
+use crate::member::log::Log;
+use crate::member::writes::Writes;
+use crate::member::{
+    Action, Applied, DiskError, LogPosition, LogReader, MemberId, Message, Settings,
+};
+
+/// The election timeout, and the time between heartbeats, in calls of [`Raft::tick`].
+pub(crate) const ELECTION_TICKS: usize = 20;
+const HEARTBEAT_TICKS: usize = 4;
+/// Each member waits this much longer than the one before it to stand for election. That avoids
+/// split votes as random timeouts do, and keeps a member deterministic.
+const STAGGER_TICKS: usize = 2;
+
+/// Together these bound what is read from the disk at once for a follower that is far behind, and
+/// how much a heartbeat can be queued behind.
+const MESSAGE_BYTES: u64 = 256 << 10;
+const MESSAGES_IN_FLIGHT: usize = 32;
+/// How much of the log is applied before messages are looked at again.
+const APPLY_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Raft<L: LogReader> {
+    node: RawNode<Log<L>>,
+    pub(crate) writes: Writes,
+    /// To be sent when the term and the log that they report are on the disk.
+    pub(super) replies: Vec<(MemberId, Message)>,
+    /// Of the last batch of work that was taken from raft-rs.
+    last_ready: u64,
+}
+
+impl<L: LogReader> Raft<L> {
+    pub(super) fn new(settings: &Settings, log: Log<L>, applied: u64) -> Self {
+        let rank = (settings.id.0 as usize + settings.shard.0 as usize) % settings.size;
+        let timeout = ELECTION_TICKS + STAGGER_TICKS * (rank + 1);
+        let config = raft::Config {
+            id: settings.id.0,
+            applied,
+            election_tick: ELECTION_TICKS,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            min_election_tick: timeout,
+            max_election_tick: timeout + 1,
+            max_size_per_msg: MESSAGE_BYTES,
+            max_inflight_msgs: MESSAGES_IN_FLIGHT,
+            max_committed_size_per_ready: APPLY_BYTES,
+            check_quorum: true,
+            pre_vote: true,
+            // Followers serve no reads, so they can learn of a commit with the next message.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let node = RawNode::new(&config, log, &logger).expect("the config above is valid");
+        let mut this = Self { node, writes: Writes::default(), replies: Vec::new(), last_ready: 0 };
+        if settings.size == 1 {
+            this.campaign();
+        }
+        this
+    }
+
+    pub(super) fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.node.tick();
+    }
+
+    /// How many of the next ticks would only be counted, if no message came.
+    pub(super) fn quiet_ticks(&self) -> usize {
+        let raft = &self.node.raft;
+        let until_timeout = (ELECTION_TICKS - 1).saturating_sub(raft.election_elapsed);
+        if self.is_leader() {
+            until_timeout.min((HEARTBEAT_TICKS - 1).saturating_sub(raft.heartbeat_elapsed()))
+        } else {
+            until_timeout
+        }
+    }
+
+    pub(super) fn step(&mut self, message: eraftpb::Message) {
+        // An error means that the message is of a kind that no peer should send.
+        self.regaining_lead(|this| drop(this.node.step(message)));
+    }
+
+    pub(super) fn raise_term(&mut self, term: u64) {
+        if term > self.node.raft.term {
+            self.node.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    /// Every start of a member ends the leader's term. So a leader or a candidate that `change`
+    /// leaves with no leader and no vote stands at once, and the shard pauses for one election and
+    /// not for a timeout.
+    pub(super) fn regaining_lead(&mut self, change: impl FnOnce(&mut Self)) {
+        let (term, was_follower) =
+            (self.node.raft.term, self.node.raft.state == StateRole::Follower);
+        change(self);
+        let raft = &self.node.raft;
+        let is_free = raft.leader_id == raft::INVALID_ID && raft.vote == raft::INVALID_ID;
+        if !was_follower && raft.term > term && is_free {
+            self.campaign();
+        }
+    }
+
+    fn campaign(&mut self) {
+        // raft-rs returns no error for this kind of message.
+        let _ = self.node.campaign();
+    }
+
+    /// Hands out the writes and the messages that are due, and returns entries to apply.
+    pub(super) fn drain<C>(
+        &mut self,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) -> Result<Vec<Entry>, DiskError> {
+        let mut ready = self.node.ready();
+        self.last_ready = ready.number();
+        let log = self.node.mut_store();
+        log.take_failure()?;
+        if let Some(state) = ready.hs() {
+            log.set_vote(state.term, state.vote);
+        }
+        if !ready.snapshot().is_empty() {
+            let metadata = ready.snapshot().get_metadata();
+            log.restart_at(LogPosition { term: metadata.term, index: metadata.index });
+        }
+        if let Some(write) = log.append(ready.number(), ready.take_entries()) {
+            self.writes.begin(write.number, now);
+            actions.push(Action::Write(write));
+        }
+        // A leader sends entries while it writes them. All else waits for the disk.
+        let (at_once, after_writes) = (ready.take_messages(), ready.take_persisted_messages());
+        let committed = ready.take_committed_entries();
+        self.node.advance_append_async(ready);
+
+        let applied = committed.last().map_or(self.node.raft.raft_log.applied, |entry| entry.index);
+        for mut message in at_once {
+            let to = MemberId(message.to);
+            // No store may get ahead of the leader's. A read that began while another member led may
+            // still be using that member's store, and later reads must see all that it sees.
+            message.commit = message.commit.min(applied);
+            // The follower copies a store by itself, and is told again at each heartbeat.
+            if message.msg_type == MessageType::MsgSnapshot {
+                self.node.report_snapshot(to.0, SnapshotStatus::Failure);
+            }
+            actions.push(Action::Send(to, Message::Raft(Box::new(message))));
+        }
+        let addressed = |it: eraftpb::Message| (MemberId(it.to), Message::Raft(Box::new(it)));
+        for (to, message) in after_writes.into_iter().map(addressed).chain(self.replies.drain(..)) {
+            self.writes.hold(to, message);
+        }
+        self.release(actions);
+        Ok(committed)
+    }
+
+    pub(crate) fn leader(&self) -> Option<MemberId> {
+        Some(MemberId(self.node.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    pub(crate) fn last(&self) -> LogPosition {
+        let log = &self.node.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub(crate) fn log(&mut self) -> &mut Log<L> {
+        self.node.mut_store()
+    }
+
+    /// Whether a committed entry is neither in the log nor in the store.
+    pub(crate) fn lacks(&self, position: LogPosition) -> bool {
+        let log = &self.node.raft.raft_log;
+        position.index > log.committed && !log.match_term(position.index, position.term)
+    }
+
+    /// Empties the log, for a store that has reached a position which the log [lacks](Self::lacks).
+    pub(crate) fn restart_at(&mut self, applied: Applied) {
+        // A follower acknowledges its commit index to any leader of its term, without comparing logs.
+        // A leader that was deposed before the commit may have other entries there.
+        self.raise_term(applied.member_term);
+        let raft = &mut self.node.raft;
+        if raft.state != StateRole::Follower {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        let snapshot = raft.store().snapshot_at(applied.position);
+        assert!(raft.restore(snapshot), "Raft refused a store that is ahead of its log");
+        // raft-rs reads the entries after this index when it stands, and panics if they are gone.
+        raft.raft_log.applied = applied.position.index;
+    }
+
+    /// Whether [`Self::propose`] may be called. It may not during a hand-over.
+    pub(crate) fn can_propose(&self) -> bool {
+        self.is_leader() && self.node.raft.lead_transferee.is_none()
+    }
+
+    pub(crate) fn propose(&mut self, data: Vec<u8>) {
+        self.node.propose(Vec::new(), data).expect("a leader accepts its own proposal");
+    }
+
+    /// For the leader: the index up to which every member has the log.
+    pub(crate) fn replicated_everywhere(&self) -> u64 {
+        self.node.raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0)
+    }
+
+    /// For the leader: whether a member is being sent entries as they are made.
+    pub(crate) fn is_replicating_to(&self, id: MemberId) -> bool {
+        let progress = self.node.raft.prs().get(id.0);
+        progress.is_some_and(|it| it.state == ProgressState::Replicate && !it.is_paused())
+    }
+
+    pub(crate) fn hand_over(&mut self, to: MemberId) {
+        self.node.transfer_leader(to.0);
+    }
+
+    /// Whether there is something to drain.
+    pub(crate) fn has_work(&self) -> bool {
+        self.node.has_ready() || self.node.store().is_dirty() || !self.replies.is_empty()
+    }
+
+    /// Tells Raft what is on the disk, and sends the messages that waited for that.
+    pub(crate) fn release<C>(&mut self, actions: &mut Vec<Action<C>>) {
+        let written = self.writes.oldest().map_or(self.last_ready, |number| number - 1);
+        self.node.on_persist_ready(written);
+        let persisted = self.node.raft.raft_log.persisted;
+        self.log().evict(persisted);
+        let released = std::iter::from_fn(|| self.writes.release());
+        actions.extend(released.map(|(to, message)| Action::Send(to, message)));
+    }
+
+    pub(crate) fn applied(&mut self, index: u64) {
+        self.node.advance_apply_to(index);
+    }
+}
