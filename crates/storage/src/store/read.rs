@@ -8,12 +8,12 @@ use keelhaul_model::defect::Defect;
 use keelhaul_model::{BLOCK_SIZE, ColumnId, Priority};
 use keelhaul_queue::{FairQueue, RequestContext};
 use prometheus_client::metrics::counter::Counter;
-use rustix::io::Errno;
 
 use super::chunk::{self, Key, block_count, block_length};
 use super::heap;
 use super::index::Sealed;
 use super::record::{self, Head, Row};
+use super::salvage::is_damage;
 use super::small_traffic::SmallTraffic;
 use super::{Core, Error, Store};
 use crate::disk::Reach;
@@ -81,7 +81,7 @@ impl Core {
                 return Ok(Err(Error::Missing));
             };
             match read(&sealed) {
-                Err(error) if is_damage(&error) => {
+                Err(error) if is_lost(&error) => {
                     if self.index.write().mark_damaged(column, &sealed) {
                         tracing::warn!(chunk = ?key, %column, %error, "a chunk is damaged");
                         self.metrics.damage_found.inc();
@@ -161,11 +161,10 @@ pub(super) fn mismatch() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "checksum mismatch")
 }
 
-/// Running out of memory or descriptors is not damage.
-fn is_damage(error: &io::Error) -> bool {
+/// Whether a failed read shows that a chunk's bytes are wrong, missing or unreadable.
+fn is_lost(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || is_damage(error)
 }
 
 /// Runs reads on the caller's thread if the page cache has their bytes, and otherwise on a bounded
