@@ -79,7 +79,7 @@ a hundred is five blocks or more. If only its first block went ahead, it would w
   millisecond, and the kernel's limit follows.
 - **"Congestion control is the host's business."** This host's default is BBR. In six alternate runs
   the sender of one stream cost 0.53 to 0.74 with it, and 0.47 to 0.73 with CUBIC; of 128 streams,
-  0.69 to 0.92 against 0.54 to 0.72. We ask for CUBIC, and `congestion_control` turns that off.
+  0.69 to 0.92 against 0.54 to 0.72. We ask for CUBIC.
 - **rustls reads 4 KiB at a time** whenever its buffer has been emptied, so a lone block took five
   system calls. A read buffer for each thread cut one stream's cost from 1.6-2.1 to 1.0-1.5. With
   128 streams it was no better, and may be worse (1.5-2.0 against 1.2-1.7); we kept it for bursty

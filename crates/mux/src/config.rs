@@ -31,13 +31,8 @@ pub struct Config {
     pub dead_after: Duration,
     /// How long the TCP, TLS and Keelhaul handshakes may take together.
     pub handshake_timeout: Duration,
-    /// The most handshakes that a server has under way, if a sixteenth of its budget allows.
-    pub max_handshakes: u32,
     /// How long a server that is shutting down lets open streams run.
     pub drain_timeout: Duration,
-    /// The TCP congestion control to ask Linux for. `None` leaves the system's choice. The default
-    /// is CUBIC, because on a fast network BBR's pacing costs the sender a fifth more CPU.
-    pub congestion_control: Option<&'static str>,
 }
 
 impl Default for Config {
@@ -52,9 +47,7 @@ impl Default for Config {
             ping_every: Duration::from_secs(5),
             dead_after: Duration::from_secs(10),
             handshake_timeout: Duration::from_secs(10),
-            max_handshakes: 1024,
             drain_timeout: Duration::from_secs(10),
-            congestion_control: Some("cubic"),
         }
     }
 }

@@ -72,7 +72,7 @@ impl Dialer {
         if hello.len() > MAX_MESSAGE {
             return Err(invalid("the credentials are too long").into());
         }
-        let connecting = Socket::connect(address, name.to_owned(), self.tls.clone(), &self.config);
+        let connecting = Socket::connect(address, name.to_owned(), self.tls.clone());
         let mut socket = Box::new(connecting.await?);
         socket.write_one(Frame::connection(Content::Hello(hello))).await?;
         let reply = socket.read_one().await?;

@@ -26,6 +26,9 @@ use crate::{Config, Incoming, Loss, Probe, ServerStream, accept};
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
 
+/// The most handshakes under way, however large the budget. More would only wait for the CPU.
+const MAX_HANDSHAKES: u64 = 1024;
+
 /// Handshakes together take at most this fraction of the budget, which fits between the ceilings
 /// for streams and for connections. More would clear a reconnect storm sooner, if the CPU allowed.
 const HANDSHAKE_DIVISOR: u64 = 16;
@@ -122,7 +125,7 @@ impl Server {
         let mut shutdown = pin!(shutdown);
         let mut handshakes = FuturesUnordered::new();
         let affordable = self.budget.usage().limit / HANDSHAKE_DIVISOR / self.handshake_bytes();
-        let permits = affordable.min(self.config.max_handshakes.into()) as u32;
+        let permits = affordable.min(MAX_HANDSHAKES) as u32;
         let mut incoming =
             Box::pin(accept(listener.into(), permits, self.config.handshake_timeout));
         let mut connections = Connections::default();
@@ -171,7 +174,7 @@ impl Server {
     ) -> Result<Accepted<S::Session>, Loss> {
         let handshake_charge =
             self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
-        let (mut socket, certificate) = Socket::accept(tcp, self.tls.clone(), &self.config).await?;
+        let (mut socket, certificate) = Socket::accept(tcp, self.tls.clone()).await?;
 
         let verdict = match socket.read_one().await.map(|frame| frame.content) {
             Ok(Content::Hello(payload)) => service.admit(&Hello { payload, address, certificate }),

@@ -115,9 +115,7 @@ pub(crate) async fn serve(stack: Stack, address: &str, keys: &str, budget: u64) 
 
 fn tune(tcp: TcpStream, stack: Stack) -> Result<TcpStream> {
     tcp.set_nodelay(true)?;
-    if let Some(name) = Config::default().congestion_control {
-        let _ = socket2::SockRef::from(&tcp).set_tcp_congestion(name.as_bytes());
-    }
+    let _ = socket2::SockRef::from(&tcp).set_tcp_congestion(b"cubic");
     if stack == Stack::H2Prompt {
         socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(16 * 1024)?;
     }

@@ -18,9 +18,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use self::inbox::{Inbox, ReadQuota};
 pub(crate) use self::outbox::Batch;
 use self::outbox::Outbox;
+use crate::Loss;
 use crate::batch_size::SMALL_BATCH;
 use crate::budget::{Block, Buffer};
-use crate::{Config, Loss};
 
 /// What a connection is charged, whatever it is doing:
 ///
@@ -47,10 +47,9 @@ impl Socket {
         address: &str,
         name: ServerName<'static>,
         tls: Arc<ClientConfig>,
-        config: &Config,
     ) -> Result<Self, Loss> {
         let mut tcp = TcpStream::connect(address).await?;
-        tune(&tcp, config)?;
+        tune(&tcp)?;
         let agreed = keelhaul_tls::connect(&mut tcp, tls, name).await?;
         Self::new(tcp, agreed)
     }
@@ -59,9 +58,8 @@ impl Socket {
     pub(crate) async fn accept(
         mut tcp: TcpStream,
         tls: Arc<ServerConfig>,
-        config: &Config,
     ) -> Result<(Self, Option<CertificateDer<'static>>), Loss> {
-        tune(&tcp, config)?;
+        tune(&tcp)?;
         let mut agreed = keelhaul_tls::accept(&mut tcp, tls).await?;
         let certificate = agreed.certificate.take();
         Ok((Self::new(tcp, agreed)?, certificate))
@@ -157,9 +155,10 @@ impl Socket {
     }
 }
 
-fn tune(tcp: &TcpStream, config: &Config) -> io::Result<()> {
+fn tune(tcp: &TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
-    config.congestion_control.inspect(|name| tcp.prefer_congestion_control(name));
+    // On a fast network, BBR's pacing costs the sender a fifth more CPU.
+    tcp.prefer_congestion_control("cubic");
     tcp.limit_unsent(SMALL_BATCH / 2)
 }
 

@@ -35,7 +35,6 @@ use crate::store::{Blocks, Buffer, Draft, Store};
 pub(crate) fn link_config() -> keelhaul_mux::Config {
     keelhaul_mux::Config {
         max_streams: 1024,
-        stream_charge: 4 << 10,
         // No body is longer, so no append need wait for credit twice.
         first_window: MAX_TRANSFER_BLOCKS,
         max_window: MAX_TRANSFER_BLOCKS,
