@@ -85,6 +85,10 @@ type value struct {
 
 // after returns the state that follows an event, and whether the event can happen in this one.
 func (v value) after(e *Event) (value, bool) {
+	// A condition that held shows which version a write in doubt had made.
+	if e.Kind != Refused && e.Kind != outlived && v.unnamed && e.Condition.Version >= v.version {
+		v = value{version: e.Condition.Version, present: true}
+	}
 	switch e.Kind {
 	case Wrote:
 		return value{version: e.Version, present: true}, e.Version > v.version && v.meets(e.Condition)
@@ -105,7 +109,7 @@ func (v value) after(e *Event) (value, bool) {
 	}
 }
 
-// meets takes it that a condition names a version only after some client has been told of it.
+// meets says whether a condition is sure to hold. An unnamed version may always be another.
 func (v value) meets(c history.Condition) bool {
 	if c.Version != 0 {
 		return v.present && !v.unnamed && v.version == c.Version

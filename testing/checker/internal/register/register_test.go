@@ -12,7 +12,7 @@ import (
 )
 
 // simulate records a true register. Each operation starts and ends up to `spread` turns from its
-// effect, and one write in `doubt` gets no answer.
+// effect, and one write in `doubt` gets no answer. A condition names a version that was told, or guesses one.
 func simulate(dice *rand.Rand, turns, spread, doubt int) []Event {
 	var events []Event
 	var version, told uint64
@@ -25,6 +25,8 @@ func simulate(dice *rand.Rand, turns, spread, doubt int) []Event {
 		if !read && dice.IntN(3) == 0 {
 			if e.Condition.Version = told; put && (told == 0 || dice.IntN(2) == 0) {
 				e.Condition = history.Condition{Absent: true}
+			} else if dice.IntN(3) == 0 {
+				e.Condition.Version = told + 1 + dice.Uint64N(2)
 			}
 		}
 		inDoubt := !read && dice.IntN(doubt) == 0
@@ -95,6 +97,44 @@ func TestPruningAndWindowsChangeNoVerdict(t *testing.T) {
 	}
 	if verdicts[Linearizable] < 1000 || verdicts[Impossible] < 1000 {
 		t.Fatalf("the histories are too much alike: %v", verdicts)
+	}
+}
+
+func TestATrueRegisterPasses(t *testing.T) {
+	dice := rand.New(rand.NewPCG(9, 10))
+	for round := range 10_000 {
+		events := simulate(dice, 14, 1+dice.IntN(5), 3)
+		if verdict, stuck := Check(events, time.Now().Add(time.Hour)); verdict != Linearizable {
+			t.Fatalf("round %d: the verdict is %v, at %v: %+v", round, verdict, &stuck, events)
+		}
+	}
+}
+
+func TestAConditionMayNameAVersionThatOnlyAWriteInDoubtCanHaveMade(t *testing.T) {
+	wrote := func(version, condition uint64, at int64) Event {
+		return Event{Kind: Wrote, Version: version, Condition: history.Condition{Version: condition}, Start: at, End: at + 1}
+	}
+	doubt := func(kind Kind, condition uint64, at int64) Event {
+		return Event{Kind: kind, Condition: history.Condition{Version: condition}, Start: at, End: Never}
+	}
+	first, inDoubt := wrote(1, 0, 0), doubt(MayWrite, 0, 10)
+	sawNothing := Event{Kind: SawNothing, Start: 40, End: 41}
+	for name, c := range map[string]struct {
+		want   Verdict
+		events []Event
+	}{
+		"it made it":               {Linearizable, []Event{first, inDoubt, wrote(3, 2, 20)}},
+		"a delete in doubt met it": {Linearizable, []Event{first, inDoubt, doubt(MayRemove, 2, 20), sawNothing}},
+		"nothing made it":          {Impossible, []Event{first, wrote(3, 2, 20)}},
+		"it began too late":        {Impossible, []Event{first, wrote(3, 2, 5), inDoubt}},
+		"it is not below the new":  {Impossible, []Event{first, inDoubt, wrote(3, 3, 20)}},
+		"it had been passed":       {Impossible, []Event{wrote(3, 0, 0), inDoubt, wrote(5, 2, 20)}},
+		"two writes met it":        {Impossible, []Event{first, inDoubt, doubt(MayWrite, 0, 11), wrote(3, 2, 20), wrote(5, 2, 20)}},
+		"it was used again":        {Impossible, []Event{first, inDoubt, doubt(MayRemove, 4, 20), sawNothing, wrote(3, 0, 50)}},
+	} {
+		if verdict, _ := Check(c.events, time.Now().Add(time.Hour)); verdict != c.want {
+			t.Errorf("%s: the verdict is %v", name, verdict)
+		}
 	}
 }
 

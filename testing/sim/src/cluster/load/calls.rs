@@ -86,9 +86,10 @@ impl Worker {
 
     /// Some are sent again later, when other writes may have come between.
     async fn write(&self, name: String, size: Option<usize>) -> Value {
-        // The checker cannot place a condition on a version that nobody has seen.
+        // A guess may name a version that only a write in doubt has made.
+        let guess = kernel::pick(&[0, 0, 0, 1, 2]);
         let condition = match &self.last_seen {
-            Some((seen, version)) if *seen == name => Some(Condition::Version(*version)),
+            Some((seen, version)) if *seen == name => Some(Condition::Version(version + guess)),
             _ => size.map(|_| Condition::Absent),
         };
         let condition = condition.filter(|_| kernel::chance(0.3));
