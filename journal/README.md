@@ -90,6 +90,7 @@ Many figures were taken on shared machines, and those entries give the load aver
 | [The keeper asks every storage node itself](watching-storage-nodes.md) | Letting nodes ask each other was cheaper, and hid those that the keeper could not reach. |
 | [Repair, moves, and what "healthy" means](repair.md) | There is no queue of repairs. The keeper compares nodes, and a move is a repair. |
 | [Auditing the disks](audit-of-the-disks.md) | The keeper keeps checking that the disks have every chunk that the catalog names. |
+| [A true health report](true-health-report.md) | Lost means known to be gone, and garbage is never taken for a lack of copies. |
 | [Failure domains that change](failure-domains.md) | Groups move until their copies are apart, and the health report counts domains, not nodes. |
 | [Collection: freeing space without ever freeing the wrong thing](collection.md) | An upload is first stopped from ever committing, and only then are its chunks deleted. |
 | [One name must not hold up collection](fair-collection.md) | The keeper reads a name's records once in a pass, however much garbage that name has. |

@@ -88,6 +88,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} chunks have no copy left, or too few pieces; keelhaul admin status names their objects"
+      - alert: KeelhaulChunksUnreachable
+        expr: max(keelhaul_keeper_unreachable_chunks) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} chunks cannot be read while storage nodes are down"
 
   - name: keelhaul-catalog
     rules:

@@ -48,23 +48,31 @@ impl<'a> Comparison<'a> {
         Ok(Self(Walk::new(storage, holders, from_ms)))
     }
 
-    /// The chunks of the next stretch that are `short`, and still are after each of the `pauses`.
+    /// The chunks of the next stretch that are `short`, and if they are few, still are after `pause`.
     pub(crate) async fn next(
         &mut self,
         short: impl Fn(&Copies) -> bool,
-        pauses: impl IntoIterator<Item = Duration>,
+        pause: Duration,
     ) -> Result<Option<Vec<Copies>>, Error> {
         let Some(mut suspects) = self.0.next().await? else { return Ok(None) };
         suspects.retain(&short);
-        for pause in pauses {
-            if !(1..=MAX_IN_FLIGHT).contains(&suspects.len()) {
-                break;
-            }
-            tokio::time::sleep(pause).await;
-            suspects = self.0.revisit(&suspects, Detail::Brief).await?;
-            suspects.retain(&short);
+        if (1..=MAX_IN_FLIGHT).contains(&suspects.len()) {
+            suspects = self.look_again(&suspects, short, pause).await?;
         }
         Ok(Some(suspects))
+    }
+
+    /// Those of `suspects` that are still `short` after `pause`.
+    pub(crate) async fn look_again(
+        &self,
+        suspects: &[Copies],
+        short: impl Fn(&Copies) -> bool,
+        pause: Duration,
+    ) -> Result<Vec<Copies>, Error> {
+        tokio::time::sleep(pause).await;
+        let mut suspects = self.0.revisit(suspects, Detail::Brief).await?;
+        suspects.retain(short);
+        Ok(suspects)
     }
 
     /// All that the nodes know of these chunks, which is needed to copy them.

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::Node;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -17,6 +18,7 @@ pub(crate) struct Metrics {
     pub(crate) groups_to_repair: Gauge,
     pub(crate) groups_moving: Gauge,
     pub(crate) lost_chunks: Gauge,
+    pub(crate) unreachable_chunks: Gauge,
     pub(crate) old_records: Gauge,
     pub(crate) bucket_bytes: ByBucket,
     pub(crate) bucket_objects: ByBucket,
@@ -82,18 +84,29 @@ impl Metrics {
         self.clear_usage();
     }
 
+    /// Shows what the audit has recorded in `map`.
+    pub(crate) fn show_findings(&self, map: &ClusterMap) {
+        self.lost_chunks.set(map.lost_chunks as i64);
+        self.unreachable_chunks.set(map.unreachable_chunks as i64);
+    }
+
     pub(crate) fn clear_usage(&self) {
         self.bucket_bytes.clear();
         self.bucket_objects.clear();
     }
 
-    fn gauges(&self) -> [(&str, &str, &Gauge); 6] {
+    fn gauges(&self) -> [(&str, &str, &Gauge); 7] {
         [
             ("leading", "1 if this keeper runs the jobs", &self.leading),
             ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
             ("groups_to_repair", "Groups whose nodes differ", &self.groups_to_repair),
             ("groups_moving", "Groups that still have leavers", &self.groups_moving),
             ("lost_chunks", "Chunks with no copy, or too few pieces", &self.lost_chunks),
+            (
+                "unreachable_chunks",
+                "Chunks that need a node that is down",
+                &self.unreachable_chunks,
+            ),
             ("old_records", "Records that have outlived retry_window by half", &self.old_records),
         ]
     }

@@ -2,7 +2,8 @@
 //!
 //! A garbage note, an old age or a missing copy makes a chunk a candidate, and no more. It is
 //! deleted when its upload can commit no more, and the references that were read after that do not
-//! name it. Such a proof never expires, so it does not matter how late the deletion arrives.
+//! name it. Such a proof never expires, so it does not matter how late the deletion arrives. The one
+//! exception is [a copy too damaged to name its owner](Reclaimer::delete_nameless).
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -145,6 +146,46 @@ impl Reclaimer<'_> {
         others
     }
 
+    /// Those of `chunks` that nothing saved needs just now. That is no proof that they may be deleted,
+    /// since an upload may be about to name them.
+    pub(crate) async fn needless_among(self, chunks: &[Copies]) -> Result<Vec<Key>, Error> {
+        let keys = chunks.iter().filter_map(|it| Some((it.owner()?, it.key))).collect();
+        let needless = async |(owner, mut keys): (Owner, Vec<Key>)| {
+            let uploads = uploads_of(keys.iter().copied());
+            let layouts = self.0.catalog.collector().live_references(&owner, &uploads).await?;
+            let named = self.named_by(&layouts).await?;
+            keys.retain(|key| !named.contains(key));
+            Ok(keys)
+        };
+        let answers = futures::stream::iter(by_name(keys)).map(needless);
+        answers.buffer_unordered(PARALLEL_PROOFS).try_concat().await
+    }
+
+    /// Deletes those of `unnamed` that no copy is well enough to name the owner of. The caller must
+    /// have found no record of them in the whole catalog.
+    ///
+    /// With no owner there is no upload to fence, so it may yet commit. A node therefore deletes only
+    /// a copy that is still damaged, which counts for nothing.
+    pub(crate) async fn delete_nameless(self, unnamed: &[Copies]) -> Result<(), Error> {
+        if self.spares_orphans() {
+            return Ok(());
+        }
+        let mut orders = BTreeMap::<_, Vec<_>>::new();
+        for Copies { key, held } in unnamed {
+            if held.iter().all(|(_, it)| it.damaged && it.owner.is_none()) {
+                held.iter()
+                    .for_each(|(holder, _)| orders.entry(*holder).or_default().push(key.id()));
+                self.0.metrics.orphan_chunks.inc();
+            }
+        }
+        for (holder, ids) in orders {
+            for ids in ids.chunks(IDS_PER_REMOVE) {
+                self.0.storage.remove_damaged(holder, ids.to_vec()).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// After a restore, they are all that is left of whatever was saved since the backup.
     fn spares_orphans(self) -> bool {
         self.0.map().restored.is_some()
@@ -163,19 +204,16 @@ impl Reclaimer<'_> {
             return HashSet::new();
         }
         // A proof reads all of a name's records, so it is made once for all of its chunks.
-        let mut by_name = BTreeMap::<_, Vec<_>>::new();
-        for (owner, key) in candidates {
-            by_name.entry((owner.bucket_id, owner.name.clone())).or_default().push(key);
-        }
-        let prove = async |((bucket_id, name), keys)| {
-            let owner = &Owner { bucket_id, name };
+        let prove = async |(owner, keys)| {
+            let owner = &owner;
             let orphans = async {
                 self.orphans_among(owner, self.over(owner, keys, &abandoned).await?).await
             };
             let spare = |error: &Error| tracing::debug!(%error, "sparing a name's chunks");
             orphans.await.inspect_err(spare).unwrap_or_default()
         };
-        let proofs = futures::stream::iter(by_name).map(prove).buffer_unordered(PARALLEL_PROOFS);
+        let proofs =
+            futures::stream::iter(by_name(candidates)).map(prove).buffer_unordered(PARALLEL_PROOFS);
         proofs.concat().await.into_iter().collect()
     }
 
@@ -252,6 +290,14 @@ impl Reclaimer<'_> {
         };
         futures::stream::iter(requests).for_each_concurrent(PARALLEL_REMOVES, remove).await;
     }
+}
+
+fn by_name(chunks: Vec<(&Owner, Key)>) -> Vec<(Owner, Vec<Key>)> {
+    let mut names = BTreeMap::<_, Vec<_>>::new();
+    for (owner, key) in chunks {
+        names.entry((owner.bucket_id, owner.name.clone())).or_default().push(key);
+    }
+    names.into_iter().map(|((bucket_id, name), keys)| (Owner { bucket_id, name }, keys)).collect()
 }
 
 fn uploads_of(keys: impl Iterator<Item = Key>) -> Vec<UploadId> {

@@ -16,10 +16,14 @@ pub struct Report {
     /// Copies on nodes that are down do not count, and those in one failure domain count as one.
     /// When it is large, it is an estimate.
     pub under_replicated_chunks: u64,
-    /// Those of them that have no undamaged copy at all, or too few pieces to be read.
+    /// Those of them that are known to be gone: every storage node has answered, and they have no
+    /// undamaged copy, or too few pieces to be read.
     pub lost_chunks: u64,
     /// The objects that those belong to, or the first of them if there are many.
     pub lost_objects: Vec<LostObject>,
+    /// Those that the latest audit could not find either, while some storage node was down.
+    pub unreachable_chunks: u64,
+    pub unreachable_objects: Vec<LostObject>,
     /// The catalog was restored, and what its backup did not know of is still on the disks.
     pub collection_held: bool,
     /// Why it is not healthy, for people.
@@ -57,7 +61,7 @@ pub struct ShardReport {
     pub members_up: usize,
 }
 
-/// An object that has lost some of its bytes.
+/// An object some of whose bytes cannot be read.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct LostObject {
     pub tenant: String,

@@ -101,8 +101,18 @@ impl StorageAdmin {
         Holder { node, column }: Holder,
         ids: Vec<ChunkId>,
     ) -> Result<(), Error> {
-        let column = column.id();
-        self.ask(node, Operation::Remove(Remove { column, ids }), REQUEST_TIMEOUT).await
+        let remove = Remove { column: column.id(), ids, only_damaged: false };
+        self.ask(node, Operation::Remove(remove), REQUEST_TIMEOUT).await
+    }
+
+    /// The same for those of them that the node knows to be damaged.
+    pub(crate) async fn remove_damaged(
+        &self,
+        holder: Holder,
+        ids: Vec<ChunkId>,
+    ) -> Result<(), Error> {
+        let remove = Remove { column: holder.column.id(), ids, only_damaged: true };
+        self.ask(holder.node, Operation::Remove(remove), REQUEST_TIMEOUT).await
     }
 
     pub(crate) async fn drop_group(&self, holder: Holder, epoch: Epoch) -> Result<(), Error> {

@@ -59,7 +59,7 @@ impl Survey {
             })
     }
 
-    /// What has happened since the last complete audit began that could have lost chunks.
+    /// What has happened since the last complete audit began that could have lost chunks, or found them.
     ///
     /// A disk can be wiped or swapped for an older copy only while its node is stopped, so every
     /// start counts. A node that was removed may have taken the last copy of a chunk with it.
@@ -72,6 +72,9 @@ impl Survey {
         let remaining = map.storage_nodes.iter().filter(|node| audited.contains_key(&node.id.0));
         if remaining.count() < audited.len() {
             events.push("a storage node was removed".to_owned());
+        }
+        if map.unreachable_chunks > 0 && self.statuses.values().all(Result::is_ok) {
+            events.push("the storage nodes that were down are back".to_owned());
         }
         if map.restored.is_some_and(|restored| !restored.audited) {
             events.push("the catalog was restored".to_owned());
@@ -108,6 +111,11 @@ impl GroupSurvey {
     /// How many chunks the fullest node has.
     pub(crate) fn chunks(&self) -> u64 {
         self.holders().map(|(_, digest)| digest.chunks).max().unwrap_or(0)
+    }
+
+    /// Whether no node has anything of it, damaged or not.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.holders().all(|(_, digest)| digest.chunks + digest.damaged_chunks == 0)
     }
 
     /// Whether any node but the members may hold chunks of the group.

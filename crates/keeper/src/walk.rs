@@ -100,8 +100,8 @@ impl Copies {
         known.len() < self.scheme().data() && self.held.iter().all(|(_, it)| !it.damaged)
     }
 
-    /// Whether all that is left is one copy or piece, too damaged to say whose it is. It can be neither
-    /// repaired nor proved to be garbage. If the catalog does name it, it is for the audit to report.
+    /// Whether all that is left is one copy or piece, too damaged to say whose it is. It cannot be
+    /// repaired. If the catalog names it, it is for the audit to report, and if not, for the sweep.
     pub(crate) fn is_nameless(&self) -> bool {
         self.held.len() == 1 && self.model().is_none()
     }

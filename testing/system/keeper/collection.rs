@@ -1,5 +1,7 @@
 //! What is no longer needed goes, and nothing else does.
 
+use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -7,8 +9,9 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
 use keelhaul_lab::{Builder, Cluster, TIMEOUT, wait_until};
+use serde_json::Value;
 
-use crate::harness::{BUCKET, Harness, MIB, body, held_bytes};
+use crate::harness::{BUCKET, Harness, MIB, body, files_under, held_bytes};
 
 /// More than one chunk, so that an upload of it has sealed one before it ends.
 const LONG: usize = 40 * MIB;
@@ -322,4 +325,45 @@ fn p1_d_an_idle_upload_that_a_purged_fence_refuses_is_sent_again() {
     assert!(refusals() > 0.0);
     cluster.record("idle", 1, MIB);
     cluster.verify();
+}
+
+/// A copy's record begins with its owner's name, which is how the catalog is asked about it.
+#[test]
+fn garbage_too_damaged_to_name_its_owner_goes_and_a_saved_chunk_so_damaged_stays() {
+    let settings = Cluster::builder().set("keeper.grace=1s").set("keeper.abandon_after=4s");
+    let cluster = Harness::start(settings.storage(3).set("storage.scrub_pause=1s"));
+    let damage_name = |node: &str, name: &str| {
+        let files = files_under(&cluster.node(node).data_dir);
+        let find = |path| {
+            let at =
+                fs::read(path).unwrap().windows(name.len()).position(|it| it == name.as_bytes());
+            Some((fs::File::options().write(true).open(path).unwrap(), at?))
+        };
+        let (file, at) = files.iter().find_map(find).expect("the name");
+        file.write_at(b"?", at as u64).unwrap();
+    };
+    cluster.fill("unwanted", 1);
+    cluster.fill("precious", 1);
+    cluster.wait_healthy();
+    cluster.terminate("storage-0");
+    cluster.delete("unwanted");
+    cluster.wait_status("the others have deleted it", |status| status["chunks"] == 1);
+    cluster.terminate("storage-1");
+    cluster.terminate("storage-2");
+    damage_name("storage-0", "unwanted/0");
+    cluster.names("storage").iter().for_each(|node| damage_name(node, "precious/0"));
+    cluster.start_all();
+
+    let held = |status: &Value, field: &str| -> u64 {
+        status["nodes"].as_array().into_iter().flatten().filter_map(|it| it[field].as_u64()).sum()
+    };
+    let only_the_saved_one_is_left = |status: &Value| {
+        status["lost_chunks"] == 1
+            && (held(status, "chunks"), held(status, "damaged_chunks")) == (0, 3)
+    };
+    cluster.wait_status("only the saved one is left", only_the_saved_one_is_left);
+    let sweeps = || cluster.keeper_metric(r#"passes_total{task="sweep"}"#);
+    let before = sweeps();
+    wait_until("a whole sweep has followed", || sweeps() >= before + 2.0);
+    assert!(only_the_saved_one_is_left(&cluster.admin_status()));
 }

@@ -28,15 +28,18 @@ fn healthy_cluster(builder: Builder) -> Harness {
 /// Waits until the status names exactly these objects as lost. It may not be healthy meanwhile.
 fn wait_lost(cluster: &Cluster, names: impl IntoIterator<Item = String>) {
     let expected: BTreeSet<_> = names.into_iter().collect();
+    cluster.wait_status("the lost objects are named", |status| {
+        assert_ne!(status["healthy"], true, "{status:#}");
+        names_in(&status["lost_objects"]) == expected
+    });
+}
+
+fn names_in(objects: &Value) -> BTreeSet<String> {
     let name = |object: &Value| {
         assert!(object["tenant"] == "default" && object["bucket"] == BUCKET, "{object}");
         object["name"].as_str().unwrap().to_owned()
     };
-    cluster.wait_status("the lost objects are named", |status| {
-        assert_ne!(status["healthy"], true, "{status:#}");
-        let named = status["lost_objects"].as_array().into_iter().flatten();
-        named.map(name).collect::<BTreeSet<_>>() == expected
-    });
+    objects.as_array().into_iter().flatten().map(name).collect()
 }
 
 fn numbered(prefix: &str, count: usize) -> impl Iterator<Item = String> {
@@ -91,6 +94,34 @@ fn p1_h_objects_lost_to_a_wiped_disk_and_a_removed_node_are_named() {
     cluster.run(&["cluster", "add", dir, "storage", "--no-wait"]);
     cluster.run(&["cluster", "remove", dir, "storage-2"]);
     wait_lost(&cluster, numbered("lost", 200));
+}
+
+/// The silent node has the last copies, and its groups have moved on without it.
+#[test]
+fn p1_h_objects_that_a_silent_node_may_have_are_unreachable_and_not_lost() {
+    let cluster = healthy_cluster(Cluster::builder().set("keeper.dead_after=3s"));
+    cluster.kill("storage-0");
+    cluster.fill("away", 50);
+    cluster.kill("storage-1");
+    cluster.wipe("storage-2");
+    cluster.start_node("storage-0");
+    cluster.start_node("storage-2");
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "storage", "--no-wait"]);
+    wait_until("its groups have moved", || cluster.keeper_metric("repaired_chunks_total") >= 200.0);
+    let status = cluster.wait_status("the objects are named", |status| {
+        assert!(status["healthy"] == false && status["lost_chunks"] == 0, "{status:#}");
+        status["moving_groups"] == 0 && status["unreachable_chunks"] == 50
+    });
+    assert_eq!(names_in(&status["unreachable_objects"]), numbered("away", 50).collect());
+    let audits = cluster.keeper_metric("audits_total");
+    wait_until("a whole audit has followed", || {
+        cluster.keeper_metric("audits_total") > audits + 1.0
+    });
+    assert_eq!(cluster.admin_status()["lost_chunks"], 0);
+
+    cluster.start_node("storage-1");
+    cluster.wait_healthy();
+    cluster.verify();
 }
 
 /// The upload can still be completed, and its object then has a manifest that is not lost.

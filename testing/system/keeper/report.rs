@@ -1,8 +1,10 @@
 //! `healthy` is leave to stop the next node.
 
+use futures::StreamExt;
 use keelhaul_lab::{Cluster, wait_until};
+use serde_json::Value;
 
-use crate::harness::Harness;
+use crate::harness::{BUCKET, Harness, body, has_problem};
 
 #[test]
 fn it_is_never_healthy_just_after_a_node_of_any_role_has_stopped() {
@@ -40,6 +42,44 @@ fn it_is_healthy_under_load_but_not_while_a_node_that_is_up_lacks_chunks() {
         status["nodes"].as_array().unwrap().iter().all(|node| node["up"] == true),
         "{status:#}"
     );
+}
+
+/// While a large collection is under way, some nodes have deleted what others still hold. Here that
+/// lasts, since one node misses the collection, and then nothing may be deleted or copied.
+#[test]
+fn p1_h_thousands_of_chunks_that_only_some_nodes_have_are_short_only_if_they_are_not_garbage() {
+    const MANY: u64 = 6000;
+    let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=1s"));
+    let dir = cluster.dir().to_str().unwrap();
+    let save = |name: &str| {
+        let upload = cluster.client.create_multipart(BUCKET, name, Default::default());
+        let upload = cluster.runtime.block_on(upload).unwrap();
+        let parts = (1..=MANY).map(|n| upload.put_part(n as u32, body(n, 10), None));
+        let parts = futures::stream::iter(parts).buffered(64).map(Result::unwrap);
+        let parts: Vec<_> = cluster.runtime.block_on(parts.collect());
+        cluster.runtime.block_on(upload.complete(&parts, Default::default())).unwrap();
+    };
+    let has_many = |status: &Value| status["chunks"].as_u64() >= Some(MANY);
+    save("garbage");
+    cluster.wait_healthy();
+    cluster.terminate("storage-0");
+    cluster.runtime.block_on(cluster.client.delete(BUCKET, "garbage", Default::default())).unwrap();
+    cluster.wait_status("the others have deleted it", |status| status["chunks"] == 0);
+    cluster.names("keeper").iter().for_each(|keeper| cluster.terminate(keeper));
+    let settings = ["--set", "keeper.repair_rate=1B/s", "--set", "keeper.grace=1h"];
+    cluster.run(&[&["cluster", "up", dir, "--detach"][..], &settings].concat());
+    let status = cluster.wait_status("garbage is no ill health", |it| it["healthy"] == true);
+    assert!(has_many(&status) && status["under_replicated_chunks"] == 0, "{status:#}");
+
+    // The nodes now have about as many chunks each, and the garbage comes first in their lists.
+    cluster.terminate("storage-0");
+    save("kept");
+    cluster.start_node("storage-0");
+    cluster.wait_status("nothing else is wrong", |status| {
+        assert_eq!(status["healthy"], false, "{status:#}");
+        status["problems"].as_array().is_some_and(|it| it.len() == 1)
+            && has_problem(status, "short of copies")
+    });
 }
 
 #[test]
@@ -94,7 +134,7 @@ fn it_names_each_shards_leader_and_says_when_there_is_none() {
 fn a_node_that_asks_for_another_neither_hides_its_death_nor_takes_it_along() {
     let cluster = Harness::start(Cluster::builder().storage(18));
     cluster.fill("objects", 20);
-    let down = |status: &serde_json::Value| -> Vec<String> {
+    let down = |status: &Value| -> Vec<String> {
         let nodes = status["nodes"].as_array().unwrap().iter();
         nodes.filter(|it| it["up"] == false).map(|it| it["name"].as_str().unwrap().into()).collect()
     };

@@ -49,7 +49,7 @@ impl GroupRepair {
         };
         let mut comparison = Comparison::start(storage, &holders).await?;
         let mut whole = true;
-        while let Some(short) = comparison.next(is_short, [SETTLE]).await? {
+        while let Some(short) = comparison.next(is_short, SETTLE).await? {
             whole &= self.copy(comparison.describe(&short).await?, &members).await?;
         }
 

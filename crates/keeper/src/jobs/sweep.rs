@@ -5,7 +5,8 @@
 //! catalog is asked about a single chunk only if it is unmarked, which nearly none is.
 //!
 //! One whose upload is fenced goes at once. Any other may be of a live upload, so it gets a note, and
-//! the collector looks again after `abandon_after`.
+//! the collector looks again after `abandon_after`. One that is too damaged to name its owner cannot be
+//! asked about, so it goes on the strength of the marks alone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,24 @@ enum Mark {
     Upload((u64, u64)),
 }
 
+/// The chunks that the catalog names.
+struct Marks {
+    filter: BloomFilter,
+    /// Every manifest could be read.
+    are_complete: bool,
+}
+
+impl Marks {
+    async fn add(&mut self, keeper: &Keeper, layout: &Layout, mark: impl Fn(Key) -> Mark) {
+        // What an unreadable manifest hides goes unmarked, but the same failure fails its proof.
+        let chunks = keeper.storage.chunks(layout).await.unwrap_or_else(|_| {
+            self.are_complete = false;
+            layout.extents.iter().filter_map(|extent| extent.chunk).collect()
+        });
+        chunks.iter().for_each(|chunk| self.filter.insert(mark(Key::of(chunk))));
+    }
+}
+
 impl Job for Sweep {
     const NAME: &str = "sweep";
 
@@ -47,20 +66,21 @@ impl Job for Sweep {
         // A busy cluster has many chunks that are unmarked just because they are new. If a clock
         // is wrong, that hides an orphan for a while or makes a needless suspect, and no more.
         let new_from_ms = now_ms().saturating_sub(1000);
-        let marks = mark(keeper, chunks).await?;
+        let Marks { filter: marks, are_complete } = mark(keeper, chunks).await?;
         let is_suspect = |Copies { key, .. }: &Copies| {
             !(new_from_ms..=now_ms()).contains(&key.started_ms)
                 && !marks.may_contain(Mark::Chunk(*key))
                 && !marks.may_contain(Mark::Upload(upload_of(*key)))
         };
         let mut room = MAX_NOTES;
-        for group_survey in group_surveys.iter().filter(|group_survey| group_survey.chunks() > 0) {
-            if let Err(error) = sweep_group(keeper, group_survey, is_suspect, &mut room).await {
+        for group_survey in group_surveys.iter().filter(|group_survey| !group_survey.is_empty()) {
+            let swept = sweep_group(keeper, group_survey, is_suspect, are_complete, &mut room);
+            if let Err(error) = swept.await {
                 tracing::warn!(group = %group_survey.number, %error, "a group was not swept");
             }
         }
         let groups =
-            group_surveys.iter().filter(|group_survey| group_survey.chunks() > 0).count() as u64;
+            group_surveys.iter().filter(|group_survey| !group_survey.is_empty()).count() as u64;
         let work = chunks + groups.saturating_sub(FREE_GROUPS) * CHUNKS_PER_GROUP;
         Ok(rest_for(keeper.config.abandon_after.0).max(rest_after_scan(work)))
     }
@@ -71,6 +91,7 @@ async fn sweep_group(
     keeper: &Keeper,
     group_survey: &GroupSurvey,
     is_suspect: impl Fn(&Copies) -> bool,
+    marks_are_complete: bool,
     room: &mut usize,
 ) -> Result<(), Error> {
     let holders = ids(group_survey.holders());
@@ -78,6 +99,9 @@ async fn sweep_group(
     while let Some(mut chunks) = walk.next().await? {
         chunks.retain(&is_suspect);
         let chunks = walk.revisit(&chunks, Detail::Full).await?;
+        if marks_are_complete {
+            keeper.reclaimer().delete_nameless(&chunks).await?;
+        }
         let mut unproven =
             keeper.reclaimer().delete_orphans(group_survey.number, chunks, |_| false).await;
         unproven.truncate(*room);
@@ -88,25 +112,23 @@ async fn sweep_group(
 }
 
 /// Scans in the order in which a chunk can move, so that one which moves meanwhile is still seen.
-/// Nothing's safety depends on that: a chunk that is missed is merely looked into.
-async fn mark(keeper: &Keeper, chunks: u64) -> Result<BloomFilter, Error> {
+async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
     let catalog = &keeper.catalog;
-    let mut marks = BloomFilter::new(chunks, keeper.node.budget().usage().limit / 2);
+    let filter = BloomFilter::new(chunks, keeper.node.budget().usage().limit / 2);
+    let mut marks = Marks { filter, are_complete: true };
     let mut scan = Scan::start();
     while let Some(page) =
         scan.next(|at| async move { catalog.scanner().checkpoints(&at).await }).await?
     {
         for unfinished in page {
-            for key in keys(keeper, &unfinished.layout).await {
-                marks.insert(Mark::Upload(upload_of(key)));
-            }
+            marks.add(keeper, &unfinished.layout, |key| Mark::Upload(upload_of(key))).await;
         }
     }
     let mut scan = Scan::start();
     while let Some(page) = scan.next(|at| async move { catalog.scanner().parts(&at).await }).await?
     {
         for (_, part) in page {
-            keys(keeper, &part.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
+            marks.add(keeper, &part.layout, Mark::Chunk).await;
         }
     }
     let mut scan = Scan::start();
@@ -114,7 +136,7 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<BloomFilter, Error> {
         scan.next(|at| async move { catalog.scanner().objects(&at).await }).await?
     {
         for (_, object) in page {
-            keys(keeper, &object.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
+            marks.add(keeper, &object.layout, Mark::Chunk).await;
         }
     }
     let mut scan = Scan::start();
@@ -122,15 +144,10 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<BloomFilter, Error> {
         scan.next(|at| async move { catalog.scanner().garbage(&at).await }).await?
     {
         for note in page {
-            keys(keeper, &note.layout).await.for_each(|key| marks.insert(Mark::Chunk(key)));
+            marks.add(keeper, &note.layout, Mark::Chunk).await;
         }
     }
     Ok(marks)
-}
-
-/// What an unreadable manifest hides goes unmarked, but the same failure spares it from deletion.
-async fn keys(keeper: &Keeper, layout: &Layout) -> impl Iterator<Item = Key> + use<> {
-    keeper.storage.known_chunks(layout).await.into_iter().map(|chunk| Key::of(&chunk))
 }
 
 fn upload_of(key: Key) -> (u64, u64) {

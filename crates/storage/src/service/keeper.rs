@@ -40,9 +40,13 @@ impl StorageService {
                 let epochs = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
                 Ok(self.store.upkeep().raise_min_epochs(epochs).await?)
             }
-            Operation::Remove(Remove { column, ids }) => {
+            Operation::Remove(Remove { column, ids, only_damaged }) => {
                 let keys = ids.into_iter().map(|id| Key::try_from(Some(id)));
-                Ok(self.store.upkeep().remove(column, keys.collect::<Result<_, _>>()?).await?)
+                let keys = keys.collect::<Result<_, _>>()?;
+                match only_damaged {
+                    true => Ok(self.store.upkeep().remove_damaged(column, keys).await?),
+                    false => Ok(self.store.upkeep().remove(column, keys).await?),
+                }
             }
             Operation::DropGroup(order) => {
                 Ok(self.store.upkeep().drop_group(order.column, order.epoch).await?)

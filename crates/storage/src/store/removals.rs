@@ -5,6 +5,7 @@
 //! than clients overwrite. So all the requests that queued during one deletion make up the next.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use keelhaul_model::ColumnId;
 use parking_lot::Mutex;
@@ -43,6 +44,21 @@ impl Upkeep<'_> {
                 worked = self.0.blocking(|core| core.remove_waiting()) => worked?,
             }
         }
+    }
+
+    /// Durably deletes those of the chunks that are here and damaged. A good copy takes a damaged
+    /// one's place only after deleting it, which cannot happen in the middle of this.
+    pub(crate) async fn remove_damaged(
+        self,
+        column: ColumnId,
+        keys: Vec<Key>,
+    ) -> Result<(), Error> {
+        let remove = move |core: &Arc<Core>| {
+            let _alone = core.alone()?;
+            let damaged = keys.into_iter().filter(|&key| core.index.read().is_damaged(column, key));
+            core.delete_present(damaged.map(|key| (column, key)).collect())
+        };
+        self.0.blocking(remove).await
     }
 }
 

@@ -262,7 +262,10 @@ async fn the_keeper_lists_raises_epochs_removes_and_drops() {
     assert_eq!(fetch(&keeper, &[&samples[0]], &[], Epoch(1)).await, [ErrorKind::StaleEpoch]);
 
     let ids = [0, 0, 7].map(|number| samples[number].chunk.id.unwrap()).to_vec();
-    keeper.ask::<()>(Operation::Remove(Remove { column: ColumnId(3), ids })).await.unwrap();
+    keeper
+        .ask::<()>(Operation::Remove(Remove { column: ColumnId(3), ids, only_damaged: false }))
+        .await
+        .unwrap();
     assert_eq!(keeper.get(&samples[7]).await, Err(ErrorKind::ChunkMissing));
     let digest = keeper.status().await.digests[0];
     assert_eq!((digest.chunks, digest.bytes, digest.min_epoch), (999, 99_900, Epoch(2)));
@@ -294,7 +297,10 @@ async fn p1_e_a_full_node_refuses_and_gets_real_space_back_by_deleting() {
 
     let (kept, removed): (Vec<_>, Vec<_>) = samples.iter().partition(|s| s.chunk.salt % 4 == 0);
     let ids = removed.iter().map(|sample| sample.chunk.id.unwrap()).collect();
-    keeper.ask::<()>(Operation::Remove(Remove { column: ColumnId(3), ids })).await.unwrap();
+    keeper
+        .ask::<()>(Operation::Remove(Remove { column: ColumnId(3), ids, only_damaged: false }))
+        .await
+        .unwrap();
     until(&keeper, |status| status.used_bytes < 17 << 20).await;
     assert!(disk_usage(&node) < 17 << 20);
     try_join_all(kept.iter().map(|sample| keeper.get(sample))).await.unwrap();

@@ -33,7 +33,22 @@ pub(super) struct Status {
     pub(super) roster_revision: u64,
     pub(super) chunks: u64,
     pub(super) lost_chunks: u64,
+    pub(super) unreachable_chunks: u64,
+    pub(super) under_replicated_chunks: u64,
+    nodes: Vec<Node>,
     pub(super) coded_bytes: u64,
+}
+
+impl Status {
+    pub(super) fn shows_damage(&self) -> bool {
+        self.nodes.iter().any(|node| node.damaged_chunks > 0)
+    }
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+struct Node {
+    damaged_chunks: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +83,7 @@ pub(super) struct Operator<'a> {
     pub(super) client: Client,
     /// The most storage nodes that the cluster has had, which decides how its groups are coded.
     most_storage_nodes: Cell<usize>,
-    /// A disk has been destroyed since the cluster was last healthy. If other nodes are silent too, a
-    /// report may call a chunk lost until they return.
+    /// More disks have been destroyed than the cluster can bear.
     pub(super) expects_losses: Cell<bool>,
 }
 
@@ -103,6 +117,9 @@ impl<'a> Operator<'a> {
                 let name = machine.name;
                 require!(machine.starts.get() > starts, Check::Health, "healthy, with {name} down");
             }
+        }
+        if status.unreachable_chunks > 0 {
+            count("a report showed unreachable chunks");
         }
         if status.coded_bytes > 0 {
             count("a report showed coded chunks");
@@ -142,7 +159,6 @@ impl<'a> Operator<'a> {
         let revision = self.world.roster.borrow().revision;
         self.await_status(Check::Recovery, |it| it.healthy && it.roster_revision == revision).await;
         tracing::info!("HEALTHY");
-        self.expects_losses.set(false);
     }
 
     /// Waits until the cluster is as its roster says, and then switches off the servers that have left.

@@ -11,7 +11,7 @@ use super::disk::Disk;
 use super::faults::{self, Kind};
 use super::load::{self, Application, Phase};
 use super::machine::Machine;
-use super::operator::{Change, Operator, PATIENCE};
+use super::operator::{Change, Operator, PATIENCE, Status};
 use super::verdict::{Check, count, require};
 use super::world::World;
 use crate::kernel;
@@ -91,7 +91,6 @@ impl Scenario<'_> {
         let mut destruction = None;
         if kernel::chance(plan.destroy_chance) {
             self.await_repair(has_damage).await;
-            self.operator.expects_losses.set(true);
             let kind = kernel::pick(&Kind::DESTRUCTIVE);
             has_damage = kind == Kind::Damage;
             destruction = Some((kind, self.one_failure_domain()));
@@ -190,8 +189,9 @@ impl Scenario<'_> {
 
     async fn check_garbage_goes(&self) {
         tracing::info!("DELETING");
-        load::delete_everything(&self.operator.client).await;
-        self.operator.await_status(Check::Garbage, |it| it.healthy && it.chunks == 0).await;
+        self.delete_beside_a_slow_disk().await;
+        let is_empty = |it: &Status| it.chunks == 0 && !it.shows_damage();
+        self.operator.await_status(Check::Garbage, |it| it.healthy && is_empty(it)).await;
         let (tuning, deadline) = (self.world.plan.settings.tuning, Instant::now() + PATIENCE);
         let allowed = 2 * tuning.garbage_slack_bytes
             + SPARE_SEGMENTS * tuning.max_segment_bytes.max(512 << 10);
@@ -208,6 +208,31 @@ impl Scenario<'_> {
             }
         }
         count("ending: all garbage went");
+    }
+
+    /// One node deletes later than the others, which no report may take for a lack of copies.
+    async fn delete_beside_a_slow_disk(&self) {
+        let delete = async {
+            load::delete_everything(&self.operator.client).await;
+            sleep(self.world.plan.settings.grace + OUTAGE).await;
+        };
+        let read_reports = async {
+            loop {
+                let status = self.operator.status().await;
+                let is_only_short =
+                    status.under_replicated_chunks > 0 && status.problems.len() == 1;
+                let is_false = is_only_short && !status.shows_damage();
+                require!(!is_false, Check::Health, "only garbage is short: {status:?}");
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let slow = kernel::pick(&self.world.with_role(Some(Role::Storage)));
+        let device = slow.disk.borrow().as_ref().expect("it has a disk").device().clone();
+        device.condition().is_slow_by = Duration::from_millis(kernel::pick(&[0, 300, 2000]));
+        tokio::select! {
+            () = delete => device.condition().is_slow_by = Duration::ZERO,
+            () = read_reports => unreachable!("it never ends"),
+        }
     }
 
     /// Destroys many disks at once. The cluster may then be healthy only if nothing was lost.

@@ -27,13 +27,13 @@ pub(super) static TEMPORARY_FOLDER: OnceLock<PathBuf> = OnceLock::new();
 pub(crate) enum Check {
     /// The checker finds no broken promise in what the clients saw.
     History,
-    /// No report finds a lost chunk unless a disk has just been destroyed, and at the end every object can be read.
+    /// No report finds a lost chunk before a disaster, and at the end every object can be read.
     NoLoss,
     /// What the checker's histories cannot express holds too: see `load/scripts.rs`.
     Script,
     /// A feed has exactly the changes that were made, and a cursor lasts as long as it should.
     Feed,
-    /// The report does not say "healthy" while a node is down or an object is lost.
+    /// The report does not say "healthy" while a node is down or an object is lost, nor call garbage short.
     Health,
     /// Nothing panics, aborts or hangs.
     NoPanic,

@@ -1,4 +1,4 @@
-//! What one pass has found to be lost, and how that gets into the cluster map.
+//! The chunks that one pass could not find, and how they get into the cluster map.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -10,66 +10,108 @@ use prost::Message;
 
 use crate::{Error, Keeper};
 
-/// Every node holds the cluster map, so the list of lost objects in it is bounded.
+/// Every node holds the cluster map, so each list of objects in it is bounded.
 const MAX_LISTED: usize = 1000;
 const MAX_LISTED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
-pub(super) struct Findings(Mutex<Lost>);
-
-#[derive(Clone, Default)]
-struct Lost {
-    chunks: u64,
-    /// By bucket id and name. Keeping the first in that order, and not the first that were found,
-    /// gives each pass the same list, so that the map does not change for nothing.
-    objects: BTreeSet<(BucketId, String)>,
+pub(super) struct Findings {
+    /// Every storage node has said that it does not have them.
+    pub(super) lost: Tally,
+    /// A node that is down may have them.
+    pub(super) unreachable: Tally,
 }
 
 impl Findings {
-    pub(super) fn add_chunk_of(&self, owner: &Owner) {
-        let mut lost = self.0.lock();
-        lost.chunks += 1;
-        lost.objects.insert((owner.bucket_id, owner.name.clone()));
-        if lost.objects.len() > MAX_LISTED {
-            lost.objects.pop_last();
-        }
+    pub(super) fn is_empty(&self) -> bool {
+        self.lost.chunks() + self.unreachable.chunks() == 0
     }
 
-    pub(super) fn chunks(&self) -> u64 {
-        self.0.lock().chunks
-    }
-
-    /// Replaces the losses that the map lists with these, and makes `edit` in the same change.
+    /// Replaces the findings in the map with these, and makes `edit` in the same change.
     pub(super) async fn publish(
         &self,
         keeper: &Keeper,
         edit: impl Fn(&mut ClusterMap),
     ) -> Result<(), Error> {
-        let Lost { chunks, objects } = self.0.lock().clone();
-        let listed = if objects.is_empty() { Vec::new() } else { list(keeper, objects).await? };
+        let (lost, unreachable) =
+            (self.lost.list(keeper).await?, self.unreachable.list(keeper).await?);
         let record = keeper.edit_map(|map| {
-            (map.lost_chunks, map.lost_objects) = (chunks, listed.clone());
+            (map.lost_chunks, map.lost_objects) = lost.clone();
+            (map.unreachable_chunks, map.unreachable_objects) = unreachable.clone();
             edit(map);
+            Ok(())
+        });
+        record.await
+    }
+
+    /// For a pass that has not ended. It replaces only a list that it has outgrown.
+    pub(super) async fn publish_so_far(&self, keeper: &Keeper) -> Result<(), Error> {
+        let map = keeper.map();
+        let outgrown = async |tally: &Tally, published| match tally.chunks() > published {
+            true => tally.list(keeper).await.map(Some),
+            false => Ok(None),
+        };
+        let lost = outgrown(&self.lost, map.lost_chunks).await?;
+        let unreachable = outgrown(&self.unreachable, map.unreachable_chunks).await?;
+        if lost.is_none() && unreachable.is_none() {
+            return Ok(());
+        }
+        let record = keeper.edit_map(|map| {
+            if let Some(lost) = &lost {
+                (map.lost_chunks, map.lost_objects) = lost.clone();
+            }
+            if let Some(unreachable) = &unreachable {
+                (map.unreachable_chunks, map.unreachable_objects) = unreachable.clone();
+            }
             Ok(())
         });
         record.await
     }
 }
 
-async fn list(
-    keeper: &Keeper,
+/// A count of chunks, and the first of their objects.
+#[derive(Default)]
+pub(super) struct Tally(Mutex<Counted>);
+
+#[derive(Clone, Default)]
+struct Counted {
+    chunks: u64,
+    /// By bucket id and name. Keeping the first in that order, and not the first that were found,
+    /// gives each pass the same list, so that the map does not change for nothing.
     objects: BTreeSet<(BucketId, String)>,
-) -> Result<Vec<LostObject>, Error> {
-    let ids: HashSet<_> = objects.iter().map(|(id, _)| *id).collect();
-    let buckets = keeper.catalog.buckets().names(|id| ids.contains(&id)).await?;
-    let named = objects.into_iter().map(|(id, name)| {
-        let (tenant, bucket) = buckets.get(&id).cloned().unwrap_or_default();
-        LostObject { tenant, bucket, name }
-    });
-    let mut bytes = 0;
-    let fits = |object: &LostObject| {
-        bytes += object.encoded_len();
-        bytes <= MAX_LISTED_BYTES
-    };
-    Ok(named.take_while(fits).collect())
+}
+
+impl Tally {
+    pub(super) fn add_chunk_of(&self, owner: &Owner) {
+        let mut counted = self.0.lock();
+        counted.chunks += 1;
+        counted.objects.insert((owner.bucket_id, owner.name.clone()));
+        if counted.objects.len() > MAX_LISTED {
+            counted.objects.pop_last();
+        }
+    }
+
+    fn chunks(&self) -> u64 {
+        self.0.lock().chunks
+    }
+
+    /// The count and the objects, as the map has them.
+    async fn list(&self, keeper: &Keeper) -> Result<(u64, Vec<LostObject>), Error> {
+        let Counted { chunks, objects } = self.0.lock().clone();
+        if objects.is_empty() {
+            return Ok((chunks, Vec::new()));
+        }
+        let ids: HashSet<_> = objects.iter().map(|(id, _)| *id).collect();
+        let buckets = keeper.catalog.buckets().names(|id| ids.contains(&id)).await?;
+        let named = objects.into_iter().map(|(id, name)| {
+            let (tenant, bucket) = buckets.get(&id).cloned().unwrap_or_default();
+            LostObject { tenant, bucket, name }
+        });
+        let mut bytes = 0;
+        let fits = |object: &LostObject| {
+            bytes += object.encoded_len();
+            bytes <= MAX_LISTED_BYTES
+        };
+        Ok((chunks, named.take_while(fits).collect()))
+    }
 }

@@ -4,7 +4,7 @@
 //! none of them has. So the audit reads the whole catalog, and looks for each chunk that it names.
 //!
 //! One pass follows another, at `audit_rate`. A pass is *urgent*, and much faster, if something
-//! [may have lost chunks](Survey::unaudited_events) or some are known to be lost. A complete pass
+//! [may have lost chunks](Survey::unaudited_events) or some are known to be lost or unreachable. A complete pass
 //! records in the cluster map what it found, and which process each storage node was when it began.
 //! The health report compares that record with the nodes as they are now. So no keeper has to
 //! witness an event, and a record that a former leader writes late vouches for nothing newer.
@@ -44,7 +44,7 @@ impl Job for Audit {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let (seen, map) = (self.observations.next().await, keeper.map());
         keeper.audit_progress.expect_after(Duration::ZERO);
-        keeper.metrics.lost_chunks.set(map.lost_chunks as i64);
+        keeper.metrics.show_findings(&map);
         let events = seen.survey.unaudited_events(&map);
         if events.is_empty() && Instant::now() < self.rest_until {
             return Ok(Duration::ZERO);
@@ -69,10 +69,10 @@ impl Job for Audit {
         persist(|| pass.findings.publish(keeper, record)).await;
         persist(|| pass.usage.publish(keeper)).await;
         keeper.metrics.audits.inc();
-        let rest = if pass.findings.chunks() > 0 {
-            started.elapsed().max(REST_ROUNDS * ROUND)
-        } else {
+        let rest = if pass.findings.is_empty() {
             REST_ROUNDS * ROUND
+        } else {
+            started.elapsed().max(REST_ROUNDS * ROUND)
         };
         self.rest_until = Instant::now() + rest;
         Ok(Duration::ZERO)
@@ -90,10 +90,8 @@ impl Audit {
     async fn supervise(&mut self, keeper: &Keeper, pass: &Pass<'_>) {
         loop {
             let (seen, map) = (self.observations.next().await, keeper.map());
-            keeper.metrics.lost_chunks.set(map.lost_chunks as i64);
-            if pass.findings.chunks() > map.lost_chunks
-                && let Err(error) = pass.findings.publish(keeper, |_| {}).await
-            {
+            keeper.metrics.show_findings(&map);
+            if let Err(error) = pass.findings.publish_so_far(keeper).await {
                 tracing::warn!(%error, "cannot record lost chunks yet");
             }
             if !pass.follows_event && !seen.survey.unaudited_events(&map).is_empty() {

@@ -54,7 +54,7 @@ pub(super) struct Pass<'a> {
     keeper: &'a Keeper,
     /// Something has happened that could have lost chunks.
     pub(super) follows_event: bool,
-    /// The map listed lost chunks when this pass began.
+    /// The map listed lost or unreachable chunks when this pass began.
     follows_loss: bool,
     pub(super) findings: Findings,
     pub(super) usage: Usage,
@@ -62,7 +62,8 @@ pub(super) struct Pass<'a> {
 
 impl<'a> Pass<'a> {
     pub(super) fn new(keeper: &'a Keeper, follows_event: bool) -> Self {
-        let follows_loss = keeper.map().lost_chunks > 0;
+        let map = keeper.map();
+        let follows_loss = map.lost_chunks + map.unreachable_chunks > 0;
         Self {
             keeper,
             follows_event,
@@ -112,7 +113,7 @@ impl<'a> Pass<'a> {
 
     /// Rests for what remains of the time that `count` chunks are given.
     async fn keep_pace(&self, count: usize, started: Instant) {
-        let is_urgent = self.follows_event || self.follows_loss || self.findings.chunks() > 0;
+        let is_urgent = self.follows_event || self.follows_loss || !self.findings.is_empty();
         let speed_up = if is_urgent { URGENT_SPEED_UP } else { 1.0 };
         let rate = f64::from(self.keeper.config.audit_rate.get()) * speed_up;
         let rest = Duration::from_secs_f64(count as f64 / rate).saturating_sub(started.elapsed());
@@ -121,7 +122,7 @@ impl<'a> Pass<'a> {
         sleep(rest).await;
     }
 
-    /// The chunks that a manifest lists; none if it is lost, or has been collected.
+    /// The chunks that a manifest lists; none if it is lost or unreachable, or has been collected.
     async fn listed_by(&self, manifest: &Reference) -> Result<Vec<Reference>, Error> {
         let Reference { owner, root, extent } = manifest;
         match self.keeper.storage.manifest(extent).await {
@@ -136,8 +137,8 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Looks for these chunks, and adds the lost ones to the findings. Says how many were not
-    /// found, whether lost or collected. If it fails, it has added nothing.
+    /// Looks for these chunks, and adds the lost and unreachable ones to the findings. Says how many
+    /// were not found, with those that have been collected. If it fails, it has added nothing.
     async fn record_losses(&self, references: &[Reference]) -> Result<usize, Error> {
         let chunks: Vec<_> = references.iter().map(Reference::chunk).collect();
         let presences = search::find(self.keeper, &chunks).await?;
@@ -148,9 +149,13 @@ impl<'a> Pass<'a> {
                 unfound.entry((bucket_id, name)).or_default().push((reference, presence));
             }
         }
-        let verdicts: Vec<_> = unfound.values().map(|of_name| self.lost_among(of_name)).collect();
-        let lost = stream::iter(verdicts).buffer_unordered(PARALLEL_PROOFS).try_concat().await?;
-        for Reference { owner, .. } in lost {
+        let verdicts: Vec<_> = unfound.values().map(|of_name| self.still_named(of_name)).collect();
+        let named = stream::iter(verdicts).buffer_unordered(PARALLEL_PROOFS).try_concat().await?;
+        for (Reference { owner, .. }, presence) in named {
+            if presence == Presence::Unreachable {
+                self.findings.unreachable.add_chunk_of(owner);
+                continue;
+            }
             // Passes that only look at known losses again would fill the log.
             if self.follows_event || !self.follows_loss {
                 tracing::error!(
@@ -159,17 +164,17 @@ impl<'a> Pass<'a> {
                     "no copy is left of part of an object"
                 );
             }
-            self.findings.add_chunk_of(owner);
+            self.findings.lost.add_chunk_of(owner);
         }
         Ok(unfound.values().map(Vec::len).sum())
     }
 
-    /// Judges the chunks of one name that were not found. A chunk is collected only after its last
+    /// Those of one name's `unfound` chunks that matter. A chunk is collected only after its last
     /// live record has gone. So one that was absent, and is still named afterwards, is lost.
-    async fn lost_among<'r>(
+    async fn still_named<'r>(
         &self,
         unfound: &[(&'r Reference, Presence)],
-    ) -> Result<Vec<&'r Reference>, Error> {
+    ) -> Result<Vec<(&'r Reference, Presence)>, Error> {
         let Some((Reference { owner, .. }, _)) = unfound.first() else { return Ok(Vec::new()) };
         let uploads: Vec<_> = unfound.iter().map(|(it, _)| it.root.upload()).collect();
         let layouts = self.keeper.catalog.collector().live_references(owner, &uploads).await?;
@@ -178,7 +183,7 @@ impl<'a> Pass<'a> {
         let still_named = unfound.iter().filter(|(reference, _)| roots.contains(&reference.root));
         let judge = |(reference, presence): &(&'r Reference, Presence)| match presence {
             Presence::Unknown(error) => Err(error.clone().into()),
-            _ => Ok(*reference),
+            _ => Ok((*reference, presence.clone())),
         };
         still_named.map(judge).collect()
     }

@@ -4,16 +4,16 @@
 //! That is enough here. Chunks that have too few show in the digests that nodes are compared by.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 
 use futures::StreamExt;
 use keelhaul_coding::CodedChunk;
+use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::{Chunk, Status};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
 
 use crate::storage_admin::{CHUNKS_PER_FIND, StorageAdmin};
-use crate::survey::{Survey, ids};
+use crate::survey::{GroupSurvey, Survey, ids};
 use crate::{Error, Keeper};
 
 /// More ends an audit sooner, and takes more of the storage nodes' CPU at once.
@@ -22,9 +22,11 @@ const PARALLEL_FINDS: usize = 32;
 #[derive(Clone, PartialEq)]
 pub(super) enum Presence {
     Held,
-    /// Every node that could have it has answered, and they have too little.
+    /// Every storage node has answered, and they have too little.
     Absent,
-    /// The nodes that answered have too little, and this is why another did not.
+    /// The nodes that are up have too little, and others are down.
+    Unreachable,
+    /// The search must be made again, for this reason.
     Unknown(keelhaul_model::Error),
 }
 
@@ -47,26 +49,52 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
         (0..chunks.len()).filter(|&at| presences[at] != Presence::Held).collect();
     if !doubtful.is_empty() {
         let chunks: Vec<_> = doubtful.iter().map(|&at| chunks[at]).collect();
-        let holders = all_holders(keeper, keeper.catalog.refresh_map().await?).await;
-        let holders = |it: &Chunk| holders.get(it.group.index()).cloned().unwrap_or_default();
-        let second_look = ask_in_turn(&keeper.storage, &chunks, holders).await;
+        let second_look = ask_everywhere(keeper, &chunks).await?;
         doubtful.into_iter().zip(second_look).for_each(|(at, presence)| presences[at] = presence);
     }
     Ok(presences)
 }
 
-/// For each group, every node that may hold its chunks. The members come last: a chunk leaves the
-/// others only when the members have it, so one that moves while they are asked is not missed.
-async fn all_holders(keeper: &Keeper, map: Arc<ClusterMap>) -> Vec<Vec<Holder>> {
+/// Asks every node that holds anything of each chunk's group.
+///
+/// Any silent node may have what the others lack, whether or not the map lists it for that group: a
+/// group moves on without a dead member, and that keeps its chunks until it is heard again.
+async fn ask_everywhere(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presence>, Error> {
     let digests = Status { digests: true, ..Status::default() };
-    let group_surveys =
-        Survey::take(&keeper.storage, map, &digests).await.group_surveys().into_iter();
-    group_surveys
-        .map(|it| {
-            let listed = it.group.leavers_of(it.number).chain(it.group.members_of(it.number));
-            ids(&it.strays).into_iter().chain(listed).collect()
-        })
-        .collect()
+    let survey = Survey::take(&keeper.storage, keeper.catalog.refresh_map().await?, &digests).await;
+    // The members come last. A chunk leaves the others only when they have it, so one that moves
+    // while they are asked is not missed.
+    let members_last =
+        |it: GroupSurvey| ids(it.strays.iter().chain(&it.leavers).chain(&it.members));
+    let holders: Vec<_> = survey.group_surveys().into_iter().map(members_last).collect();
+    let holders = |it: &Chunk| holders.get(it.group.index()).cloned().unwrap_or_default();
+    let mut presences = ask_in_turn(&keeper.storage, chunks, holders).await;
+
+    let (unfound, map) = (meaning_of_absence(&survey), keeper.catalog.refresh_map().await?);
+    for (chunk, presence) in chunks.iter().zip(&mut presences) {
+        let epoch_in = |map: &ClusterMap| map.groups.get(chunk.group.index()).map(|it| it.epoch);
+        if *presence == Presence::Absent {
+            *presence = match epoch_in(&map) == epoch_in(&survey.map) {
+                true => unfound.clone(),
+                false => Presence::Unknown(ErrorKind::Unavailable.into()),
+            };
+        }
+    }
+    Ok(presences)
+}
+
+/// What can be said of a chunk that the nodes which answered `survey` do not have. A node that has
+/// only just fallen silent is waited for, since it takes a whole pass to take back a finding.
+fn meaning_of_absence(survey: &Survey) -> Presence {
+    let mut presence = Presence::Absent;
+    for node in &survey.map.storage_nodes {
+        match survey.statuses.get(&node.id) {
+            Some(Err(_)) if node.down => presence = Presence::Unreachable,
+            Some(Err(error)) => return Presence::Unknown(error.clone()),
+            _ => {}
+        }
+    }
+    presence
 }
 
 /// Asks each chunk's `nodes` one after another until they have enough. In each round, the chunks that are

@@ -5,43 +5,27 @@
 //! the request arrived. That also lets a standby answer as well as the leader. The audit's findings
 //! are older, so they count only while the storage nodes are the processes that it audited.
 
+mod short;
+
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::join_all;
 use keelhaul_catalog::engine::{self, MemberStatus};
 use keelhaul_model::chunk::{Health, Status};
-use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use keelhaul_model::cluster::{self, ClusterMap, StorageNode};
 use keelhaul_model::{Epoch, ErrorKind, ShardId};
 use keelhaul_node::Role;
 use keelhaul_node::document::stream_error;
+use tokio::time::timeout;
 
-use tokio::time::{Instant, timeout, timeout_at};
-
-use crate::compare::Comparison;
 use crate::domains::Domains;
 use crate::own_status::OwnStatus;
 use crate::placement::{self, NodeState};
 use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
-use crate::survey::{GroupSurvey, Survey, agree, ids};
-use crate::timers::{REQUEST_TIMEOUT, ROUND};
-use crate::walk::Copies;
+use crate::survey::Survey;
+use crate::timers::ROUND;
 use crate::{Keeper, roster};
-
-/// More makes a report on a damaged cluster sooner, and asks more of its nodes at once.
-const PARALLEL_GROUPS: usize = 64;
-
-/// Under load some third copy is always on its way, from a gateway or from repair. A chunk that is
-/// short gets these pauses to become whole, until the report has waited half of [`REQUEST_TIMEOUT`] in all.
-const PAUSES: [Duration; 8] = {
-    let ms = Duration::from_millis;
-    [ms(50), ms(150), ms(300), ms(500), ms(1000), ms(1000), ms(1000), ms(1000)]
-};
-
-/// When nodes differ by more chunks than this, the difference is a good enough count.
-const MAX_GAP_TO_LIST: u64 = 200;
 
 pub(crate) async fn make(keeper: &Keeper) -> Report {
     let mut problems = Vec::new();
@@ -76,9 +60,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     }
 
     let group_surveys = survey.group_surveys();
-    // With a node down the verdict is known, and only the count is wanted.
-    let lenience = if problems.is_empty() { REQUEST_TIMEOUT / 2 } else { Duration::ZERO };
-    let (short, unverified) = count_short(keeper, &domains, &group_surveys, lenience).await;
+    let (short, unverified) =
+        short::count(keeper, &domains, &group_surveys, !problems.is_empty()).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies or pieces"));
     }
@@ -88,11 +71,11 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
     Report {
         healthy: problems.is_empty(),
-        under_replicated_chunks: short + map.lost_chunks,
+        under_replicated_chunks: short + map.lost_chunks + map.unreachable_chunks,
         lost_chunks: map.lost_chunks,
-        lost_objects: (map.lost_objects.iter().cloned())
-            .map(|it| LostObject { tenant: it.tenant, bucket: it.bucket, name: it.name })
-            .collect(),
+        lost_objects: listed(&map.lost_objects),
+        unreachable_chunks: map.unreachable_chunks,
+        unreachable_objects: listed(&map.unreachable_objects),
         collection_held: map.restored.is_some(),
         problems,
         warnings: disk_warnings(&survey),
@@ -115,6 +98,12 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     }
 }
 
+fn listed(objects: &[cluster::LostObject]) -> Vec<LostObject> {
+    let convert =
+        |cluster::LostObject { tenant, bucket, name }| LostObject { tenant, bucket, name };
+    objects.iter().cloned().map(convert).collect()
+}
+
 /// What the audit has found, and what it has yet to look into.
 fn audit_problems(survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
@@ -122,6 +111,12 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
         problems.push(format!(
             "{lost} chunks have no undamaged copy left, or too few pieces; bring back their disks, or write again or \
              delete the objects in lost_objects"
+        ));
+    }
+    if let unreachable @ 1.. = survey.map.unreachable_chunks {
+        problems.push(format!(
+            "{unreachable} chunks could not be found while storage nodes were down; bring those back, or \
+             remove them and so give up the objects in unreachable_objects"
         ));
     }
     let events = survey.unaudited_events(&survey.map);
@@ -258,89 +253,13 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
     NodeReport { problem: problem.map(str::to_owned), disk: Some(disk), ..report }
 }
 
-/// How many chunks are short of copies, and in how many groups that is only a guess.
-async fn count_short(
-    keeper: &Keeper,
-    domains: &Domains,
-    group_surveys: &[GroupSurvey],
-    lenience: Duration,
-) -> (u64, usize) {
-    let started = Instant::now();
-    let count = async |group_survey| {
-        let estimate = estimate_short(domains, group_survey);
-        let listing = list_short(keeper, domains, group_survey, estimate, started + lenience);
-        match timeout_at(started + REQUEST_TIMEOUT + REQUEST_TIMEOUT / 2, listing).await {
-            Ok(Ok(short)) => (short, 0),
-            _ => (estimate, 1),
-        }
-    };
-    let counts: Vec<_> = group_surveys.iter().map(count).collect();
-    let counts = futures::stream::iter(counts).buffer_unordered(PARALLEL_GROUPS);
-    counts.fold((0, 0), async |sum, count| (sum.0 + count.0, sum.1 + count.1)).await
-}
-
-/// Lists the group only where its digests leave a doubt. A leaver's copy counts, since readers use
-/// it and it stays until the members have theirs. So a move by itself is no ill health.
-async fn list_short(
-    keeper: &Keeper,
-    domains: &Domains,
-    group_survey: &GroupSurvey,
-    estimate: u64,
-    lenient_until: Instant,
-) -> Result<u64, keelhaul_model::Error> {
-    let (scheme, wanted) = (group_survey.group.scheme(), group_survey.group.members.len());
-    let counted = ids(group_survey.members.iter().chain(&group_survey.leavers));
-    if domains.spread(scheme, counted.iter().copied()) < wanted || estimate > MAX_GAP_TO_LIST {
-        return Ok(estimate);
-    }
-    let holders: Vec<_> = group_survey.holders().copied().collect();
-    if agree(&holders) {
-        return Ok(0);
-    }
-    let holders = ids(&holders);
-    let is_short = |copies: &Copies| {
-        domains.spread(scheme, copies.intact().filter(|it| counted.contains(it))) < wanted
-            && !copies.is_remnant()
-            && !copies.is_nameless()
-    };
-    let pauses = || {
-        let [first, rest @ ..] = PAUSES;
-        std::iter::once(first)
-            .chain(rest.into_iter().take_while(|_| Instant::now() < lenient_until))
-    };
-    let mut comparison = Comparison::start(&keeper.storage, &holders).await?;
-    let mut short = 0;
-    while let Some(chunks) = comparison.next(is_short, pauses()).await? {
-        short += chunks.len() as u64;
-    }
-    Ok(short)
-}
-
-/// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
-/// failure domains, or of the positions, that are needed.
-fn estimate_short(domains: &Domains, group_survey: &GroupSurvey) -> u64 {
-    let most =
-        group_survey.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
-    let counted = || group_survey.members.iter().chain(&group_survey.leavers);
-    let is_spread = |chunks: &u64| {
-        let holders = counted().filter(|(_, digest)| digest.chunks >= *chunks);
-        let holders = holders.map(|(holder, _)| *holder);
-        domains.spread(group_survey.group.scheme(), holders) >= group_survey.group.members.len()
-    };
-    let mut counts: Vec<_> = counted().map(|(_, digest)| digest.chunks).collect();
-    counts.sort_unstable();
-    most.unwrap_or(0) - counts.into_iter().rfind(is_spread).unwrap_or(0)
-}
-
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::chunk::{GroupDigest, NodeStatus};
-    use keelhaul_model::cluster::Group;
-    use keelhaul_model::{GroupId, NodeId};
+    use keelhaul_model::NodeId;
+    use keelhaul_model::chunk::NodeStatus;
 
     use super::*;
     use crate::roster::tests::roster;
-    use crate::walk::tests::copies_on;
 
     #[test]
     fn a_disk_with_unreadable_files_is_named() {
@@ -350,28 +269,5 @@ mod tests {
             Survey { map, statuses: [(NodeId(1), status(0)), (NodeId(2), status(4))].into() };
         let expected = "s0001: 4 files have unreadable parts; replace its disk";
         assert_eq!(disk_warnings(&survey), [expected]);
-    }
-
-    #[test]
-    fn p1_h_a_leavers_copy_counts_only_in_a_domain_that_has_no_other() {
-        // Nodes 1 and 4 share a domain, and so do 3 and 6. Member 3 is new, and has nothing yet.
-        let domains = Domains::of(&placement::first_map("c", &roster(6, 3)).unwrap());
-        let short_with = |leaver: NodeId| {
-            let holds =
-                |node, chunks| (copies_on(node), GroupDigest { chunks, ..GroupDigest::default() });
-            let group = Group {
-                epoch: Epoch(2),
-                members: vec![NodeId(1), NodeId(2), NodeId(3)],
-                leavers: vec![leaver],
-                ..Group::default()
-            };
-            let (members, leavers) =
-                (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver.0, 9)]);
-            estimate_short(
-                &domains,
-                &GroupSurvey { number: GroupId(0), group, members, leavers, strays: vec![] },
-            )
-        };
-        assert_eq!((short_with(NodeId(6)), short_with(NodeId(4))), (0, 9));
     }
 }

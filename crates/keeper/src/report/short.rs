@@ -1,0 +1,177 @@
+//! Counts the chunks that are short of copies or pieces.
+//!
+//! The nodes of a busy group never quite agree: a new chunk reaches them one after another, and
+//! garbage leaves them one after another, by the thousand. Neither is ill health. So before a
+//! difference may decide the verdict, the catalog must name the chunk, and it must stay short for
+//! some seconds. Once the verdict is known only a count is wanted, and an estimate will do.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::{Instant, timeout_at};
+
+use crate::compare::Comparison;
+use crate::domains::Domains;
+use crate::survey::{GroupSurvey, agree, ids};
+use crate::timers::REQUEST_TIMEOUT;
+use crate::walk::Copies;
+use crate::{Error, Keeper};
+
+/// More makes a report on a damaged cluster sooner, and asks more of its nodes at once.
+const PARALLEL_GROUPS: usize = 64;
+
+/// Under load some third copy is always on its way, from a gateway or from repair. A chunk that is
+/// short gets these pauses to become whole, until the report has waited half of [`REQUEST_TIMEOUT`] in all.
+const PAUSES: [Duration; 8] = {
+    let ms = Duration::from_millis;
+    [ms(50), ms(150), ms(300), ms(500), ms(1000), ms(1000), ms(1000), ms(1000)]
+};
+
+/// When nodes differ by more chunks than this, the difference is a good enough count.
+const MAX_GAP_TO_LIST: u64 = 200;
+
+/// How many suspects of a group the catalog is asked about at once. One that is really short
+/// settles the verdict, so more would mostly be wasted, and fewer get through garbage more slowly.
+const SUSPECTS_PER_STEP: usize = 32;
+
+/// How many chunks are short, and in how many groups that is only a guess.
+pub(super) async fn count(
+    keeper: &Keeper,
+    domains: &Domains,
+    group_surveys: &[GroupSurvey],
+    is_unhealthy: bool,
+) -> (u64, usize) {
+    let (started, is_unhealthy) = (Instant::now(), is_unhealthy.into());
+    let counter = &Counter { keeper, domains, started, is_unhealthy };
+    let count = async |group_survey| {
+        let estimate = estimate_short(domains, group_survey);
+        let listing = counter.list_short(group_survey, estimate);
+        match timeout_at(started + REQUEST_TIMEOUT + REQUEST_TIMEOUT / 2, listing).await {
+            Ok(Ok(short)) => (short, 0),
+            _ => (estimate, 1),
+        }
+    };
+    let counts: Vec<_> = group_surveys.iter().map(count).collect();
+    let counts = futures::stream::iter(counts).buffer_unordered(PARALLEL_GROUPS);
+    counts.fold((0, 0), async |sum, count| (sum.0 + count.0, sum.1 + count.1)).await
+}
+
+/// What the groups of one report share.
+struct Counter<'a> {
+    keeper: &'a Keeper,
+    domains: &'a Domains,
+    started: Instant,
+    is_unhealthy: AtomicBool,
+}
+
+impl Counter<'_> {
+    /// Lists the group only where its digests leave a doubt. A leaver's copy counts, since readers use
+    /// it and it stays until the members have theirs. So a move by itself is no ill health.
+    async fn list_short(&self, group_survey: &GroupSurvey, estimate: u64) -> Result<u64, Error> {
+        let (scheme, wanted) = (group_survey.group.scheme(), group_survey.group.members.len());
+        let counted = ids(group_survey.members.iter().chain(&group_survey.leavers));
+        let estimate_will_do = || estimate > MAX_GAP_TO_LIST && self.is_unhealthy.load(Relaxed);
+        if self.domains.spread(scheme, counted.iter().copied()) < wanted || estimate_will_do() {
+            return Ok(estimate);
+        }
+        let holders: Vec<_> = group_survey.holders().copied().collect();
+        if agree(&holders) {
+            return Ok(0);
+        }
+        let holders = ids(&holders);
+        let is_short = |copies: &Copies| {
+            self.domains.spread(scheme, copies.intact().filter(|it| counted.contains(it))) < wanted
+                && !copies.is_remnant()
+                && !copies.is_nameless()
+        };
+        let mut comparison = Comparison::start(&self.keeper.storage, &holders).await?;
+        let mut short = 0;
+        while let Some(suspects) = comparison.next(is_short, PAUSES[0]).await? {
+            for suspects in suspects.chunks(SUSPECTS_PER_STEP) {
+                short += match self.is_unhealthy.load(Relaxed) {
+                    true => suspects.len(),
+                    false => self.confirm(&comparison, suspects, is_short).await?,
+                };
+                self.is_unhealthy.fetch_or(short > 0, Relaxed);
+            }
+            if estimate_will_do() {
+                return Ok(estimate);
+            }
+        }
+        Ok(short as u64)
+    }
+
+    /// How many of `suspects` are named by the catalog, and stay short. A chunk that is still named
+    /// was not being collected when it was listed.
+    async fn confirm(
+        &self,
+        comparison: &Comparison<'_>,
+        suspects: &[Copies],
+        is_short: impl Fn(&Copies) -> bool,
+    ) -> Result<usize, Error> {
+        let mut suspects = comparison.describe(suspects).await?;
+        suspects.retain(&is_short);
+        let needless = self.keeper.reclaimer().needless_among(&suspects).await?;
+        suspects.retain(|it| !needless.contains(&it.key));
+        for &pause in &PAUSES[1..] {
+            if suspects.is_empty() || self.started.elapsed() >= REQUEST_TIMEOUT / 2 {
+                break;
+            }
+            suspects = comparison.look_again(&suspects, &is_short, pause).await?;
+        }
+        Ok(suspects.len())
+    }
+}
+
+/// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
+/// failure domains, or of the positions, that are needed.
+fn estimate_short(domains: &Domains, group_survey: &GroupSurvey) -> u64 {
+    let most =
+        group_survey.holders().map(|(_, digest)| digest.chunks + digest.damaged_chunks).max();
+    let counted = || group_survey.members.iter().chain(&group_survey.leavers);
+    let is_spread = |chunks: &u64| {
+        let holders = counted().filter(|(_, digest)| digest.chunks >= *chunks);
+        let holders = holders.map(|(holder, _)| *holder);
+        domains.spread(group_survey.group.scheme(), holders) >= group_survey.group.members.len()
+    };
+    let mut counts: Vec<_> = counted().map(|(_, digest)| digest.chunks).collect();
+    counts.sort_unstable();
+    most.unwrap_or(0) - counts.into_iter().rfind(is_spread).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::chunk::GroupDigest;
+    use keelhaul_model::cluster::Group;
+    use keelhaul_model::{Epoch, GroupId, NodeId};
+
+    use super::*;
+    use crate::placement;
+    use crate::roster::tests::roster;
+    use crate::walk::tests::copies_on;
+
+    #[test]
+    fn p1_h_a_leavers_copy_counts_only_in_a_domain_that_has_no_other() {
+        // Nodes 1 and 4 share a domain, and so do 3 and 6. Member 3 is new, and has nothing yet.
+        let domains = Domains::of(&placement::first_map("c", &roster(6, 3)).unwrap());
+        let short_with = |leaver: NodeId| {
+            let holds =
+                |node, chunks| (copies_on(node), GroupDigest { chunks, ..GroupDigest::default() });
+            let group = Group {
+                epoch: Epoch(2),
+                members: vec![NodeId(1), NodeId(2), NodeId(3)],
+                leavers: vec![leaver],
+                ..Group::default()
+            };
+            let (members, leavers) =
+                (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver.0, 9)]);
+            estimate_short(
+                &domains,
+                &GroupSurvey { number: GroupId(0), group, members, leavers, strays: vec![] },
+            )
+        };
+        assert_eq!((short_with(NodeId(6)), short_with(NodeId(4))), (0, 9));
+    }
+}
