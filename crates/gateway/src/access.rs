@@ -42,7 +42,7 @@ impl Access {
     }
 
     pub(crate) fn check(&self, token: &str) -> Result<Arc<VerifiedToken>, Rejected> {
-        let (claims, key_id) = self.verifier.read().verify_with_key(token)?;
+        let (claims, key_id) = self.verifier.read().verify(token)?;
         let pass = VerifiedToken { claims, key_id };
         self.recheck(&pass).map(|()| Arc::new(pass))
     }

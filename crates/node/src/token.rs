@@ -238,18 +238,13 @@ impl Verifier {
         self.keys.insert(key_id(public_key), public_key.to_vec());
     }
 
-    /// The claims of a token that is genuine and has not expired.
-    pub fn verify(&self, token: &str) -> Result<Claims, Rejected> {
-        self.verify_with_key(token).map(|(claims, _)| claims)
-    }
-
     /// Whether it has the key with this id.
     pub fn trusts(&self, key_id: &str) -> bool {
         self.keys.contains_key(key_id)
     }
 
-    /// Like [`Self::verify`], and also gives the id of the key that signed it.
-    pub fn verify_with_key(&self, token: &str) -> Result<(Claims, String), Rejected> {
+    /// The claims of a token that is genuine and has not expired, and the id of the key that signed it.
+    pub fn verify(&self, token: &str) -> Result<(Claims, String), Rejected> {
         if token.is_empty() {
             return Err(Rejected::Missing);
         }
@@ -287,7 +282,7 @@ mod tests {
         files::write(&public, &signer.public_pem()).unwrap();
         let claims = Claims::unrestricted("farm", "encoder", HOUR);
         let token = Signer::load(&private).unwrap().sign(&claims).unwrap();
-        assert_eq!(Verifier::load(&[public]).unwrap().verify(&token), Ok(claims));
+        assert_eq!(Verifier::load(&[public]).unwrap().verify(&token).unwrap().0, claims);
         assert!(Verifier::load(&[private]).is_err());
     }
 

@@ -188,7 +188,7 @@ impl StreamState<'_> {
         }
     }
 
-    pub(crate) fn queued(&self) -> u32 {
+    fn queued(&self) -> u32 {
         self.wire.queued(self.id)
     }
 

@@ -136,11 +136,6 @@ impl Stream {
         poll_fn(|cx| self.with(|state| state.poll_flushed(cx))).await
     }
 
-    /// How many blocks are waiting to leave.
-    pub fn queued(&self) -> u32 {
-        self.with(|state| state.queued())
-    }
-
     /// Sends a note, which needs no credit and may overtake blocks. A later note replaces one
     /// that has not been read.
     pub fn send_note(&self, note: Bytes) {
