@@ -1,173 +1,270 @@
 # The journal
 
-Each entry records one decision: the problem, the options with their numbers, the choice, and the guesses that were wrong. It opens with the decision as it stands, and says
-if a later one has changed it. The rest describes the code as it was then. For how things work now, read [the design chapters](../docs/README.md#design).
+Each entry records one decision: the problem, the options with their numbers, the choice, and the
+guesses that were wrong. It opens with the decision, and then says when that was made and whether a
+later one has replaced it. The rest describes the code as it was then. For how things work now, read
+[the design chapters](../docs/README.md#design).
+
+## Where to begin
+
+Read [the architecture](../ARCHITECTURE.md) first. These ten entries then explain the most, and have
+the most instructive mistakes.
+
+1. [Why not HTTP/2 or QUIC]: why the project exists.
+2. [Credit in blocks]: the idea that lets stalled and fast streams share a connection.
+3. [Uploads as short requests]: how that idea reaches the disks.
+4. [Erasure coding]: how slow uploads are coded with no second write.
+5. [Collection]: how bytes are deleted safely while any process may be paused.
+6. [Leaving etcd]: our largest reversal, and what it cost.
+7. [Rejoining a shard]: what Raft needs when a disk may be old, with a proof and its limits.
+8. [Pacing the CPU]: why fair queues alone did not protect a modest tenant.
+9. [Testing beyond faults]: what three audits missed, and why.
+10. [The simulator]: how a whole cluster's failure is replayed from a seed.
+
+[Why not HTTP/2 or QUIC]: why-not-http2-or-quic.md
+[Credit in blocks]: credit.md
+[Uploads as short requests]: uploads-as-appends.md
+[Erasure coding]: erasure-coding.md
+[Collection]: collection.md
+[Leaving etcd]: catalog-on-raft.md
+[Rejoining a shard]: rejoin-term.md
+[Pacing the CPU]: pacing-the-cpu.md
+[Testing beyond faults]: testing-beyond-faults.md
+[The simulator]: cluster-simulator.md
 
 ## Reading an entry
 
-The [glossary](../docs/design/glossary.md) explains the system's terms. These recur in the figures:
+The [glossary](../docs/design/glossary.md) explains the system's terms. These are the journal's own:
 
-| | |
+| Term | Meaning |
 |---|---|
+| The first version | The work up to commit `01ce931`. Its catalog was etcd, and it stored three copies of everything. |
+| The second version | The work since then, which is the present system. |
+| The baseline | Commit `eff39bb`, early in the first version, before any work on speed. Other hashes mostly name the commits in which a losing option can be tried again. |
 | The farm | The user that Keelhaul was designed for: 600 servers with 4 connections of 128 streams each, which move 15 GB/s through 40 gateways. |
-| The first version | Commit `01ce931`, whose catalog was etcd. The *baseline* is `eff39bb`, from before any work on speed. Other hashes name the commits in which a losing option can be tried again. |
+| Small, bulk | An operation that moves 256 KiB or less, and any other. |
 | `farm-mix` | A [workload](../bench/workloads): what one of the farm's gateways sees, which is thumbnails among thousands of slow or stopped streams. |
 | `farm-peak` | Thumbnails on connections that also carry 1.3 GB/s of large transfers. |
 | `farm-full`, `farm-names`, `farm-cluster` | All of the farm's streams, slowed down; all of its small operations; and the whole farm. |
-| `bulk-get`, `bulk-put`, `small-get`, `small-put` | Objects of 4 MiB or of 4 KiB, as fast as possible. |
+| `bulk-get`, `bulk-put`, `small-get`, `small-put` | Objects of 4 MiB or of 4 KiB, *at full load*, which is as fast as the cluster can go. |
 | `storm` | Every client loses every connection at once. |
 | The control | The same workload with only its small operations. |
+| Delivered | The share of a workload's offered load that was completed. |
+| p50, p99 | The time within which half of the operations ended, and 99% of them. |
 | s/GB, us | CPU seconds for each gigabyte that is moved, and microseconds. Several figures in one cell are separate runs, unless the table says otherwise. |
 | A plain sync | A small write and sync on the same disk, made outside Keelhaul, which shows how much of a wait is the disk's. |
+| A second reader | A reviewer within the project who had not written the code in question. |
 | P3.c, T-21, O-14 | A case of [the guarantees](../docs/spec/guarantees.md), and requirements of [the transport](../docs/spec/protocol.md) and of [the requests](../docs/spec/requests.md). |
 
-Many figures were taken on shared machines, and those entries give the load average. Where it is above the number of cores, trust the counts more than the times.
+In a table of options, the one in bold was chosen. Many figures were taken on shared machines, and
+those entries give the load average. Where it is above the number of cores, trust the counts more
+than the times.
 
 ## Sharing connections and memory
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [Why not HTTP/2 or QUIC](why-not-http2-or-quic.md) | Neither lets a receiver take credit back, so a stalled stream either freezes its connection or holds memory. |
-| [The credit design](credit.md) | Credit is counted in blocks, each backed by a page of memory. A stream has none until it asks. |
-| [The credit policy has no I/O and no clock](credit-policy-core.md) | How much credit to grant is decided by code that only counts, so it is tested on a stepped clock. |
-| [Charging a request for what it holds](charging-requests.md) | Real memory was several times the budget. Whatever a request holds is now charged to its tenant. |
-| [What a parked stream costs](parked-streams.md) | A stream that waits for its client takes under 4 KiB, as measured from outside the process. |
-| [Slots for small operations](reserved-slots.md) | A client may ask for four slots on each connection that slow streams cannot take. |
-| [Taking memory back from a stalled download](stalled-downloads.md) | The client drops its unread blocks, and fetches them again if they are wanted. |
-| [Connections that never show credentials](strangers.md) | Every listener evicts the oldest of them to make room, so they cannot lock clients out. |
-| [Sharing slots and connections among tenants](tenant-shares.md) | A tenant that is alone may fill a gateway, but a band of memory is kept for others. |
-| [One fair queue, and a short queue for the CPU](one-fair-queue.md) | At every resource, the tenant that holds least goes next. A gateway starts work only as fast as its cores can take it. |
-| [A burst costs nothing after it ends](overload.md) | Deadlines go to every hop, a tenant with a long queue has new work refused, and retries have a budget. |
+| [Keelhaul has its own protocol, and not HTTP/2 or QUIC](why-not-http2-or-quic.md) | Neither lets a receiver take credit back, so a stalled stream either freezes its connection or holds memory. |
+| [Credit is counted in blocks, and each is backed by a page of memory](credit.md) | Counting bytes needed three more rules, for tiny frames and tiny windows. |
+| [A stream has no credit until it asks](credit-on-request.md) | Two blocks for every stream would have taken 1.2 GiB. |
+| [Spare memory is shared in proportion to what is still free](sharing-spare-memory.md) | Equal shares cannot be taken back from a stream that has stalled. |
+| [A small upload is sent on its connection's credit](opening-allowance.md) | Carrying it inside the opening frame would hold up the frames behind it. |
+| [New streams are sent first, in writes of half a millisecond](sending-order.md) | A thumbnail must not wait for 127 large transfers. |
+| [The credit policy has no I/O and no clock](credit-policy-core.md) | It can then be tested on a simulated clock. |
+| [A request is charged for all the memory that it holds](charging-requests.md) | Real memory had been several times the budget. |
+| [A stream that waits for its client costs a gateway 4 KiB](parked-streams.md) | It was charged 12 KiB, and nobody had measured it. |
+| [Each connection can reserve four slots for small operations](reserved-slots.md) | Slow streams had taken every slot, and 1.3% of small gets were served. |
+| [A client that is short of memory drops a stalled download's unread blocks](stalled-downloads.md) | Bytes that have arrived cannot be taken back in any other way. |
+| [Connections that show no credentials are evicted, oldest first](strangers.md) | 4,000 silent sockets had locked clients out. |
+| [A lone tenant may fill a gateway, but memory above that is kept for others](tenant-shares.md) | Slots and connections cannot be taken back. |
+| [At every shared resource, the tenant that holds least goes next](one-fair-queue.md) | A round robin gave more to tenants with large requests. |
+| [A gateway starts work only as fast as its cores can run it](pacing-the-cpu.md) | A modest tenant had waited for a core, and not in any queue. |
+| [Bulk that is backed up cannot take the memory of small requests](small-requests-under-overload.md) | An overloaded gateway used to collapse. |
+| [Under overload, new work is refused before anything is written](overload.md) | A burst of 12 s had stopped puts for 67 s. |
+| [A client's retries are limited by a budget that its successes refill](retry-budget.md) | Backoff alone sends over a hundred times as many retries. |
 
 ## Storing bytes
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [Credit and replication: how a client's window reaches three disks](credit-and-replication.md) | Three storage nodes are sent the pages that the client's blocks arrived in. A late third copy is not waited for. |
-| [Erasure coding](erasure-coding.md) | Large uploads are coded in the gateway as they pass, so they are written only once. |
-| [Bursts: what a client holds back, and for how long](bursts.md) | A client holds a slow upload back until it has enough to be coded. |
-| [How a storage node lays out its disk](storage-layout.md) | Blocks are written in the order of their arrival, and a restart has no log to replay. |
-| [What a storage node spends, and how small requests get past bulk](storage-speed.md) | Direct writes beat buffered ones, and sending to three nodes beat a chain. Bulk has its own threads. |
-| [Sharing one disk between bulk, small puts and repair](sharing-a-disk.md) | Direct writes need huge pages, and repair gives way to clients. |
-| [Starting with an unreadable sector](unreadable-sectors.md) | A storage node treats it as damage, and destroys nothing that it may name. |
+| [An upload reaches three disks as short requests that share its pages](uploads-as-appends.md) | The gateway needs no second buffer, and a slow disk slows the sender. |
+| [A write does not wait long for its third copy](late-third-copy.md) | A long wait hid slow nodes, and dropping them at once failed writes. |
+| [The wait before a read goes to a second node grows with the load](limiting-hedges.md) | A fixed limit multiplied an overload. |
+| [The gateway sends each block to all three storage nodes itself](fan-out-not-chain.md) | A chain of nodes cost 5 to 20% more CPU. |
+| [A gateway has two connections to each storage node](two-links.md) | Small requests should not queue behind bulk. The measurement was inconclusive. |
+| [Large uploads are erasure-coded in the gateway, as they pass](erasure-coding.md) | Converting copies later would write 4.5 times the bytes, in place of 1.5. |
+| [A client moves a slow transfer a stripe at a time](bursts.md) | A gateway has no memory to collect a stripe from each slow upload. |
+| [A stripe takes over the pages that its blocks arrived in](stripe-memory.md) | Granting a stripe as credit would have needed a second kind of window. |
+| [A storage node treats each position in a coded group as a group of its own](coded-columns.md) | A node may return to a group at another position. |
+| [Decoded blocks are checked by one checksum for each row](checking-parity.md) | It does the work of a checksum for every block. |
+| [A storage node writes all uploads' blocks in the order of their arrival](storage-layout.md) | A file for each chunk, and a sparse file, cost more CPU. |
+| [A storage node's records have a table at the front, and no log to replay](segment-tables.md) | In a log, damage looks like the end, and a delete needs space. |
+| [A storage node's index is short sorted vectors, at 49 bytes a chunk](chunk-index.md) | A hash table paused for 641 ms, and a B-tree took twice the memory. |
+| [A storage node writes large chunks with direct I/O, from one shared buffer](direct-writes.md) | We first chose buffered writes, by a measurement that misled us. |
+| [Direct writes are made from huge pages, and kept short beside small puts](huge-pages-for-writes.md) | The memory that a write came from mattered more than the number in flight. |
+| [A storage node trusts nothing that a failed sync covered](failed-syncs.md) | Linux reports success for the next one. |
+| [A storage node starts in spite of an unreadable sector](unreadable-sectors.md) | One bad sector had taken a whole disk out of service. |
 
 ## The catalog
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
 | [The catalog is our own Raft shard, and no longer etcd](catalog-on-raft.md) | Why etcd was chosen, why it lost, and what we now have to test ourselves. |
-| [The catalog's rules run in the shard](rules-in-the-shard.md) | A write is one command to the shard's leader, so gateways no longer race. |
-| [The catalog and its receipts](catalog-receipts.md) | Each write's result is stored in the commit of its object. |
-| [Linearizable reads in one round trip](catalog-reads.md) | The leader answers, while another member confirms that it still leads. |
-| [Every wait is counted by the shard's own clock](logical-clock.md) | No wall clock can shorten a wait, and a wrong one blocks no write for long. |
-| [A catalog that stops growing](catalog-size.md) | Most writes' results are kept for minutes, and not for a day. |
-| [A catalog member rejoins by moving its shard to a new term](rejoin-term.md) | A member that starts moves a majority to a new term, so that promises which it may have forgotten no longer count. |
-| [A slow leader hands over](slow-leader.md) | Raft replaces only a silent leader, so a slow one gives way by itself. |
-| [What a catalog member trusts RocksDB and raft-engine to do](shard-libraries.md) | They are trusted to checksum and to recover from a crash, and we guard against six traps in them. |
-| [A second reading of the Raft catalog](catalog-review.md) | A damaged end of the log is told from a torn one, a caller names its shard, and a restore keeps objects' ages. |
-| [Moving a key range, and growing the cluster](range-moves.md) | A range is copied while it is written, and frozen only for the last changes. |
-| [A key range moves as files and a log of changes](moves-by-files.md) | Table files are copied, and then a numbered log of the changes that were made meanwhile. |
-| [What a restore must not do](restore.md) | It must not repeat a version, or delete what was written after the backup. |
+| [The catalog's rules run in the shard](rules-in-the-shard.md) | Gateways that ran them raced for popular names. |
+| [A write stores its result in the commit of its object](receipts.md) | Every retry must get the same answer. |
+| [Most writes' results are kept for 15 minutes, and not for a day](short-lived-receipts.md) | A day of them would have been 1.2 billion keys. |
+| [A read asks the leader for the keys, and another member for its term](catalog-reads.md) | It is linearizable in one round trip, with no lease. The figures are from etcd. |
+| [Every wait is counted by the shard's own clock](logical-clock.md) | Wrong wall clocks had had a delete applied twice. |
+| [Late retries are refused by spans of dates](refusing-old-dates.md) | With one cut-off date, a clock that was ahead blocked every write. |
+| [A catalog member rejoins by moving its shard to a new term](rejoin-term.md) | Its disk may be old, and it cannot tell. |
+| [A catalog leader that is slow hands over to a faster member](slow-leader.md) | Raft replaces only a leader that is silent. |
+| [A catalog member trusts RocksDB and raft-engine only for checksums and recovery](shard-libraries.md) | We guard against six traps in them. |
+| [A catalog member tells a damaged log from a torn one](damaged-log-end.md) | One flipped bit could silently drop 8 MB of writes. |
+| [A read that fails twice marks a catalog member's disk as damaged](catalog-read-errors.md) | Counting the first failure could discard every disk of a shard. |
+| [A caller names the shard that it wants when it connects](naming-the-shard.md) | An address can pass to another shard. |
+| [A range of keys is copied while it is written, and no process locks the move](range-moves.md) | Pausing writes for the whole copy took 11 s for 100,000 objects. |
+| [A key range moves as files and a log of changes](moves-by-files.md) | Copying row by row would have taken hours. |
+| [A move of a key range is called off by removing its destination](calling-off-a-move.md) | A lost destination had left a move that could never end. |
+| [A restore writes the catalog's records anew, and holds back collection](restore.md) | An image of its files would repeat versions, and have later uploads deleted. |
 
 ## Operations on objects and buckets
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [Multipart uploads, and the S3 front that needs them](multipart.md) | A part is an ordinary write, and completing moves no bytes. |
-| [Copying an object onto itself](self-copies.md) | Such a copy commits only over the version that it read. |
-| [A bucket that is made again keeps its id](bucket-ids.md) | So a write that is resent after the delete is still recognised. |
-| [What a deleted bucket leaves behind](bucket-generations.md) | A generation number keeps the old bucket's unfinished uploads out of the new one. |
-| [A feed that loses nothing, and gets that wait](feed.md) | One log for each range, which a split copies whole. A shard reports that a key may have changed, and the gateway reads again. |
+| [A part is an ordinary write, and completing an upload moves no bytes](multipart.md) | A transaction cannot check 10,000 parts. |
+| [A copy of an object onto itself commits only over the version that it read](self-copies.md) | It could undo a write that came in between. |
+| [Any writer finishes the delete of a bucket](deleting-a-bucket.md) | It then needs no lock and no timeout. |
+| [A bucket that is made again keeps its id](bucket-ids.md) | A write that is resent after the delete is still recognised. |
+| [A generation number keeps a deleted bucket's uploads out of its successor](bucket-generations.md) | Keeping the id had kept the old uploads too. |
+| [A bucket's feed is one log in each range of the catalog](feed.md) | A write commits its entry on its own shard, and a split copies the log whole. |
+| [A waiting request is told only that a key may have changed](waiting-for-a-write.md) | Polling costs too much, and a pushed value could be stale. |
 
 ## Failure, repair and collection
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [When a client leaves its gateway](client-recovery.md) | It leaves a silent gateway only when another answers. |
-| [Resuming an upload](resuming-uploads.md) | The client verifies what was saved without reading it again, and keeps a pipe's bytes until they are saved. |
-| [One measure of a peer's health](peer-health.md) | Work leaves a slow peer at once, and a connection does so only when the trouble lasts. |
-| [A gateway that is cut off from the cluster](cut-off-gateways.md) | It tells its clients, and goes on serving. They leave only for a gateway that is not cut off. |
+| [A client leaves a silent gateway only when another answers](client-recovery.md) | Leaving for silence alone dropped every connection at each short pause. |
+| [Each connection is assigned a gateway, and returns to it](assigning-gateways.md) | Random choice left the fullest gateway at 1.3 times the mean. |
+| [Clients and gateways judge their peers with one measure of health](peer-health.md) | Work leaves a slow peer at once, and a connection only when the trouble lasts. |
+| [A gateway that is cut off from the cluster tells its clients, and goes on serving](cut-off-gateways.md) | It cannot tell its own trouble from an outage that all gateways share. |
+| [A write's outcome is unknown only if an attempt sent its whole body](unknown-outcomes.md) | Otherwise the application can rely on its having failed. |
+| [A resumed upload is verified with one running checksum](resuming-uploads.md) | Reading the saved bytes again is the cost that resuming is meant to save. |
+| [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md) | Asking for a checkpoint early keeps a slow link busy. |
 | [The keeper asks every storage node itself](watching-storage-nodes.md) | Letting nodes ask each other was cheaper, and hid those that the keeper could not reach. |
-| [Repair, moves, and what "healthy" means](repair.md) | There is no queue of repairs. The keeper compares nodes, and a move is a repair. |
-| [Auditing the disks](audit-of-the-disks.md) | The keeper keeps checking that the disks have every chunk that the catalog names. |
-| [A true health report](true-health-report.md) | Lost means known to be gone, and garbage is never taken for a lack of copies. |
-| [Failure domains that change](failure-domains.md) | Groups move until their copies are apart, and the health report counts domains, not nodes. |
-| [Collection: freeing space without ever freeing the wrong thing](collection.md) | An upload is first stopped from ever committing, and only then are its chunks deleted. |
-| [One name must not hold up collection](fair-collection.md) | The keeper reads a name's records once in a pass, however much garbage that name has. |
-| [Collection keeps up with clients that saturate the cluster](collection-keeps-up.md) | Garbage is removed in large commands, several at once, and deletions share their syncs. |
+| [A storage node answers for its status on threads of their own](status-threads.md) | Busy nodes had been taken for dead. |
+| [The keeper finds what to repair by comparing nodes, and keeps no queue](repair.md) | A queue is wrong after a wiped disk or a lost message. |
+| [Moving a placement group is a repair](moving-a-group.md) | So there is no progress to record or recover. |
+| [A storage node paces its own repairs, and gives way to clients](pacing-repair.md) | Repair had multiplied the wait of small puts. |
+| [The health report is made afresh for each request](health-report.md) | Scripts wipe the next node as soon as they see "healthy". |
+| [A report that is true in both directions](true-health-report.md) | Lost means known to be gone, and garbage is never taken for a lack of copies. |
+| [The keeper keeps checking that the disks have every chunk that the catalog names](audit-of-the-disks.md) | 200 of 300 objects were unreadable while the cluster called itself healthy. |
+| [When failure domains change, copies move until they are apart](failure-domains.md) | Losing one rack had lost objects. |
+| [An upload is stopped from committing before its chunks are deleted](collection.md) | So no clock decides whether a deletion is safe. |
+| [Orphaned chunks are found with a Bloom filter of the catalog](finding-orphans.md) | Asking about each chunk would add three reads to every write. |
+| [A replaced version is collected with no fence](collecting-old-versions.md) | Its upload has committed, and cannot do so again. |
+| [A fence is removed within minutes, unless an older upload is still running](removing-old-fences.md) | They had piled up for a day. |
+| [The keeper reads a name's records once in a pass, however much garbage it has](fair-collection.md) | One upload whose parts were sent twice had stopped all collection. |
+| [Garbage is removed in large commands, several at once](collection-keeps-up.md) | Clients had made garbage twice as fast as the keeper freed it. |
 
 ## Speed
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [The gateway: wake-ups, threads and overload](gateway-speed.md) | Waking threads costs more than TLS. The gateway keeps one runtime, with threads to spare. |
-| [The short path: waking a small request as seldom as it has hops](short-path.md) | Tasks run on the thread that woke them, and a thread that has synced writes the replies. |
-| [Which thread touches a byte](threads-and-caches.md) | A storage node keeps each connection on one thread. A second runtime for bulk made the gateway worse. |
-| [A catalog member's threads](shard-threads.md) | Raft and its links have one thread, clients a pool, and the log's syncs another. |
-| [Framing TLS records ourselves](tls-records.md) | rustls shakes hands and derives keys; our own framing saves three copies of four, and a sixth of a download's CPU. |
-| [The floor is a bare relay](bare-relay.md) | Benchmarks compare Keelhaul with the least that the same hops, encryption and syncs can cost. |
+| [The gateway has one work-stealing runtime, with threads to spare](gateway-threads.md) | Fewer threads are cheaper, but make small requests wait. |
+| [A task runs on the thread that woke it](tasks-run-where-woken.md) | Waking threads is most of a small operation's cost. |
+| [The thread that has synced writes the replies](replies-after-a-sync.md) | It saves waking another thread. |
+| [Work is batched, but never waits for a batch](batch-without-waiting.md) | The wait matters more than the CPU. |
+| [We did not halve the cost of a small operation, and kept its hops](cost-of-small-operations.md) | Every aim was missed, and this says why. |
+| [A gateway's threads grow with its memory](threads-for-a-full-gateway.md) | Eight were too few for all of the farm's streams. |
+| [A storage node serves each connection on one thread, to keep bytes in one core's cache](threads-and-caches.md) | A second runtime for bulk made the gateway worse. |
+| [A storage node serves bulk on threads of its own](bulk-threads.md) | Small requests had waited while bulk was encrypted. |
+| [A read that the page cache can serve stays on its thread](cached-reads.md) | Handing it to another thread cost over three times as much. |
+| [A catalog member gives Raft one thread, clients a pool, and its log's syncs another](shard-threads.md) | It had the highest peak, and keeps heartbeats away from the disk. |
+| [Our own code frames TLS records, and rustls does the handshake](tls-records.md) | It saves three copies of four, and a sixth of a download's CPU. |
+| [Benchmarks compare Keelhaul with a bare relay](bare-relay.md) | Keelhaul could go below the "limit" that they used before. |
 
 ## Clients and the S3 front
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [The Go client](go-client.md) | Written from the specification, and about as fast as the Rust command line. |
-| [Where the specification fell short](specification-gaps.md) | A client written from the text alone found thirteen gaps, none in the credit rules. |
-| [The Python client](python.md) | Python's own thread drives each operation, and closing a file after an exception does not save it. |
-| [`sync` compares checksums](sync-checksums.md) | Times would be faster, but can miss an edit for ever. |
+| [The Go client is written from the specification, in pure Go](go-client.md) | It is about as fast as the Rust command line. |
+| [The specification was tested by writing a client from it alone](specification-gaps.md) | That found thirteen gaps, none in the rules for credit. |
+| [Python's own thread drives each operation of the Python client](python.md) | No thread of the library then needs the interpreter's lock. |
+| [Closing a Python writer saves nothing if an exception is in flight](python-close.md) | Wrappers close a file whether or not their caller failed. |
+| [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md) | A signal handler could save half of a piped upload. |
+| [A downloaded file is synced before it is renamed into place](syncing-downloads.md) | A power cut could leave an empty file. |
+| [`sync` compares checksums, and not times](sync-checksums.md) | Times would be faster, but can miss an edit for ever. |
 | [`object_store`'s ETag is the version](object-store-etags.md) | A version never comes back, as a hash of the bytes can. |
-| [Requests that pass for others](edges.md) | The front refuses a write that has anything which it does not know. |
-| [What one client stores, another must be able to read](stored-values.md) | The S3 front escapes ETags and reads `+` as S3 does. Downloads are synced before their rename. |
-| [URLs for a prefix, and a writer that does not wait](prefix-urls.md) | An HMAC in the path. ffmpeg waits for no answer, so its puts of one name commit in order. |
-| [A bucket's settings, and a lease in place of invalidation](bucket-settings.md) | They are one record in the root shard. A change returns only after every front's cached copy has expired. |
-| [Stalled HTTP clients](stalled-http-clients.md) | A key opens connections as it needs them, and a transfer that has stopped gives up its pages. |
-| [The S3 front as a role](front-as-a-role.md) | It is in the topology, but has a token and no certificate. |
+| [The S3 front sends an ETag at the end of the body, and the catalog tests it](etags-at-the-commit.md) | The front then keeps no state. |
+| [The S3 front escapes the ETags that other clients have stored](escaping-etags.md) | One odd ETag had spoiled the listing of a whole bucket. |
+| [The S3 front refuses a write that has a parameter which it does not know](refusing-unknown-parameters.md) | Ignoring one had turned the delete of a part into that of the object. |
+| [A URL for a prefix carries an HMAC in its path](prefix-urls.md) | A presigned URL covers only one name. |
+| [The S3 front allows for ffmpeg, which never waits for an answer](ffmpeg-puts.md) | It had reported success for streams that were incomplete. |
+| [A front caches a bucket's settings for 500 ms, and a change waits that long](bucket-settings.md) | So no front has to be told of a change. |
+| [A lifecycle rule is in force only while both its bucket and the cluster map have it](lifecycle-rules.md) | In the map alone, they could outlive their bucket. |
+| [A stalled HTTP client costs the S3 front little, and holds back no other](stalled-http-clients.md) | 520 stalled puts had blocked an access key. |
+| [The S3 front is a role of the cluster, but has only a client's rights](front-as-a-role.md) | It is the one process that anybody can reach. |
 
 ## Running a cluster
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [Who says which nodes there are](roster.md) | The list of nodes has a revision, and the newest wins. |
-| [Revoking a token](revocation.md) | The list is in the cluster map, and a gateway ends the token's connections. |
-| [What is each stream waiting for?](seeing.md) | Streams do not report it. The gateway works it out when an operator asks. |
-| [Packages](packages.md) | One script packs a built program, and the tests run the install guide under a real systemd. Also bundles, ranges of hosts, and each bucket's use. |
+| [The list of nodes has a revision, and the newest wins](roster.md) | Keepers with different configs had undone each other's changes. |
+| [Revoked tokens are listed in the cluster map, and their connections are ended](revocation.md) | No request then has to check its token. |
+| [A gateway works out what its streams are waiting for only when it is asked](stream-census.md) | Otherwise every request would pay for it. |
+| [A bucket's size is added up by the audit, and not counted at each put](bucket-usage.md) | A counter would be one more key in every put. |
+| [A node's connections to other nodes may take only half of its memory](connections-in-the-budget.md) | With 500 nodes they had taken all of the keeper's. |
+| [Packages are made by one script, and tested under a real systemd](packages.md) | The systemd units had never run. |
+| [Each machine is given a bundle with only its own files](bundles.md) | A thousand machines should not each hold a list of a thousand. |
 
 ## Testing and measuring
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [The checker](checker.md) | Plain rules name the broken promise, and a search for a linearization catches the rest. |
-| [The fault suite, and what it found](fault-suite.md) | Real processes are broken from outside. The worst bugs that it found were in the etcd member. |
-| [The shard's simulator](shard-simulator.md) | The production state machine under seeded faults. Every safeguard is taken out once, and the simulator must notice. |
-| [Simulating a whole cluster](cluster-simulator.md) | The servers' own threads run as coroutines, beneath which the C library is replaced. Only sockets and disks have seams. |
-| [Histories from several machines](clocks-across-machines.md) | The load generators measure their clocks against each other, and some reads are judged with no clock. |
-| [Creep: three leaks that only a long run shows](creep.md) | A long run fails if anything keeps growing. Three leaks had gone unnoticed. |
-| [Fuzzing, and a second reading for security](fuzzing.md) | The fuzzers found nothing, and a reader found five faults. |
-| [The first reading of the code against the promises](first-reading.md) | It found a flipped bit that could lose an object, and a resent put that was applied twice. |
-| [What three audits missed](what-audits-missed.md) | They broke machines under polite clients, and believed the system's own reports. Twelve faults lay outside that, and each kind now has tests. |
-| [What the first whole runs of the tests found](flaky-tests.md) | Three of the failures were bugs in the system, and the rest were the tests' own. |
-| [How long the tests take](test-time.md) | Most of them wait, so they run side by side. The fault suite computes, and runs alone. |
-| [The load generator](load-generator.md) | It makes and checks bytes at 40 GB/s or more, and starts operations from a thread of their own. |
-| [Runs on separate machines](separate-machines.md) | Only a slow gateway or a slow catalog leader was felt. The whole farm ran once, and popular names held it back. |
+| [The checker applies plain rules first, and then searches for a linearization](checker.md) | The rules name the promise that was broken, and the search catches the rest. |
+| [The fault suite breaks real processes from outside](fault-suite.md) | The worst bugs that it found were in the etcd member. |
+| [A fault test may be changed only if it stays as strict](changing-fault-tests.md) | Reviews found two changes too lax. |
+| [A catalog shard is tested by simulation, and the simulator by removing safeguards](shard-simulator.md) | Random faults alone missed five of the removed safeguards. |
+| [A whole cluster is simulated by replacing the C library beneath it](cluster-simulator.md) | The servers' own threads then run unchanged. |
+| [Load generators on several machines measure their clocks against each other](clocks-across-machines.md) | A fixed allowance for clocks could neither clear the store nor blame it. |
+| [A long run under faults fails if anything keeps growing](soak-fails-on-growth.md) | Three leaks had gone unnoticed. |
+| [Every decoder is fuzzed, and the code is also read for security](fuzzing.md) | The fuzzers found nothing, and a reader found five faults. |
+| [The code is also read against each promise](reading-against-promises.md) | That found two ways to break one. |
+| [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md) | Three audits that only broke machines had missed twelve faults. |
+| [A test that fails now and then is a bug until its cause is known](flaky-tests.md) | Three of the first such failures were bugs in the system. |
+| [The tests run side by side, apart from the fault suite](test-time.md) | Most of them wait, and the fault suite computes. |
+| [The load generator is cheap, and counts time from when an operation was due](load-generator.md) | Its own faults would become our published figures. |
+| [The farm was tested on many small machines, and in parts on a few](separate-machines.md) | Only a slow gateway or a slow catalog leader was felt. |
 
 ## The servers' code
 
-| | |
+| Decision | Why, or what came of it |
 |---|---|
-| [Ids that are not integers](typed-ids.md) | The protobuf messages hold the typed ids themselves, with the same bytes. |
-| [Half as many timers](fewer-timers.md) | A few named times in each crate, and multiples of them. |
-| [What became a library's job, and what did not](libraries-in-the-servers.md) | The signer, the histogram and request ids did. Sizes and times did not. |
+| [Each kind of id has a type of its own](typed-ids.md) | Swapped arguments used to compile. |
+| [Timeouts are derived from a few named times](fewer-timers.md) | Each mechanism had brought its own constants. |
+| [Libraries replace our own signer, histogram and HTTP loops, but not our parser of units](libraries-in-the-servers.md) | The libraries for units would silently change what a config means. |
 
 ## Replaced
 
-These describe designs that are gone. They are kept for their figures and their mistakes, and each links to its successor.
+These describe designs that are gone, most of them built around etcd. They are kept for their
+figures and their mistakes, and each links to its successor.
 
-| | What it was | What replaced it |
-|---|---|---|
-| [One name, forty gateways](hot-names.md) | Gateways that lost a race for a name queued their writes in the catalog, and one committed them all. | Rules that run in the shard |
-| [Making the catalog cheap, and where its requests are batched](catalog-speed.md) | A batch protocol to etcd, in place of gRPC. | Our own Raft shard |
-| [Tuning the catalog member](catalog-node-tuning.md) | Threads, elections and compaction in the etcd member. | Our own Raft shard |
-| [A flipped bit in a catalog member](catalog-damage.md) | Two ways in which a flipped bit got past the etcd member's checksums. | Our own Raft shard |
-| [A catalog member that comes back with an old or empty disk](catalog-rejoin.md) | A member that started asked both others how far their logs went. | The rejoin term |
-| [When `retention` trusted clocks](retention-and-clocks.md) | A wrong wall clock could have a write applied twice. | The logical clock |
-| [Taking turns](taking-turns.md) | Tenants were served round-robin, and nothing was refused. | One fair queue |
+| What we did | What replaced it |
+|---|---|
+| [Gateways ran the catalog's rules, and committed to etcd by compare-and-swap](etcd-compare-and-swap.md) | Rules that run in the shard |
+| [Gateways that raced for one name queued their writes in the catalog](etcd-queued-writes.md) | Rules that run in the shard |
+| [A gateway remembered the last records that it had written](etcd-remembering-records.md) | Rules that run in the shard |
+| [Commits that raced for one name shared an entry of etcd's log](etcd-shared-log-entries.md) | Rules that run in the shard |
+| [Requests to etcd were batched, but never delayed](etcd-batching.md) | Our own Raft shard |
+| [Gateways spoke a batch protocol to etcd, and commits were batched at both ends](etcd-batch-protocol.md) | Our own Raft shard |
+| [The etcd member stopped a scan at its limit](etcd-lists.md) | Our own Raft shard |
+| [A request to etcd was given up when the leader changed](etcd-failover.md) | Our own Raft shard |
+| [An etcd member was tuned to spend less CPU and to elect sooner](etcd-tuning.md) | Our own Raft shard |
+| [An etcd member checked a checksum on every row](etcd-row-checksums.md) | Our own Raft shard |
+| [An etcd member checked its index and its pages for flipped bits](etcd-flipped-bits.md) | Our own Raft shard |
+| [An etcd member that started asked both others how far their logs went](etcd-rejoin.md) | The rejoin term |
+| [The results of writes were removed by wall clocks](retention-and-clocks.md) | The logical clock |
+| [The keeper's waits are counted in the catalog, so they survive its restarts](waits-survive-restarts.md) | The logical clock |
+| [Tenants were served round-robin at each shard and storage node](round-robin-tenants.md) | Fair queues, and pacing the CPU |
+| [A client gathered eight blocks of a slow upload before it sent them](gathering-blocks.md) | Bursts of a whole stripe |
+| [A client left a gateway whose pings were late](leaving-a-slow-gateway.md) | One measure of a peer's health |

@@ -1,8 +1,12 @@
-# Simulating a whole cluster
+# A whole cluster is simulated by replacing the C library beneath it
 
 The simulator runs the servers' own threads, locks and tokio runtimes unchanged, as coroutines on one real thread, by replacing a few functions of the C library in
 its own program. Only sockets and disks have seams in the product. We chose this over turmoil and madsim because a storage node and a catalog member do their
 most delicate work on threads that block, and those libraries would have had us simulate something else in their place.
+
+**Status:** decided in the second version, and still in force. A *seam* is a place in the product
+where the simulator can put its own implementation, a *history* is one simulated run, and a *mutant*
+is a copy of the source with one safeguard taken out.
 
 ## The problem
 
@@ -11,14 +15,14 @@ machine. The suite also manages about twelve faults a minute. [The shard's simul
 
 ## The options
 
-| | What the product must change | What is then not simulated |
+| Option | What the product must change | What is then not simulated |
 |---|---|---|
 | turmoil, or one paused tokio runtime | Every thread becomes a step that a task can call: three in a store, the segment preparers, recovery, the log's writer, the runtimes for links. Each `spawn_blocking` becomes a seam | A step cannot block, so a process never dies in the middle of one, and a slow disk holds no lock. A fence that waits on a condition variable for the seals under way would have to be rewritten |
 | madsim | The same, and tokio is replaced throughout the dependency tree | The same, and the real tokio |
-| Real threads that pass a baton | Sockets and disks | Nothing more. But a bare hand-over between two threads on one core took 1.9 us |
+| Real threads, of which only one runs at a time | Sockets and disks | Nothing more. But a bare hand-over between two threads on one core took 1.9 us |
 | **Coroutines with borrowed thread-local storage** | Sockets and disks | Nothing more. A step took 0.75 us, with tokio's own work in it |
 
-The first two were judged by reading the code that they would have had to run, and were not built. The figure for the baton is from two threads and a channel, and
+The first two were judged by reading the code that they would have had to run, and were not built. The figure for real threads is from two threads and a channel, and
 the last from a trial of the real kernel with timers, blocking tasks and a contended lock. Both were taken on a machine that was half loaded.
 
 All that Rust's threads, locks, clocks and random numbers need of Linux passes through nine functions, and the linker prefers a program's own definitions to the C library's.
@@ -36,12 +40,12 @@ The format is the same, and the same checker judges it.
 ## What the seams cost
 
 Nothing that we can measure in time or CPU. We compared `0965c18`, which has no seams, with `ef92b05`, which also has the feed and a round of refactoring. One commit between them, `d859e58`,
-[changed the scheduling on purpose](short-path.md#one-task-begins-a-slice), so the middle column is `ef92b05` without it, and is the one to judge the seams by.
+[changed the scheduling on purpose](tasks-run-where-woken.md#one-task-begins-a-slice), so the middle column is `ef92b05` without it, and is the one to judge the seams by.
 
 The three builds ran in turn, three times each, on an otherwise idle VM of 32 cores (AMD EPYC), with the load average below 19. Each run was `python3 -m bench.compare measure`, cut to between 5 and 15 s.
 A cell lists every run. No call failed, and no answer was wrong.
 
-| | | No seams | Seams | Seams and `d859e58` |
+| Workload | Figure | No seams | Seams | Seams and `d859e58` |
 |---|---|---|---|---|
 | `small-get` | operations a second | 54,412, 57,145, 61,377 | 55,720, 57,161, 60,902 | 61,575, 67,372, 62,232 |
 | | CPU, us an operation | 149, 144, 131 | 146, 142, 134 | 144, 129, 139 |
@@ -61,7 +65,7 @@ A cell lists every run. No call failed, and no answer was wrong.
 | | a plain sync's p99, ms | 2.2, 2.2, 2.2 | 1.9, 1.8, 2.0 | 2.3, 1.7, 2.1 |
 | | the gateway's peak, MiB | 94, 101, 96 | **107, 109, 108** | **99, 109, 109** |
 
-Two medians are clearly worse than every run without seams. A put flat out costs 6% more CPU. That comes with `d859e58`, which also shortens the farm's get p99, so it stays.
+Two medians are clearly worse than every run without seams. A put at full load costs 6% more CPU. That comes with `d859e58`, which also shortens the farm's get p99, so it stays.
 And the gateway's peak in `farm-mix` is about 12 MiB higher, of a budget of 1 GiB. We have not found which change added that.
 
 ## What made two runs differ
@@ -81,7 +85,7 @@ Each has a mutant in `testing/sim/mutants.toml`. Those of 1393 and 1115 need abo
 | Seeds | Check | Bug | Fix |
 |---|---|---|---|
 | 1393 | `Recovery` | A storage node whose syncs failed while it started took the error for a bad sector. It left every such segment out of its index until its next start, and the report said to replace its disk, which was sound. With one other disk lost, an object could not be read, and following that advice would have destroyed it | The start fails instead |
-| 19, 50, 88 | `Recovery` | A client dates its keys by the time in its connection's welcome. One that had met a gateway's wrong clock had its writes refused for as long as the connection lasted, long after the clock was put right. A test of ours had stepped round this by making a new client for each put | The gateway notices that its clock was set, and sends GOAWAY. That serves all three client libraries, which a fix in one would not |
+| 19, 50, 88 | `Recovery` | A client dates its keys by the time in its connection's welcome. One that had met a gateway's wrong clock had its writes refused for as long as the connection lasted, long after the clock was put right. A test of ours had avoided this by making a new client for each put | The gateway notices that its clock was set, and sends GOAWAY. That serves all three client libraries, which a fix in one would not |
 | 1115 | `Recovery` | A lone copy of garbage, damaged where it names its owner, could be neither repaired nor collected, and kept the cluster unhealthy for ever | The report leaves it to the audit, which knows whether the catalog names it |
 | 50, 115 | `Recovery` | A node whose disk had failed for `dead_after` got no groups until it was restarted. A drain that needed it waited for ever, and the report gave no reason | The report has a warning, which the simulated operator acts on |
 
@@ -98,7 +102,7 @@ All ten planted defects are caught, each within the first 30 seeds. Three were n
 stay until the end. `no-spare-piece` needs a disk to be lost during the faults, and not just after a healthy report. `any-position` needs two long outages, one after the other.
 We had guessed that random faults would come upon these. They did not in the runs that we gave them, and rounds with an outage were added for the purpose.
 
-Of [the bugs that three audits missed](what-audits-missed.md), these are caught when they are put back:
+Of [the bugs that three audits missed](testing-beyond-faults.md), these are caught when they are put back:
 
 | Bug | Mutant | Check |
 |---|---|---|

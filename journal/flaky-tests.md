@@ -1,45 +1,68 @@
-# What the first whole runs of the tests found
+# A test that fails now and then is a bug until its cause is known
 
-A test that fails now and then is treated as a bug until its cause is known, and its limits are not loosened. Of the first such failures, three were
-bugs in the system: in form uploads, in writes to popular names, and in when a storage node syncs. The others were faults of the tests.
+We do not loosen the limits of a test that sometimes fails, or run it again until it passes. Of the
+first such failures, three were bugs in the system: in form uploads, in writes to popular names, and
+in when a storage node syncs. The others were faults of the tests.
+
+**Status:** decided in the first version, and still in force. The last three items were added in the
+second version.
 
 ## The failures
 
-Each part had passed alone. These failed once all of `.ci/run` was run, on a busy machine and pinned to two cores.
+Each part had passed alone. These failed once all of `.ci/run` was run, on a busy machine and pinned
+to two cores.
 
-**A form upload failed now and then with "failed to read file stream".** It looked like a flaky test, and was a bug that users would have met. When a
-read ends in a carriage return, the S3 library, `s3s`, keeps that byte in case it begins a boundary, and gives up if the next read is over 64 KiB. With
-random bytes that is one read in 256. Forms now reach it in pieces of 32 KiB. A form of nothing but carriage returns failed at the first try, and is
-now a test.
+**A form upload failed now and then with "failed to read file stream".** It looked like a flaky
+test, and was a bug that users would have met. When a read ends in a carriage return, the S3
+library, `s3s`, keeps that byte in case it begins a boundary, and gives up if the next read is over
+64 KiB. With random bytes that is one read in 256. Forms now reach it in pieces of 32 KiB. A form of
+nothing but carriage returns failed at the first try, and is now a test.
 
-**A catalog member, then on etcd, did not notice a flipped bit.** We first took this for a rare race with a commit. It was not rare: in 141 runs of 150
-the file had a good copy of the row again straight after the flip, so there was nothing to notice. The row was in the last page, which the open commit
-rewrites, and of which it evidently had its own copy. The test now writes 32 KiB after the row, and asserts what it did before. It then passed 142 runs
-of 142, each well before the first scrub, so it is the comparison that finds the damage.
+**A catalog member, then on etcd, did not notice a flipped bit.** We first took this for a rare race
+with a commit. It was not rare: in 141 runs of 150 the file had a good copy of the row again
+straight after the flip, so there was nothing to notice. The row was in the last page, which the
+open commit rewrites, and of which it evidently had its own copy. The test now writes 32 KiB after
+the row, and asserts what it did before. It then passed 142 runs of 142, each well before the
+member's first periodic check of its file, so it is the commit's own comparison that finds the
+damage.
 
-**Three fault tests missed their share of answered calls** (96.8% to 98.7%), with no violation and no failed call in the reports. The three
-separate clusters all missed in the same round, while the load average on 32 cores was about 200. A call that is still waiting 10 s after its
-round counts as unanswered, so these tests do need processor time: a run of the suite takes 1.4 cores. We changed no limit. A machine with
-fewer than eight cores now runs one such cluster at a time, and all pass on two. We later found [a bug behind this](hot-names.md#starvation-when-commits-are-slow): with slow commits, one gateway could shut the other out of a popular name.
+**Three fault tests missed their share of answered calls** (96.8% to 98.7%), with no violation and
+no failed call in the reports. The three separate clusters all missed in the same round, while the
+load average on 32 cores was about 200. A call that is still waiting 10 s after its round counts as
+unanswered, so these tests do need CPU: a run of the suite takes 1.4 cores. We changed no limit. A
+machine with fewer than eight cores now runs one such cluster at a time, and all pass on two. We
+later found [a bug behind this](etcd-queued-writes.md#starvation-when-commits-are-slow): with slow
+commits, one gateway could shut the other out of a popular name.
 
-**Go's fuzzer is given a count of runs.** We did not see it fail, but its source has a race in which its own time limit is reported as an error.
+**Go's fuzzer is given a count of runs.** We did not see it fail, but its source has a race in which
+its own time limit is reported as an error.
 
-**A node that had been paused went on answering.** At a load of 80, a read of a "paused" server got "not found". SIGSTOP is handed to one thread, and the rest
-run until that one gets a core. The test kit's `pause` now waits until the process shows as stopped. No test's limits or assertions changed.
-The catalog's own tests sent the signal in the same way, and once a list did not fail as it should have with two members "paused". We take that for the
-same race, though the test did not print what it got. They now wait too, and so do the Go and Python tests.
+**A node that had been paused went on answering.** At a load of 80, a read of a "paused" server got
+"not found". SIGSTOP is handed to one thread, and the rest run until that one gets a core. The test
+kit's `pause` now waits until the process shows as stopped. No test's limits or assertions changed.
+The catalog's own tests sent the signal in the same way, and once a list did not fail as it should
+have with two members "paused". We take that for the same race, though the test did not print what
+it got. They now wait too, and so do the Go and Python tests.
 
-**"Unsynced bytes are not bounded",** once in three whole runs. It was the system. A joined write of 2 MiB could begin just short of the 4 MiB at which
-a storage node syncs its file of bulk blocks, and so leave 5.5 unsynced. Run sixty at a time, the test failed 81 times in 300. Writes are now joined
-only up to the next sync, and the unchanged test passed 1,000 times in 1,000. The benchmarks were taken before this.
+**"Unsynced bytes are not bounded",** once in three whole runs. It was the system. A joined write of
+2 MiB could begin just short of the 4 MiB at which a storage node syncs its file of bulk blocks, and
+so leave 5.5 MiB unsynced. Run sixty at a time, the test failed 81 times in 300. Writes are now
+joined only up to the next sync, and the unchanged test passed 1,000 times in 1,000. The benchmarks
+were taken before this.
 
-**Beside 100 busy loops.** After the tests that slept to set a scene were made to confirm it, the whole of `make test`, with the fault suite, was run once
-on 32 cores beside 100 busy loops, at commit `5704e95`. It passed, in 12.5 minutes.
+**Beside 100 busy loops.** After the tests that had slept until some state should have come about
+were made to check for it, the whole of `make test`, with the fault suite, was run once on 32 cores
+beside 100 busy loops, at commit `5704e95`. It passed, in 12.5 minutes.
 
-**The planted `dirty-parity` defect went unnoticed,** once, on a busy machine. The test wrote its objects twice, in the hope that the second parity would be computed in pages
-that had been used. New pages hold zeros, and nothing confirmed that the second writes were coded at all; we do not know which it was. The defect now dirties
-its pages itself, and the test confirms that the second writes were coded.
+**The planted `dirty-parity` defect went unnoticed,** once, on a busy machine. The test wrote its
+objects twice, in the hope that the second parity would be computed in pages that had been used. New
+pages hold zeros, and nothing confirmed that the second writes were coded at all; we do not know
+which it was. The defect now dirties its pages itself, and the test confirms that the second writes
+were coded.
 
-**Stalled watches took 84 to 90 MiB of a gateway, for a tenant limited to 64.** It was the system, and the test had passed three times on a busy machine before a quieter one showed it.
-An unread page of changes was charged at its length. Charged at twice that, the gateway grew by 59 MiB, and at three times by 47 to 51, which is what it is now charged. The allocator's rounding
-explains a quarter. We think that the rest is the freed buffers from which pages are made, but did not confirm it. Making the page in the stream's own memory, as a list is made, would be the better design.
+**Stalled readers of a feed took 84 to 90 MiB of a gateway, for a tenant limited to 64.** It was the
+system, and the test had passed three times on a busy machine before a quieter one showed it. An
+unread page of changes was charged at its length. Charged at twice that, the gateway grew by 59 MiB,
+and at three times by 47 to 51, which is what it is now charged. The allocator's rounding explains a
+quarter. We think that the rest is the freed buffers from which pages are made, but did not confirm
+it. Making the page in the stream's own memory, as a list is made, would be the better design.

@@ -1,10 +1,12 @@
-# One measure of a peer's health
+# Clients and gateways judge their peers with one measure of health
 
-Clients and gateways judge their peers with one estimator, `crates/mux/src/health.rs`: a latency estimate, ejection of an outlier, and a cooldown.
+Clients and gateways judge their peers with one estimator, `crates/mux/src/health.rs`: a latency estimate, the *ejection*, or avoidance, of a peer that is much slower than the others, and a time after which it is tried again.
 A client now takes small operations off a lagging gateway within half a second, but opens another connection only if the trouble lasts. A gateway spreads
 its reads by the time that it spends waiting for each storage node.
 
-This replaces the rule for a slow gateway in [Runs on separate machines](separate-machines.md#a-gateway), and gives the Go client the same policy.
+**Status:** decided in the second version, and still in force. It replaces [the first rule for a
+slow gateway](leaving-a-slow-gateway.md), and gives the Go client the same policy. A *drill* is a
+benchmark that stages one fault.
 
 ## The problems
 
@@ -30,7 +32,7 @@ A `Health` belongs to one peer and one kind of request. It does no I/O and is gi
 
 ## Clients: move the work before the connection
 
-The old rule had one response, a new connection, and so one threshold had to be both quick for a bad link and deaf to a busy machine. No threshold is.
+The old rule had one response, a new connection, and so one threshold had to react quickly to a bad link and yet ignore a busy machine. No threshold does both.
 Now there are two responses.
 
 | When | What happens |
@@ -45,7 +47,7 @@ The Go client used to regain its assigned gateways only as connections aged, in 
 ## Reads: equal waiting
 
 A gateway asks the replica that every gateway would, so that a chunk fills one page cache. It passes to the next if that node's load is more than 1.25 times the least of
-the three, plus sixteen requests. One rule thus covers a popular node and a slow one, and the share that a node sheds is in proportion, so there is no herd to move on to the next.
+the three, plus sixteen requests. One rule thus covers a popular node and a slow one, and the share that a node sheds is in proportion, so the gateways do not all move to the next node at once.
 
 We considered a random replica for each gateway. It would read a chunk of middling popularity from three disks, and it ignores slow nodes. We did not build it.
 
@@ -74,7 +76,7 @@ No operation failed.
 
 `python3 -m bench.compare endure -- --scale 0.15`, one run each, gave these longest small waits in ms:
 
-| | Gateway paused | Gateway killed | Storage node paused | Leader paused |
+| Build | Gateway paused | Gateway killed | Storage node paused | Leader paused |
 |---|---|---|---|---|
 | `01ce931` | 795 | 40 | 115 | 823 |
 | Now | 424 | 20 | 51 | 668 |
@@ -82,7 +84,7 @@ No operation failed.
 ## What keeps a rule of its own
 
 - **Silence.** An unanswered ping is not a latency. The transport measures it once, and each user has a limit.
-- **The third copy of a write.** Its margin and its lag decide when a chunk is sealed without it, and [were measured](credit-and-replication.md). They now read the
+- **The third copy of a write.** Two limits on its lateness decide when a chunk is completed without it, and [were measured](late-third-copy.md). They now read the
   shared estimates, and report to them.
 - **A shard's leader** is asked however slow it is, since no other member can answer. It [hands over by itself](slow-leader.md). Only the choice of witnesses uses
   the estimator.
@@ -92,7 +94,7 @@ We hoped that the code would shrink, and it did not. Without tests, Rust grew by
 
 ## Wrong guesses
 
-- The first version of `noisy` overwrote its popular thumbnails, and showed the old build's busiest node at only 1.4 times the mean. Each overwrite moves an object to another group. Only objects that are read and not written make a node hot.
+- At first `noisy` overwrote its popular thumbnails, and showed the old build's busiest node at only 1.4 times the mean. Each overwrite moves an object to another group. Only objects that are read and not written make one node busier than the rest.
 - With machines stopped for a fifth of the time, the old build's connections grew by only 6%. It takes half, which is what the hosts of the large runs took at worst.
 - The first new build still held one small put for 2.5 s in `slow-link`, and one for 1.3 s in `lost-machine`. A put that is cancelled after its end mark asks for its receipt before it sends its body again (O-78). That attempt did not count as small, so it went back to the slow gateway.
 

@@ -1,18 +1,26 @@
-# A slow leader hands over
+# A catalog leader that is slow hands over to a faster member
 
-A catalog shard's leader compares its own commits with what each follower could do, and hands over to one that would be three times as fast. Raft alone would keep a
-slow leader for ever, and no other member can answer in its place.
+A catalog shard's leader compares its own commits with what each follower could do, and hands over
+to one that would be three times as fast. Raft alone would keep a slow leader for ever, and no other
+member can answer in its place.
 
-The rule was made for the etcd member, and the details here are from then. [The Raft shard](catalog-on-raft.md) kept the idea.
+**Status:** decided in the first version, and still in force. The rule was made for the etcd member,
+and the details here are from then. [The Raft shard](catalog-on-raft.md) kept the idea.
 
 ## The problem
 
-On [separate machines](separate-machines.md#which-slow-part-costs), a leader with a slow disk held small operations for 7 s, and one with a slow link for 2.6 s.
+On [separate machines](separate-machines.md#which-slow-part-costs), a leader with a slow disk held
+small operations for 7 s, and one with a slow link for 2.6 s.
 
 ## The rule
 
-Raft replaces a leader that is silent, and not one that is slow. A leader whose commits take over 10 ms now asks both followers for their sync times and their round trip to each other, and
-hands over if one would be three times as fast, four times in a row. The first version took the median of five syncs, and ignored a throttled disk, which
-we think lets a few through and then stalls. A mean without the longest caught it.
+Raft replaces a leader that is silent, and not one that is slow. A leader whose commits take over 10
+ms now asks both followers for their sync times and their round trip to each other, and hands over
+if one would be three times as fast, four times in a row.
 
-It is not always right. Once a reconnect storm made a healthy leader hand over, and once the first try failed on the slow link, so that it took 5 s. A member yields at most once a minute.
+At first a member reported the median of five syncs. That missed a throttled disk, which we think
+lets a few syncs through and then stalls. The mean of the five, leaving out the longest, caught it.
+
+It is not always right. Once, all the clients reconnecting together made a healthy leader hand over,
+and once the first try failed on the slow link, so that it took 5 s. A member yields at most once a
+minute.

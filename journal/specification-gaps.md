@@ -1,20 +1,27 @@
-# Where the specification fell short
+# The specification was tested by writing a client from it alone
 
-We tested the specification by writing the Go client from it alone, and wrote the answer to every open question back into it. That found
-thirteen gaps, none of them in the rules for credit. In the table, T-*n* is a requirement of [the transport](../docs/spec/protocol.md) and
-O-*n* one of [the requests](../docs/spec/requests.md).
+We tested the specification by writing the Go client from it alone, and wrote the answer to every
+open question back into it. That found thirteen gaps, none of them in the rules for credit. In the
+table, T-*n* is a requirement of [the transport](../docs/spec/protocol.md) and O-*n* one of [the
+requests](../docs/spec/requests.md).
+
+**Status:** decided in the first version, and still in force.
 
 ## The method
 
-The Go client in `sdk/go` was written from docs/spec/protocol.md, docs/spec/requests.md, the vectors and object.proto, without reading the
-Rust code. Every question that they left open was put to a running cluster, or to the command line, and the answer was written
-into the specification. This is the list.
+The Go client in `sdk/go` was written from docs/spec/protocol.md, docs/spec/requests.md, the vectors
+and object.proto, without reading the Rust code. Every question that they left open was put to a
+running cluster, or to the command line, and the answer was written into the specification.
 
-**The transport needed no correction.** The first run against a real gateway moved data, with no violation on either side, and the credit
-rules (T-20 to T-32) worked as first implemented. Later, 200 transfers through a gateway with 16 MiB made the gateway take credit back 147
-times, and the client 280, and no stream was closed for keeping it. The gaps were at the edges of operations, and around the protocol.
+## What it found
 
-| Where | What was missing or wrong | How the answer was found | Now |
+**The transport needed no correction.** The first run against a real gateway moved data, with no
+violation on either side, and the credit rules (T-20 to T-32) worked as first implemented. Later,
+200 transfers through a gateway with 16 MiB made the gateway take credit back 147 times, and the
+client 280, and no stream was closed for keeping it. The gaps were in rare cases of the operations,
+and in what surrounds the protocol.
+
+| Where | What was missing or wrong | How the answer was found | Where it is now |
 |---|---|---|---|
 | nowhere | `client.toml` was not specified at all, although the two documents claimed to be enough. | The command line's error for an unknown field lists the known ones. Units were tried one by one: `4M` is binary and `4MB` decimal; `1min` works and `1m30s` does not. | "A client's configuration" in requests.md; a Go test gives the same files to both clients |
 | nowhere | The default of `discover`. | A wrong guess on the way: the command line sent nothing to a gateway that it was not told of, which looked like "off". It did the same with `discover = true`. Killing the one known gateway in mid-upload showed that it is on. | the same table |
@@ -30,10 +37,14 @@ times, and the client 280, and no stream was closed for keeping it. The gaps wer
 | T-31 | Nothing promised an opening allowance before the first request, or its renewal, so one round trip for a small upload could not be counted on. Nor was there a hint of how much is "small". | a trace of frames: 16 blocks, before SLOTS, renewed unasked | T-31 |
 | object.proto | Its first line sent the reader to protocol.md for rules that are in requests.md. | | the comment |
 
-Multipart uploads and gathering were added later, by someone who could read the Rust code too, so they test the text less strictly.
-It did not say that the multipart requests need keys (O-15), that parts cannot share one (O-62), what a `limit` of 0 gives (O-63), which bit
-of `parts` is first (O-64), how checksums combine (O-65), which metadata a replay compares (O-66), what size a part should have (O-68), or
-anything of gathering (O-19). It does now.
+Multipart uploads and [the gathering of slow uploads' blocks](gathering-blocks.md) were added later,
+by someone who could read the Rust code too, so they test the text less strictly. It did not say
+that the multipart requests need keys (O-15), that parts cannot share one (O-62), what a `limit` of
+0 gives (O-63), which bit of `parts` is first (O-64), how checksums combine (O-65), which metadata a
+replay compares (O-66), what size a part should have (O-68), or anything of gathering (O-19). It
+does now.
 
-Left as it is: the `conversations` vectors fix one legal order and one window policy, so a client can replay them only if its test
-steers it. The Go test does, and matches all four byte for byte, except that it sends a PING to draw out a FORFEIT that T-27 lets wait.
+Left as it is: the `conversations` vectors fix one legal order and one window policy, so a client
+can replay them only if its test steers it. The Go test does, and matches all four byte for byte,
+except that it sends a PING to make the client return unused credit (FORFEIT), which T-27 lets it
+put off.

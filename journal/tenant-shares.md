@@ -1,17 +1,34 @@
-# Sharing slots and connections among tenants
+# A lone tenant may fill a gateway, but memory above that is kept for others
 
-A stream's slot and a connection cannot be taken back, so a tenant that is alone may fill a gateway with them. A band of the memory budget above the
-usual limits is kept for other tenants, each of which may hold only a multiple of what is still free there. Among tenants that wait for memory, the
+A stream's slot and a connection cannot be taken back, so a tenant that is alone may fill a gateway
+with them. A band of the memory budget above the usual limits is kept for other tenants, each of
+which may hold only a multiple of what is still free there. Among tenants that wait for memory, the
 one that holds least goes first.
 
-Later changes: that last rule comes from [one fair queue](one-fair-queue.md), and replaced the comparison with the average that is described here.
+**Status:** decided in the first version, and still in force. Only the order of waiting tenants has
+changed since: [one fair queue](one-fair-queue.md) replaced the comparison with the average that is
+described here. It was settled by argument and by tests, and its cost on the path of a request was
+not measured.
 
-This was settled by argument and by tests. Its cost on the path of a request was not measured.
+## The problem
 
-## The problem, and the choice
+Pages of memory were shared by tenant from the start. But connections, and *slots*, which are the
+permissions to open a stream, went to whoever asked first. A stalled stream keeps its slot for ever,
+so one tenant could shut all others out.
 
-Pages were shared by tenant from the start, but slots and connections were first come, first served, and a stalled stream keeps its slot for ever. The
-rule for pages (hold at most a multiple of what is still free) would have been the tidy answer. But it takes a few percent from a tenant that is
-alone, and puts that tenant outside the queue in which its connections are served in rotation. A lone tenant in a reconnect storm is the case that
-matters most. So the budget's old ceilings stand, a tenant below the average goes first in the queue, and the multiple-of-what-is-free rule governs
-only a new reserve above them. A lone tenant meets neither.
+## The option that lost
+
+The tidy answer would have been [the rule for pages](sharing-spare-memory.md), by which a tenant may
+hold at most a multiple of what is still free. But under that rule even a tenant that is alone has
+to leave a few percent unused. And when it reaches its share, it waits outside the queue that serves
+its connections in rotation. The case that matters most is just that: a single tenant, all of whose
+clients reconnect at once.
+
+## The rule
+
+1. Slots and connections may fill the budget up to the same limits as before, whoever holds them.
+2. Above those limits is a new reserve, for tenants that find the gateway filled by others. Only
+   there does the rule for pages apply.
+3. A tenant that held less than the average went first in the queue for memory.
+
+A tenant that is alone is affected by neither of the last two.

@@ -1,8 +1,10 @@
-# Why not HTTP/2 or QUIC
+# Keelhaul has its own protocol, and not HTTP/2 or QUIC
 
 Keelhaul has a protocol of its own, on TCP and TLS. Neither HTTP/2 nor QUIC lets a receiver take
 back a stream's credit, which is its permission to send. With either, streams that stop must freeze
 their connection or hold memory without a useful bound.
+
+**Status:** decided in the first version, and still in force.
 
 ## The problem
 
@@ -31,19 +33,20 @@ for, and to take back what is not used, and HTTP/2 can do neither well:
 - Every stream starts with the same window, before the receiver has seen it. At the default 64 KiB
   our 7,680 streams are owed 480 MiB. At zero, every small upload takes a second round trip.
 - A window can be lowered only for all streams at once, and the connection's never.
-- Windows are in bytes, and memory is not. One-byte frames cost h2 209 times their credit.
+- Windows are in bytes, and memory is not. One-byte frames cost h2 209 times as much memory as
+  credit.
 - A cancelled stream's slot is free at once, while its work goes on. That is the attack known as
   Rapid Reset.
 
 We could have built our policy inside an HTTP/2 library and added extension frames. But the peer
 would then need our extensions too, and no stock client would get the benefit.
 
-QUIC has the same two limits and no take-back either. It does cure the stall after a lost packet,
-which we cannot. But quinn cost 1.0 CPU-seconds a gigabyte at each end where TLS over TCP cost 0.29,
-and the servers handle seven such ends for a replicated upload: one from the client, and both ends
-of three connections to storage. Inside a data centre, we would rather have the CPU.
+QUIC has the same two windows, and cannot take credit back either. It does avoid the stall after a
+lost packet, which we cannot. But quinn cost 1.0 CPU-seconds a gigabyte at each end where TLS over
+TCP cost 0.29, and the servers handle seven such ends for a replicated upload: one from the client,
+and both ends of three connections to storage. Inside a data centre, we would rather have the CPU.
 
-## Did it pay?
+## What it gained
 
 `cargo bench -p keelhaul-mux`, at commit 065655a, on an otherwise idle 32-core AMD EPYC virtual
 machine. Each end is one thread. All three runs are shown, and all stacks use CUBIC.
@@ -52,7 +55,7 @@ machine. Each end is one thread. All three runs are shown, and all stacks use CU
 its best settings for this: 16 KiB frames, a short kernel queue, and a connection window that never
 binds. Both fill the link.
 
-| p99, ms | h2 | Keelhaul |
+| Size of the small download | p99 with h2, ms | p99 with Keelhaul, ms |
 |---|---|---|
 | 2 KB | 37, 37, 37 | 3.0, 3.0, 3.0 |
 | 96 KiB | 125, 125, 125 | 3.7, 3.8, 3.6 |
@@ -61,7 +64,7 @@ This gain is the scheduler's, not the protocol's: an HTTP/2 library could put ne
 
 **CPU seconds for each gigabyte,** both ends together, over loopback:
 
-| | Streams | |
+| Stack | Streams | CPU, s/GB |
 |---|---|---|
 | tokio and rustls alone | 1 | 1.56, 1.60, 1.52 |
 | h2, 256 KiB frames | 1 | 2.00, 2.01, 1.79 |
@@ -71,9 +74,10 @@ This gain is the scheduler's, not the protocol's: an HTTP/2 library could put ne
 | Keelhaul | 128 | 1.15, 1.23, 1.41 |
 | Keelhaul through `AsyncRead` and `AsyncWrite` | 128 | 1.47, 1.37, 1.65 |
 
-Keelhaul is not really cheaper than TLS. On this machine the bare receiver is unusually dear (0.9 to
-1.1, against 0.3 on a Xeon). Our guess is that it reads from a long kernel queue whose bytes have
-left the cache, where a window keeps ours short. The fair claim is that sharing costs little.
+Keelhaul is not really cheaper than TLS. On this machine the bare receiver is unusually expensive
+(0.9 to 1.1 s/GB, against 0.3 on a Xeon). Our guess is that it reads from a long kernel queue whose
+bytes have left the cache, where a window keeps ours short. The fair claim is that sharing costs
+little.
 
 **Stalls.** Beside 127 streams that ran fast and stopped, the last kept 93% to 106% of its speed
 (twelve runs: uploads and downloads, stopped by the reader and by the writer). With 7,680 streams
@@ -82,10 +86,11 @@ all stalled, the server's resident and socket memory, 6 MiB when idle, peaked at
 
 ## Again, on a Xeon
 
-The EPYC flattered us, so the benchmark was repeated at `bbd5e2a` on a 32-core Xeon, with a cluster
-busy on its other cores. CPU seconds a gigabyte, both ends, as the median and range of three runs:
+The EPYC's figures favoured us, so the benchmark was repeated at `bbd5e2a` on a 32-core Xeon, with a
+cluster busy on its other cores. CPU seconds a gigabyte, both ends, as the median and range of three
+runs:
 
-| | Streams | |
+| Stack | Streams | CPU, s/GB |
 |---|---|---|
 | tokio and rustls alone | 1 | 0.73 (0.62 to 0.95) |
 | h2, 256 KiB frames | 128 | 0.73 (0.72 to 0.76) |
@@ -95,7 +100,8 @@ busy on its other cores. CPU seconds a gigabyte, both ends, as the median and ra
 
 Passing whole blocks costs what bare TLS does. `AsyncRead` and `AsyncWrite`, which copy them, cost
 1.3 times that, which misses the aim of 1.2; the gateway and the storage nodes do not use it. In one
-run each, the 2 KB p99 was 2.9 ms against 37, the last stream kept 98% to 103%, and memory peaked at
-197 MiB of 256 and 28 of 32.
+run each, the p99 of 2 KB was 2.9 ms against h2's 37, the last stream kept 98% to 103% of its speed,
+and memory peaked at 197 MiB of 256 and at 28 MiB of 32.
 
-With [our own framing of TLS records](tls-records.md), both ways of using a stream now cost less than bare rustls.
+With [our own framing of TLS records](tls-records.md), both ways of using a stream now cost less
+than bare rustls.

@@ -112,7 +112,7 @@ mod tests {
         trends.judge().first().map(Trend::creeps)
     }
 
-    /// The figures are those of the soaks in `journal/creep.md`.
+    /// The figures are those of the soaks in `journal/soak-fails-on-growth.md`.
     #[test]
     fn what_once_crept_is_caught_and_what_was_level_is_not() {
         let (memory, disk) = (Limit::of_use(4.0), Limit::of_use(16.0));

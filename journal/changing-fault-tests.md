@@ -1,0 +1,31 @@
+# A fault test may be changed only if it stays as strict
+
+When a test of [the fault suite](fault-suite.md) fails, the system is fixed, and not the test's
+limits, timing, load or seed. A test that is itself wrong may be replaced by one as strict, and
+someone who had no part in the change reviews it. Two of the changes below were found too lax in
+that way, and mended.
+
+**Status:** decided in the first version, and still in force. The table is the record of the first
+version's reviews, so its catalog tests are those of the etcd member.
+
+## The changes, and their reviews
+
+The *heap* is a storage node's files of large chunks' bytes. A *mover* is a process that [moves a
+range of keys](range-moves.md) between shards.
+
+| Change | Verdict |
+|---|---|
+| `67005fe`: wait for `healthy` only before a fault that destroys data, not after every one | Harsher, since faults now meet repairs in progress, and right, since one bad disk at a time is the promise. But a repair that is stuck could be freed by a later restart, unseen. `--settle` brings the old check back, as a run of its own |
+| `f0c57e4`: a node that a fault may stop may also die as it starts | **Too lax.** It excused a crash in recovery after a plain kill or a power cut, for any role. Only a catalog member with flipped bits has cause, and since `7579b7a` only that is excused. It had hidden no panic: all 31 in 2,005 faults were of that kind |
+| `b81b768`: a Go test stops a member while it flips a bit in its file | As strict. No assertion changed, and a flip that misses fails the test. SIGSTOP is not instant, so the race is narrowed, not closed. Flips under a running member are left to this suite |
+| `6b8662e`: storage's crash tests empty the new write buffer before they plan a fault | As strict. Without that the fault would strike the buffered write, and no longer the sync that each is about. No assertion changed, and the write's own failure got a new test |
+| `6b8662e`: small chunks pass a stalled heap at 8 MiB, not 16 | **Too lax,** though its bound fell too. At 8 MiB the sync need not have stalled yet, so the small chunks could pass while bulk still had room. And the tests' tiny files force a sync of their own, so the bound on unsynced bytes could be deleted and it passed. It now waits for the stall and a full buffer, with tiny files and with real ones |
+| `af9ed3c`: the catalog's damage tests set `flush_ms = 100`, where every member had flushed each 5 s | As strict. They always waited for a flush before the flip, no assertion changed, and each fails unless the member is refilled or has every write. Frequent flushes can write a good copy over the flip, which fails a test and cannot pass one (`62038cd`). But no test had a member replay writes over a damaged row, which at the new default of 30 s is the usual case. One does now |
+| `d20f057`: the mending of the two changes above | Stricter. The tiny files keep their bound of 10 MiB, the small chunks now start behind a stalled sync and a full buffer, and a tie between the two futures now fails. Deleting the bound on unsynced bytes now fails it. The case with real files, and the replay over a damaged row, are additions. The older damage test lost no assertion to the helper that they share |
+| `02f83ab`: [calling a move off](calling-off-a-move.md) | It changed no existing test. But the check of the called-off record in a mover's *reads* could be deleted with every test passing, because the later move always went to the same shard, which refuses the old mover itself. **The check is needed.** If the later move goes to another shard, the old mover delivers that move's log to its own destination and deletes it, and confirmed writes are lost. A test with three shards now fails without it |
+| `431ae80`: `pause` waits until the process shows as stopped | The test was wrong, not the system: "not found" was the right answer from a server that had not stopped yet, to a read that raced the put. As strict, since the signal leaves when it did, and no limit or assertion changed. It looks only at the first thread, which is enough: by the time that one has stopped, the kernel has told all the others to, and none can begin another system call |
+| `153ea98`: the same in the catalog's own tests | As strict, and `waitid` waits for every thread. The cause is likely but unproven, since the failure did not print what the list got. With both followers stopped nothing could commit, so even a list that succeeded was not stale |
+| `6aaaa6e`: a long run grows and shrinks the cluster by default | Harsher. A seed gives the same faults to the same nodes, and `--fixed` is the old run. But compare with earlier results only under that flag |
+| `b3f5312`: tests run side by side, with four light clusters at least | No limit changed, and the tests are under more load. This suite still runs alone |
+| `d67b9b4`: the test of a slow gateway, rewritten with the policy that it tests | The delay is the same, the upload's check is stricter, and a download that must move is new. It lost its two readers, so nothing there now checks that small reads succeed while the connection moves |
+| `7401cd6`: the catalog's tests try a read of a shard's raw rows again, for up to a minute | As strict. It is how the tests look, not what they test: an engine promises one attempt, and its callers retry too. Only a failure is tried again, never an answer |
