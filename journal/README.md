@@ -114,7 +114,7 @@ than the times.
 | [A write stores its result in the commit of its object](receipts.md) | Every retry must get the same answer. |
 | [Most writes' results are kept for 15 minutes, and not for a day](short-lived-receipts.md) | A day of them would have been 1.2 billion keys. |
 | [A read asks the leader for the keys, and another member for its term](catalog-reads.md) | It is linearizable in one round trip, with no lease. The figures are from etcd. |
-| [Every wait is counted by the shard's own clock](logical-clock.md) | Wrong wall clocks had had a delete applied twice. |
+| [Every wait is counted by the shard's own clock](logical-clock.md) | Wrong wall clocks could have a delete applied twice. |
 | [Late retries are refused by spans of dates](refusing-old-dates.md) | With one cut-off date, a clock that was ahead blocked every write. |
 | [A catalog member rejoins by moving its shard to a new term](rejoin-term.md) | Its disk may be old, and it cannot tell. |
 | [A catalog leader that is slow hands over to a faster member](slow-leader.md) | Raft replaces only a leader that is silent. |

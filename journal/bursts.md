@@ -106,15 +106,15 @@ downloads then starved the fast one. The generator keeps its limit.
 wave. With coding turned off, one run across that wave had a small put p99 of 301 ms, beside a plain
 sync's of 36. With coding, the standard run, which includes the wave, had 59 ms beside 17. This VM's
 disk also had such moments with `01ce931`, so we cannot say that the wave caused them. If it does,
-the remedy is for each upload to hold its first stripe for a random time more. That run cost 6.13
-s/GB, and 87% of what applications wrote had reached the gateway.
+the remedy is for each upload to hold its first stripe for a random time more. That run cost
+6.13 s/GB, and 87% of what applications wrote had reached the gateway.
 
 ## The load generator
 
 It used to tell the library that it could read its uploads of unknown length again, so it never paid
 for their memory. They are now pipes. A process that stands for 600 clients has 8.5 MiB for each,
-which no farm has, and pipes would then ask for a checkpoint every few blocks. So with less than 1
-MiB for each pipe they are still read again, and `farm-full` and `farm-cluster` in one process do
+which no farm has, and pipes would then ask for a checkpoint every few blocks. So with less than
+1 MiB for each pipe they are still read again, and `farm-full` and `farm-cluster` in one process do
 not show coding's gain.
 
 With bursts, what applications have written is no longer what the gateway has received. `farm-mix`

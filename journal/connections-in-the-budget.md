@@ -10,9 +10,9 @@ may take half of it, and the quietest one closes to make room for another.
 We thought that links were safe because they were in the budget. They were allowed all of it, since
 no page can be passed on and freed without them.
 
-With 500 storage nodes, the keeper marked them all down, and they stayed so. It had a budget of 119
-MiB, its links cost 160 KiB each, and its search for orphaned chunks opens a second link to every
-node. No page was left to read a node's status into.
+With 500 storage nodes, the keeper marked them all down, and they stayed so. It had a budget of
+119 MiB, its links cost 160 KiB each, and its search for orphaned chunks opens a second link to
+every node. No page was left to read a node's status into.
 
 ## Three more limits to growth
 

@@ -1,7 +1,7 @@
 # Credit is counted in blocks, and each is backed by a page of memory
 
-*Credit* is a receiver's permission for a sender to send. Keelhaul counts it in blocks of up to 16
-KiB, not in bytes, and the receiver sets one page of memory aside for each block that it permits.
+*Credit* is a receiver's permission for a sender to send. Keelhaul counts it in blocks of up to
+16 KiB, not in bytes, and the receiver sets one page of memory aside for each block that it permits.
 Whatever arrives therefore has a place, and no stream can stop the receiver from reading its socket.
 
 **Status:** decided in the first version, and still in force. [Credit and

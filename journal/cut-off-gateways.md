@@ -56,8 +56,8 @@ gateway was cut off.
 | The storage nodes | 2.0 s | 2.4 s | Not run |
 
 The suite's usual load ran beside those clients, and all of its 45,357 calls were answered. When all
-four gateways lost the catalog, two clients of four connections dialled 15 times between them in 10
-s, downloads went on, and waiting calls were answered within 0.3 s of its return.
+four gateways lost the catalog, two clients of four connections dialled 15 times between them in
+10 s, downloads went on, and waiting calls were answered within 0.3 s of its return.
 
 ## The puts that never tried another gateway
 

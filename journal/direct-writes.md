@@ -2,7 +2,7 @@
 
 The blocks of all large uploads are copied into one aligned buffer, which a single thread writes to
 the disk without the kernel's page cache. That more than halved the CPU of an upload, and doubled
-its speed. It reversed our first choice, which was buffered writes.
+its speed, on a test machine with one disk. It reversed our first choice, which was buffered writes.
 
 **Status:** decided in the first version, and still in force. The buffer was later [put in huge
 pages](huge-pages-for-writes.md).

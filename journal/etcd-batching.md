@@ -23,8 +23,8 @@ gives etcd's CPU in us for an operation, and then the p50 in ms.
 | 2, 2 ms | 745; 5.8 | 248; 42 | 102; 3.0 | 33; 3.5 |
 
 We expected the gap to win clearly. For puts, other programs' use of the disk moved the figures more
-than the setting did, since slow syncs make large batches. For gets at a middling rate, a gap of 2
-ms halved the cost and doubled the wait, so we used no gap.
+than the setting did, since slow syncs make large batches. For gets at a middling rate, a gap of
+2 ms halved the cost and doubled the wait, so we used no gap.
 
 One request in flight could not be told apart from two. We kept two, because with one an operation
 waits for up to two round trips on a slow link. We noted that this deserved another run on a quiet

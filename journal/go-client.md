@@ -40,8 +40,8 @@ A channel of frames to the writer is the usual Go shape, but it must be bounded,
 can block on it, which the specification forbids (T-40). So callers and the reader only change
 counters under one lock, and the writer turns them into frames when the socket has room. `Send`
 lends its blocks until the writer has copied them, which needs no reference counts. `crypto/tls`
-makes a system call for each 16 KiB record, so a thin layer beneath it gathers a whole write of 128
-KiB.
+makes a system call for each 16 KiB record, so a thin layer beneath it gathers a whole write of
+128 KiB.
 
 ## Memory
 

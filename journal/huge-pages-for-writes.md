@@ -54,10 +54,11 @@ from huge pages (`5b75204`).
 | its CPU, s/GB | 13.5, 13.8 | 13.6, 13.9 | 14.5, 14.4 | 13.1, 13.0 |
 | `farm-peak`, small put p99, ms | 24.4 | 14.8, 15.7, 20.5 | 16.6, 17.9, 18.2 | |
 
-Longer writes are faster. But beside six writers that saturated the disk, a small sync's p99 was 4.1
-ms if they wrote 512 KiB at a time, and 11.7 ms with 2 MiB. So writes that are already waiting are
-joined, up to 2 MiB, only if no small request has needed the device for five seconds. Syncing less
-often at such times broke the tested bound on unsynced bytes, and was taken out again (`42a4d2f`).
+Longer writes are faster. But beside six writers that saturated the disk, a small sync's p99 was
+4.1 ms if they wrote 512 KiB at a time, and 11.7 ms with 2 MiB. So writes that are already waiting
+are joined, up to 2 MiB, only if no small request has needed the device for five seconds. Syncing
+less often at such times broke the tested bound on unsynced bytes, and was taken out again
+(`42a4d2f`).
 
 This compares the baseline with `42a4d2f` on a busy host. That build also has [our own TLS
 records](tls-records.md) and [one thread for each connection](threads-and-caches.md).

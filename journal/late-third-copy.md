@@ -30,9 +30,9 @@ over one time in five.
 ## A wrong guess: dropping a node as soon as it lags
 
 At first each append was judged by itself: when two nodes had answered and the third had not within
-the allowed lag, it was dropped from the chunk, and its node was skipped for two seconds. The test
-that kills one node in mid-upload then failed in 4 runs of 16, on the loaded machine. Traces showed
-two ways:
+the allowed lag, the third was dropped from the chunk, and was given no new chunk for two seconds.
+The test that kills one node in mid-upload then failed in 4 runs of 16, on the loaded machine.
+Traces showed two ways:
 
 1. A healthy node paused briefly and was dropped. Then the real fault came before the seal, and one
    copy was left.

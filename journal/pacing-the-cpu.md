@@ -55,11 +55,11 @@ The gateway makes permits at some rate, and work *spends* them and does not hold
 pays once when it starts, and a bulk transfer pays again for each further stretch. So a request that
 is stuck keeps nobody out (P5.e).
 
-The rate falls by a tenth to a half after a measurement of over 3 ms, and rises by 3% after any
-other, but never falls below a floor. A tenant that would be served next may borrow from the permits
-that are about to be made, which took its median wait for one from 1.1 ms to nothing. With that, and
-a floor that is half as high again, the p99 was 30 to 34 ms in three runs. It was 1,475 to 2,851 ms
-in the first version, and is 7 to 10 ms with no greedy tenant. [The
+The rate falls by between a tenth and a half after a measurement of over 3 ms, and rises by 3% after
+any other, but never falls below a floor. A tenant that would be served next may borrow from the
+permits that are about to be made, which took its median wait for one from 1.1 ms to nothing. With
+that, and a floor that is half as high again, the p99 was 30 to 34 ms in three runs. It was 1,475 to
+2,851 ms in the first version, and is 7 to 10 ms with no greedy tenant. [The
 tables](../docs/scale.md#overload) have each kind of operation.
 
 The price is that a greedy tenant with only one kind of operation gets about a quarter less, since
@@ -78,8 +78,8 @@ busy. With only one tenant, the target for the scheduling delay is 12 ms.
 | Equal shares for small work and bulk, with targets of 8 and 20 ms | 457; 350 | 529; 362 |
 | Two thirds for small work | 498; 345 | 504; 337 |
 
-Equal shares moved the most, but at the capacity they raised the p99 of small gets from 0.5 s to 4.3
-s. With two thirds it was 0.3 s.
+Equal shares moved the most, but at the capacity they raised the p99 of small gets from 0.5 s to
+4.3 s. With two thirds it was 0.3 s.
 
 We looked for a cost to a lone tenant that is not overloaded, with the target at 12 ms and at ten
 seconds. Pacing was slower in five of six pairs of runs at full load, by 8% to 25%, but it had
@@ -102,7 +102,7 @@ always run first. With the order mixed, bulk gets averaged 466 against 464 a sec
 ## Limits
 
 - On a host whose scheduling delay is over 3 ms whatever the gateway does, the rate stays near its
-  floor while two tenants are busy. On one such machine, a greedy tenant's downloads fell from 520
-  MB/s to 120. We raised the floor for that reason, and have not measured it there again.
+  floor while two tenants are busy. On one such machine, a greedy tenant's downloads fell from
+  520 MB/s to 120. We raised the floor for that reason, and have not measured it there again.
 - The delay is the gateway's own. A storage node that is short of CPU on another machine is held
   only by its fixed number of permits.

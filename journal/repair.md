@@ -2,8 +2,8 @@
 
 A *placement group* is the set of storage nodes that keep the same chunks, and a *digest* is a hash
 of what one node holds of a group. Once a second the keeper compares each group's digests, and has
-each node fetch what it lacks. It remembers nothing, so it finds any missing copy whatever the
-cause.
+each node fetch what it lacks. It relies on no report of a loss, so it finds any missing copy
+whatever the cause.
 
 **Status:** decided in the first version, and still in force. [Failure and
 repair](../docs/design/failure.md) describes the result. [Moving a group](moving-a-group.md) uses
@@ -42,11 +42,11 @@ idea was a cut-off, "only chunks older than 2 s". But a gateway whose clock is a
 then hide its chunks from repair for an hour. So only chunks dated within 2 s of the present, on
 either side, are left out. No chunk is hidden for more than 4 s, whatever its date.
 
-When a group does differ, the keeper asks for digests of the chunks that are older than 5 s, then 30
-s, 5 minutes, an hour and a day. It lists only the chunks that are newer than the first age at which
-the nodes agree. A chunk that lacks a copy gets a second look 250 ms later, since a seal on its way
-looks the same. We did not build Merkle trees: they cost every write something, to speed up the rare
-old difference, which here costs one walk of an index.
+When a group does differ, the keeper asks for digests of the chunks that are older than 5 s, then
+30 s, 5 minutes, an hour and a day. It lists only the chunks that are newer than the first age at
+which the nodes agree. A chunk that lacks a copy gets a second look 250 ms later, since a seal on
+its way looks the same. We did not build Merkle trees: they cost every write something, to speed up
+the rare old difference, which here costs one walk of an index.
 
 ## A wrong limit on repairing small chunks
 

@@ -51,8 +51,8 @@ beside the greedy one.
   without one. Under overload that was all of them. We had it keep the permit if it could have one
   page at once, and small gets went from 3.5 s to 0.3 s.
 
-Long queues also made a chunk's three copies finish far apart. The last was not waited for after 100
-ms, and was left to finish alone: 950 times a second in one run. We gave it as long again as the
+Long queues also made a chunk's three copies finish far apart. The last was not waited for after
+100 ms, and was left to finish alone: 950 times a second in one run. We gave it as long again as the
 first two took, if those were usually that slow, and gave the syncs of bulk chunks a queue of their
 own. That left 260 a second.
 
@@ -78,9 +78,9 @@ than their runs differ.
 
 ## What it left
 
-- A tenant with very many bulk uploads still lost a quarter of their speed. Repair looks twice, 250
-  ms apart, and then copied chunks whose third copy was only waiting in the queue: up to 120 MB/s of
-  them. A later second look would have mended that, and delayed real repairs.
+- A tenant with very many bulk uploads still lost a quarter of their speed. Repair looks twice,
+  250 ms apart, and then copied chunks whose third copy was only waiting in the queue: up to
+  120 MB/s of them. A later second look would have mended that, and delayed real repairs.
 - A tenant with every kind of operation at once used up the gateway's spare memory, since each
   stream's first page was outside its tenant's share. The modest tenant's uploads were then very
   slow. A tenant's `streams` or `memory` quota bounds that, though we did not measure it.

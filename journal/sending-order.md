@@ -14,10 +14,10 @@ ahead, such a thumbnail would wait four times for 127 other streams, and so woul
 ## Wrong guesses about the socket
 
 - **That a blocked write means a slow link.** At first, the batch of blocks in one write grew while
-  the kernel took it whole, and shrank when it did not. But we limit the kernel's unsent bytes to 16
-  KiB with `TCP_NOTSENT_LOWAT`, and then it often refuses a part, on any link. The sender cost 0.55
-  CPU seconds for each GB (s/GB), where bare TLS cost 0.37 (medians of five runs, on a busy Xeon).
-  Batches are now sized by time, and the kernel's limit follows their size.
+  the kernel took it whole, and shrank when it did not. But we limit the kernel's unsent bytes to
+  16 KiB with `TCP_NOTSENT_LOWAT`, and then it often refuses a part, on any link. The sender cost
+  0.55 CPU seconds for each GB (s/GB), where bare TLS cost 0.37 (medians of five runs, on a busy
+  Xeon). Batches are now sized by time, and the kernel's limit follows their size.
 - **That congestion control can be left to the host.** Our host's default was BBR. In six
   alternating runs, the sender of one stream cost 0.53 to 0.74 s/GB with BBR, and 0.47 to 0.73 with
   CUBIC. With 128 streams it cost 0.69 to 0.92 against 0.54 to 0.72. So Keelhaul asks for CUBIC.

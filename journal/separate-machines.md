@@ -37,8 +37,8 @@ that, and with fewer senders, it gave 1,232 to 1,372 MB/s.
 
 On three machines, one slow link had held small operations at seconds. With a machine for each node
 we slowed seven parts in turn. Storage nodes and followers hardly showed: reads already go to a
-second node, and writes need only a majority. A slow link at a gateway held small operations for 10
-s, the catalog leader's slow disk for 7 s, and its slow link for 2.6 s.
+second node, and writes need only a majority. A slow link at a gateway held small operations for
+10 s, the catalog leader's slow disk for 7 s, and its slow link for 2.6 s.
 
 We then tried [rules for leaving a slow gateway](leaving-a-slow-gateway.md), and [a change for
 popular names](etcd-shared-log-entries.md).

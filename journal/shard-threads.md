@@ -20,8 +20,8 @@ work, and there is none.
 
 All are in `411e679`, chosen by environment variables. Each ran once on each of four virtual
 machines of 8 cores, for 4 s at each load, with three members, 40 clients, TLS and real syncs. A
-cell is the median of the four machines, with the range after it. A plain sync's p99 was 0.6 to 12
-ms, so the p99s of the commits said little and are left out.
+cell is the median of the four machines, with the range after it. A plain sync's p99 was 0.6 to
+12 ms, so the p99s of the commits said little and are left out.
 
 | Arrangement | CPU for a commit at 2,500 a second, us | p50 at 10,000 a second, ms | Overwrites of one name at full load, thousands a second |
 |---|---|---|---|

@@ -14,9 +14,9 @@ small operations for 7 s, and one with a slow link for 2.6 s.
 
 ## The rule
 
-Raft replaces a leader that is silent, and not one that is slow. A leader whose commits take over 10
-ms now asks both followers for their sync times and their round trip to each other, and hands over
-if one would be three times as fast, four times in a row.
+Raft replaces a leader that is silent, and not one that is slow. A leader whose commits take over
+10 ms now asks both followers for their sync times and their round trip to each other, and hands
+over if one would be three times as fast, four times in a row.
 
 At first a member reported the median of five syncs. That missed a throttled disk, which we think
 lets a few syncs through and then stalls. The mean of the five, leaving out the longest, caught it.

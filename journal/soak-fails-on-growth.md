@@ -58,8 +58,8 @@ restarts and changes of shards can hide. So the keeper exports how many records 
 window, and the soak judges that too.
 
 With the fixes, that seed's storage nodes had 774, 746, 754, 842 and 816 MiB on disk in each six
-minutes from the sixth, against 823, 844 and 946 before, and a member's memory stayed at 74 to 76
-MiB. Then a new seed, 90201, ran for 37 minutes on a release build of `6003a7b` with the usual
+minutes from the sixth, against 823, 844 and 946 before, and a member's memory stayed at 74 to
+76 MiB. Then a new seed, 90201, ran for 37 minutes on a release build of `6003a7b` with the usual
 settings, and passed: 430 faults, every call answered, a node's disk use from 799 MiB to 779, and a
 member's memory from 123 MiB to 125. It ended with 43 old records. The old code has not been run
 under these limits. Its recorded disk use fails them, in a test, and its leak would come to

@@ -20,8 +20,8 @@ behind a lock that is held only during a poll, so even a call of `next()` that w
 not keep the sweep out.
 
 Our first test of this passed with the sweep switched off (`no-sweep`), even with a budget of 2 MiB:
-shares shrink as memory fills, so the last stream still moved, only more slowly (5.2 s against 1.8
-s). The test now also demands that a stalled download is dropped, and fails without the sweep.
+shares shrink as memory fills, so the last stream still moved, only more slowly (5.2 s against
+1.8 s). The test now also demands that a stalled download is dropped, and fails without the sweep.
 
 So that many can wait, their state is small. A `Download` is 424 bytes, the future of its `next()`
 is 224, and that of a `put` of `Bytes` is 2,080. Paths that are rarely taken are boxed.

@@ -69,9 +69,10 @@ demo workload (both are in `d5399ac`).
   cluster, since the farm also sends small objects slowly. The alert on it would never have stopped.
   A put is now timed from its last bytes, and a get until its first; the same workload reads 32 to
   64 ms. This hides a put's wait for credit, which shows as waiters for memory.
-- **"Stalled clients are the ones that hold the memory."** Sixty-four stalled streams held under 1
-  MiB, all of it the credit that their connections keep for new streams, since idle credit is taken
-  back. A list sorted by memory would never show them, so each list is filled by several criteria.
+- **"Stalled clients are the ones that hold the memory."** Sixty-four stalled streams held under
+  1 MiB, all of it the credit that their connections keep for new streams, since idle credit is
+  taken back. A list sorted by memory would never show them, so each list is filled by several
+  criteria.
 
 ## Alerts
 

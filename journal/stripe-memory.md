@@ -42,9 +42,9 @@ The plan also ended a stripe early if its memory was wanted. But stripes take on
 Each has a test on real nodes that failed before it was mended.
 
 - **A tenant with a memory limit could hold the whole pool.** An upload took its place in the pool
-  and then waited, for up to 1 s, for pages within its tenant's limit. A tenant with a limit of 16
-  MiB thus held all 42 places with a few stripes, and too few of those were late for anyone to stop
-  waiting. The place is now given back first.
+  and then waited, for up to 1 s, for pages within its tenant's limit. A tenant with a limit of
+  16 MiB thus held all 42 places with a few stripes, and too few of those were late for anyone to
+  stop waiting. The place is now given back first.
 - **One tenant's stalled stripes turned everyone's uploads into copies,** which doubles their writes
   and survives one failure less than 6+3. We weighed having a late stripe give back its place, but
   then a few tenants could fill all spare memory with stalled stripes. Instead, only the tenant

@@ -27,7 +27,7 @@ busy machine of 32 cores.)
 
 The first row of each half of the table is the operation's *hops*: the messages or syncs that a
 thread has to be woken for, and so the least that it can cost. The other rows are the context
-switches that we counted, before and after the changes in this entry and the next.
+switches that we counted, before and after all the changes that are listed below.
 
 | Context switches | Gateway | Storage nodes: network threads | Storage nodes: syncing threads | Catalog: threads for clients | Catalog: Raft's threads | Catalog: syncing threads |
 |---|---|---|---|---|---|---|
@@ -88,7 +88,7 @@ polling the sockets. These runs are of `farm-mix`, apart from the last column.
 | Slices of 80 us, which start with four tasks at most, not eight | 0.90, 1.19, 0.86 | 3.1, 4.7, 3.0 | 6.1, 9.3, 5.1 | 1.5, 2.0, 1.5 | 6.4, 7.2, 6.0 | 800 |
 
 The differences are near the noise, but the shorter slice had the better waits in the quietest runs,
-for 4% more CPU on a lone get. Waiting comes first, so we took 100 us.
+for 4% more CPU on a lone get. Short waits matter more than CPU, so we took 100 us.
 
 ## One task begins a slice
 
@@ -109,12 +109,12 @@ whose figures are in brackets.
 | No slices: a tokio task for each wake-up | 1.38, 1.70, 1.66 | 3.7, 4.4, 4.5 | 7.7, 9.1, 9.1 |
 | **One task begins a slice** (`d859e58`) | (1.83), 1.65, 1.55 | (30), 4.2, 3.8 | (6.7), 8.8, 8.3 |
 
-So there were two causes. Clients now send slow uploads in [bursts](bursts.md), which lengthen the
-tail. But bursts save over a quarter of the CPU and make coding possible, so they stay. Second, the
-tasks that one poll of the sockets wakes belong to different requests. Putting them in one slice
-made a small request wait for a large transfer while other threads slept. Each now begins a slice of
-its own, which also deleted the code that collected them. `farm-mix` costs no more for it, but by
-the first table of options a lone get costs about 8% more.
+So there were two causes. First, clients now send slow uploads in [bursts](bursts.md), which
+lengthen the tail. But bursts save over a quarter of the CPU and make coding possible, so they stay.
+Second, the tasks that one poll of the sockets wakes belong to different requests. Putting them in
+one slice made a small request wait for a large transfer while other threads slept. Each now begins
+a slice of its own, which also deleted the code that collected them. `farm-mix` costs no more for
+it, but by the first table of options a lone get costs about 8% more.
 
 *A wrong guess:* we first blamed long steps, during which no thread polls the sockets, and woke a
 second thread before encrypting or decrypting 32 KiB or more. The p99 was 4.5, 3.8 and 4.4 ms
