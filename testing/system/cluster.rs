@@ -274,3 +274,15 @@ fn the_guides_topology_of_a_hundred_machines_is_valid() {
     machines.run("generate t.toml farm --bundles bundles");
     assert!(machines.run("machine status bundles/disks-59").contains("store060.farm.example:7412"));
 }
+
+#[test]
+fn the_planning_guides_topologies_are_valid() {
+    let guide = include_str!("../../docs/operate/planning.md");
+    let topologies = Vec::from_iter(guide.split("```").filter_map(|it| it.strip_prefix("toml\n")));
+    assert_eq!(topologies.len(), 2);
+    for topology in topologies {
+        let machines = Machines(tempfile::tempdir().unwrap());
+        fs::write(machines.0.path().join("t.toml"), topology).unwrap();
+        machines.run("generate t.toml farm --bundles bundles");
+    }
+}

@@ -31,8 +31,8 @@ pub(crate) async fn tour(client: &Client) -> Result<(), Box<dyn Error>> {
     upload.finish().await?;
 
     let mut download = client.get("films", "live.ts", GetOptions::default()).await?;
-    while let Some(chunk) = download.next().await? {
-        assert_eq!(chunk[0], 0x47);
+    while let Some(bytes) = download.next().await? {
+        assert_eq!(bytes[0], 0x47);
     }
 
     let options = PutOptions {
