@@ -174,6 +174,19 @@ queued puts. But 88 spinning processes on a quiet machine, at a load average ove
 in two minutes, with faults or without. So the load average alone does not explain it, and the build
 had changed too.
 
+A later build of the first version, `73de7e9`, also grew and shrank the cluster during its runs.
+None of them found a violation.
+
+| Seed | Length and settings | Faults | Changes of size | Calls answered |
+|---|---|---|---|---|
+| 80101 | 36 minutes | 430 | 43 | All 1,026,601 |
+| 80100 | 36 minutes, with `retry_window` at 2 minutes and no wrong clocks | 401 | 40 | All 1,024,891 |
+| 9 | Until 61 faults | 61 | 6 | All 146,759 |
+
+Seed 9 had answered only 99.77% of its calls on the busy machine. All 334 misses came in its first
+round, at a load average of 150. The likely cause was [a gateway that was shut out of a popular
+name](etcd-queued-writes.md#starvation-when-commits-are-slow), which was mended after `73de7e9`.
+
 ### Other figures
 
 **Wiping in turn.** All four storage nodes and three members, under load, then a power cut: nothing

@@ -65,6 +65,27 @@ member's memory from 123 MiB to 125. It ended with 43 old records. The old code 
 under these limits. Its recorded disk use fails them, in a test, and its leak would come to
 thousands of old records.
 
+The table has the medians of seed 90201, which made 1,056,077 calls, over six minutes at a time.
+
+| From minute | 6 | 12 | 18 | 24 | 30 |
+|---|---|---|---|---|---|
+| A gateway's memory, MiB | 16 | 16 | 16 | 20 | 16 |
+| A storage node's memory, MiB | 51 | 49 | 54 | 50 | 51 |
+| A catalog member's memory, MiB | 76 | 100 | 123 | 122 | 123 |
+| A storage node's descriptors | 71 | 72 | 73 | 74 | 72 |
+| A storage node's disk use, MiB | 794 | 753 | 864 | 776 | 779 |
+| A catalog member's disk use, MiB | 54 | 77 | 90 | 114 | 109 |
+| A put's p99, ms | 12 | 15 | 14 | 16 | 14 |
+
+A member's disk use came closest to failing: it rose from 89 MiB to 107 between the two periods that
+are compared, and 119 would have failed.
+
+![Disk use, memory, descriptors and p99, before and after the fixes](../docs/plots/soak.svg)
+
+Each point is a median over two minutes and over the nodes of a role. The other two runs in the plot
+are seed 80100, before and after the fixes. The later one had 398 faults, and answered 994,531 of
+994,737 calls. Its misses all came in one round, while compilers had its cores.
+
 ## What still grows
 
 Adding a shard splits a range, and removing it does not join them again: seven new shards took the
