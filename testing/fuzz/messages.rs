@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use keelhaul_catalog::engine::remote::protocol;
+use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::{Error, chunk, object};
 use keelhaul_mux::Code;
 use keelhaul_node::Peer;

@@ -61,7 +61,7 @@ pub enum Effect {
     Delete(Bytes),
     /// Removes the keys from the first up to, but not including, the second.
     DeleteSpan(Bytes, Bytes),
-    /// Adds the keys of a file that a shard has [exported](crate::engine::Answer::file).
+    /// Adds the keys of a file that a shard has [exported](crate::transport::Answer::file).
     Ingest(Bytes),
 }
 

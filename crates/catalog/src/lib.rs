@@ -6,7 +6,7 @@
 //! - `rules` runs on a shard's leader, through [`evaluate`]. It turns a command into an answer and
 //!   changes to keys. It does no I/O and reads no clock.
 //! - `client` runs in every other node, behind [`Catalog`]. It sends each read or command to the
-//!   shard that owns its name, through an [`engine`], and retries.
+//!   shard that owns its name, through an [`transport`], and retries.
 //!
 //! They share only `format`. Every write is one command and one round trip.
 //!
@@ -14,7 +14,6 @@
 //! no effect, except for [`Error::Unknown`].
 
 mod client;
-pub mod engine;
 mod error;
 pub mod evaluate;
 mod format;
@@ -23,6 +22,7 @@ pub mod fuzzing;
 mod rules;
 mod sample;
 mod timers;
+pub mod transport;
 
 pub use client::backup::BackupError;
 pub use client::buckets::{BucketName, Buckets};

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{Found, Query};
+use keelhaul_catalog::transport::remote::protocol::{Found, Query};
 use keelhaul_mux::{ClientStream, ServerStream};
 
 use crate::member::{DiskError, LogReader, LogWrite, Store, StoredLog};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::{Catalog, Options, engine};
+use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_client::{Config, CopyOptions, ErrorKind, ListOptions};
 use keelhaul_lab::Cluster;
 use keelhaul_model::object::Hello;
@@ -56,7 +56,7 @@ async fn is_admitted(
     let address = cluster.node(name).address;
     if role == Role::Catalog {
         let members = cluster.nodes().into_iter().filter(|node| node.role == "catalog");
-        let shard = engine::Remote::new(members.map(|node| node.address).collect(), tls);
+        let shard = transport::Remote::new(members.map(|node| node.address).collect(), tls);
         let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
         return Catalog::new(Arc::new(shard), options).refresh_map().await.is_ok();
     }

@@ -7,7 +7,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{self, Execute, Operation, Query, Request, Span};
+use keelhaul_catalog::transport::remote::protocol::{
+    self, Execute, Operation, Query, Request, Span,
+};
 use keelhaul_mux::Connection;
 use keelhaul_node::Role;
 use keelhaul_node::pki::Authority;

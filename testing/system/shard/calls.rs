@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{self, Operation, Request, Status};
-use keelhaul_catalog::engine::{AttemptContext, Cluster, Engine, Fault, Query, Remote};
+use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request, Status};
+use keelhaul_catalog::transport::{AttemptContext, Fault, Query, Remote, ShardClient, ShardSet};
 use keelhaul_mux::{Budget, Connection, Credit, Dialer, Open, tls};
 use keelhaul_node::{Pem, Role};
 use prost::Message;
@@ -75,8 +75,8 @@ impl Swap {
     }
 
     /// One attempt. Says whether the checks held.
-    pub(crate) async fn send(&self, engine: &Arc<dyn Engine>) -> Result<bool, Fault> {
-        let answer = engine.execute(self.command(), soon()).await?;
+    pub(crate) async fn send(&self, client: &Arc<dyn ShardClient>) -> Result<bool, Fault> {
+        let answer = client.execute(self.command(), soon()).await?;
         assert!(answer == DONE || !self.checks.is_empty() && answer == DECLINED, "{answer:?}");
         Ok(answer == DONE)
     }
@@ -88,10 +88,10 @@ pub(crate) fn soon() -> AttemptContext {
 
 /// One attempt to read `key`.
 pub(crate) async fn get(
-    engine: &Arc<dyn Engine>,
+    client: &Arc<dyn ShardClient>,
     key: impl Into<Bytes>,
 ) -> Result<Option<Bytes>, Fault> {
-    Ok(engine.read(Query::keys([key.into()]), soon()).await?.values.remove(0))
+    Ok(client.read(Query::keys([key.into()]), soon()).await?.values.remove(0))
 }
 
 /// Bytes that do not compress, and so can be found in a file.
@@ -115,7 +115,7 @@ impl Shard {
     }
 
     /// A client that knows of this member only.
-    pub(crate) fn through(&self, index: usize) -> Arc<dyn Engine> {
+    pub(crate) fn through(&self, index: usize) -> Arc<dyn ShardClient> {
         let dialer = self.dialer(Some(&self.certificate(Role::Keeper, "caller")));
         Remote::new(vec![self.members[index].address.to_string()], &dialer.tls).root()
     }

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::Query;
+use keelhaul_catalog::transport::Query;
 
 use crate::calls::{Swap, get, noise, soon};
 use crate::harness::{Member, Shard};
@@ -187,8 +187,8 @@ async fn p4_f_a_leader_does_not_compare_with_a_damaged_row() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_f_a_damaged_row_brings_back_no_older_value() {
     let (shard, ledger, leader, newer) = with_a_damaged_row(0).await;
-    let engine = shard.engine();
-    let found = eventually("the shard answers", async || get(&engine, "k-row").await.ok()).await;
+    let client = shard.client();
+    let found = eventually("the shard answers", async || get(&client, "k-row").await.ok()).await;
     assert_eq!(found, Some(newer));
     wait_until_mended(&shard, leader).await;
     ledger.verify(&shard).await;
@@ -204,14 +204,14 @@ cases!(p4_f_damage_that_nothing_reads_is_found_and_mended: leader(0), follower(1
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_f_a_damaged_file_is_refused_and_harms_no_member() {
     let shard = Shard::start(3, "").await;
-    let (ledger, engine) = (Ledger::new(&shard), shard.engine());
+    let (ledger, client) = (Ledger::new(&shard), shard.client());
     ledger.fill(1).await;
-    let export = async || engine.read(Query::span("k".into(), "l".into(), None), soon()).await.ok();
+    let export = async || client.read(Query::span("k".into(), "l".into(), None), soon()).await.ok();
     let mut file = eventually("the keys are exported", export).await.file.to_vec();
     file[100_000] ^= 1;
     let swap = Swap { files: vec![file.into()], ..Swap::default() };
     let refusal = async || {
-        let fault = swap.send(&engine).await.expect_err("the file was ingested");
+        let fault = swap.send(&client).await.expect_err("the file was ingested");
         fault.to_string().contains("is damaged").then_some(())
     };
     eventually("the file is refused", refusal).await;

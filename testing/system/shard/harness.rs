@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
-use keelhaul_catalog::engine::{Cluster, Engine, Remote, Role as MemberRole};
+use keelhaul_catalog::transport::{Remote, Role as MemberRole, ShardClient, ShardSet};
 use keelhaul_catalog::{Body, BucketName, Catalog, Error, WriteKey, WriteRequest};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
@@ -111,15 +111,15 @@ impl Shard {
         Catalog::new(Arc::new(self.connect(Role::Gateway)), Default::default())
     }
 
-    pub(crate) fn engine(&self) -> Arc<dyn Engine> {
+    pub(crate) fn client(&self) -> Arc<dyn ShardClient> {
         self.connect(Role::Keeper).root()
     }
 
     /// Waits until every member that has been started has caught up, and returns the leader's index.
     pub(crate) async fn wait_until_healthy(&self) -> usize {
-        let (engine, began) = (self.engine(), Instant::now());
+        let (client, began) = (self.client(), Instant::now());
         loop {
-            let statuses = engine.members().await;
+            let statuses = client.members().await;
             let mut states = self.members.iter().zip(&statuses);
             let leader = statuses.iter().position(|it| it.state == Ok(MemberRole::Leader));
             match leader {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Engine, Query};
+use keelhaul_catalog::transport::{Query, ShardClient};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -17,7 +17,7 @@ use crate::scenes::eventually;
 /// Clones share the record. All its keys begin with `k`.
 #[derive(Clone)]
 pub(crate) struct Ledger {
-    engine: Arc<dyn Engine>,
+    client: Arc<dyn ShardClient>,
     next: Arc<AtomicU64>,
     /// In the order of their acknowledgements. A later one for a key replaces the earlier.
     saved: Arc<Mutex<Vec<Entry>>>,
@@ -31,12 +31,12 @@ pub(crate) struct Load {
 
 impl Ledger {
     pub(crate) fn new(shard: &Shard) -> Self {
-        Self { engine: shard.engine(), next: Arc::default(), saved: Arc::default() }
+        Self { client: shard.client(), next: Arc::default(), saved: Arc::default() }
     }
 
     /// The same record, through a new client, which knows where the members are now.
     pub(crate) fn reconnect(&self, shard: &Shard) -> Self {
-        Self { engine: shard.engine(), ..self.clone() }
+        Self { client: shard.client(), ..self.clone() }
     }
 
     fn new_write(&self, bytes: usize) -> Swap {
@@ -45,7 +45,7 @@ impl Ledger {
 
     /// Sends `swap` until it is acknowledged. Its checks must hold.
     pub(crate) async fn commit(&self, swap: Swap) {
-        eventually("a write is saved", async || swap.send(&self.engine).await.ok()).await;
+        eventually("a write is saved", async || swap.send(&self.client).await.ok()).await;
         self.saved.lock().extend(swap.writes);
     }
 
@@ -69,7 +69,7 @@ impl Ledger {
             let last = rows.last_key_value().map_or(&b"k"[..], |(key, _)| key);
             let start = Bytes::from([last, b"\0"].concat());
             let query = Query::span(start, "l".into(), Some(100_000));
-            let read = async || self.engine.read(query.clone(), soon()).await.ok();
+            let read = async || self.client.read(query.clone(), soon()).await.ok();
             let answer = eventually("the shard answers a read", read).await;
             rows.extend(answer.rows);
             if answer.next.is_none() {
@@ -95,8 +95,8 @@ impl Ledger {
     pub(crate) fn load(&self, shard: &Shard) -> Load {
         let mut load = Load { tasks: JoinSet::new(), is_stopped: Arc::default() };
         let each = (0..shard.members.len()).map(|index| shard.through(index));
-        for engine in each.chain([shard.engine()]) {
-            let ledger = Self { engine, ..self.clone() };
+        for client in each.chain([shard.client()]) {
+            let ledger = Self { client, ..self.clone() };
             load.tasks.spawn(ledger.clone().keep_writing(load.is_stopped.clone()));
             load.tasks.spawn(ledger.keep_reading(load.is_stopped.clone()));
         }
@@ -106,7 +106,7 @@ impl Ledger {
     async fn keep_writing(self, is_stopped: Arc<AtomicBool>) {
         while !is_stopped.load(Relaxed) {
             let swap = self.new_write(16);
-            if swap.send(&self.engine).await.is_ok() {
+            if swap.send(&self.client).await.is_ok() {
                 self.saved.lock().extend(swap.writes);
             }
             sleep(Duration::from_millis(2)).await;
@@ -117,7 +117,7 @@ impl Ledger {
         while !is_stopped.load(Relaxed) {
             let latest = self.saved.lock().last().cloned();
             if let Some(Entry { key, value }) = latest
-                && let Ok(found) = get(&self.engine, key.clone()).await
+                && let Ok(found) = get(&self.client, key.clone()).await
             {
                 assert!(found == value, "a stale answer for {key:?}");
             }

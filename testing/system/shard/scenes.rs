@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use keelhaul_catalog::engine::Query;
+use keelhaul_catalog::transport::Query;
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::time::sleep;
 
@@ -120,8 +120,8 @@ impl Shard {
     }
 
     pub(crate) async fn wait_for_ticks(&self, count: u64) {
-        let engine = self.engine();
-        let clock = async || Some(engine.read(Query::default(), soon()).await.ok()?.clock);
+        let client = self.client();
+        let clock = async || Some(client.read(Query::default(), soon()).await.ok()?.clock);
         let first = eventually("the shard answers", &clock).await;
         let end = first.now_ms + count * first.period_ms;
         eventually("the clock ticks", async || clock().await.filter(|it| it.now_ms >= end)).await;
@@ -140,10 +140,10 @@ impl Shard {
         }
         let end = Instant::now() + SILENCE;
         let watch = async |&index: &usize| {
-            let (member, engine) = (&self.members[index], self.through(index));
+            let (member, client) = (&self.members[index], self.through(index));
             let write = Swap::set("unsaved", None);
             while Instant::now() < end {
-                let (read, write) = tokio::join!(get(&engine, "k"), write.send(&engine));
+                let (read, write) = tokio::join!(get(&client, "k"), write.send(&client));
                 assert!(read.is_err() && write.is_err(), "{} answers", member.name);
                 assert_eq!(member.metric("ready"), Some(0.0));
                 sleep(Duration::from_millis(50)).await;

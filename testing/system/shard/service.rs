@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_catalog::Error;
-use keelhaul_catalog::engine::{AttemptContext, Fault, Query};
+use keelhaul_catalog::transport::{AttemptContext, Fault, Query};
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
@@ -27,7 +27,7 @@ async fn p4_h_a_paused_member_gives_no_stale_answer(size: usize) {
         let sleeper = shard.leader_first().await[round % 2];
         let (key, value) = (format!("k-pause-{round}"), Some(noise(8)));
         // Each client has connections now, on which its requests can queue.
-        let clients = [shard.through(sleeper), shard.engine()];
+        let clients = [shard.through(sleeper), shard.client()];
         for client in &clients {
             eventually("it answers", async || get(client, "k").await.ok()).await;
         }
@@ -55,7 +55,7 @@ cases!(p4_h_a_paused_member_gives_no_stale_answer: three(3), five(5));
 async fn p6_a_a_write_that_is_caught_in_a_leaders_death_does_not_hang() {
     let shard = Shard::start(3, "").await;
     let (order, swap) = (shard.leader_first().await, Swap::set("x", None));
-    let clients = [shard.engine(), shard.through(order[1]), shard.through(order[2])];
+    let clients = [shard.client(), shard.through(order[1]), shard.through(order[2])];
     for client in &clients {
         eventually("it saves a write", async || swap.send(client).await.ok()).await;
     }
@@ -152,31 +152,31 @@ async fn the_whole_shard_stops_and_starts_at_new_addresses() {
 async fn long_requests_and_responses_arrive_whole(is_relayed: bool) {
     let shard = Shard::start(3, "").await;
     let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
-    let engine = if is_relayed { shard.through(order[1]) } else { shard.engine() };
+    let client = if is_relayed { shard.through(order[1]) } else { shard.client() };
     let batch = |number| {
         let entry = |it| Entry { key: format!("k{number}/{it}").into(), value: Some(noise(4096)) };
         Swap { writes: (0..8).map(entry).collect(), ..Swap::default() }
     };
     let swaps = Vec::from_iter((0..128).map(batch));
     let send = async |swap: &Swap| {
-        eventually("it commits", async || swap.send(&engine).await.ok()).await;
+        eventually("it commits", async || swap.send(&client).await.ok()).await;
     };
     join_all(swaps.iter().map(send)).await;
 
     let writes = Vec::from_iter(swaps.into_iter().flat_map(|swap| swap.writes));
     let query = Query::keys(writes.iter().map(|write| write.key.clone()));
-    let read = async || engine.read(query.clone(), soon()).await.ok();
+    let read = async || client.read(query.clone(), soon()).await.ok();
     let values = eventually("the shard answers", read).await.values;
     assert!(values.iter().eq(writes.iter().map(|write| &write.value)));
 
     // The keys go out as a file, are removed, and come back from that file.
     let export =
-        async || engine.read(Query::span("k".into(), "k5".into(), None), soon()).await.ok();
+        async || client.read(Query::span("k".into(), "k5".into(), None), soon()).await.ok();
     let files = vec![eventually("the keys are exported", export).await.file];
     ledger.commit(Swap { writes: writes.clone(), ..Swap::default() }).await;
     let removal = Swap::set(writes[0].key.clone(), None);
     for swap in [removal, Swap { files, ..Swap::default() }] {
-        eventually("it commits", async || swap.send(&engine).await.ok()).await;
+        eventually("it commits", async || swap.send(&client).await.ok()).await;
     }
     ledger.verify(&shard).await;
 }

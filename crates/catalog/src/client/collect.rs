@@ -18,12 +18,12 @@ use prost::Message;
 
 use super::multipart::parts_after;
 use super::router::{Bounds, Destination, Router};
-use crate::engine::Query;
 use crate::format::commands::{
     Action, ClearParts, Collect, ExpireCheckpoint, ExpireMultipart, Suspect,
 };
 use crate::format::keys::{self, NamePosition, Note, Space};
 use crate::format::records::{GarbageRecord, Multipart, Progress, Record, StoredPart};
+use crate::transport::Query;
 use crate::{Error, Garbage, MultipartState, Result, Unfinished, format};
 
 /// The most rows in one read, or keys in one command, that are all of one name.

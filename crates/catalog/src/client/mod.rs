@@ -40,7 +40,7 @@ use self::multipart::Multiparts;
 use self::objects::Objects;
 use self::router::Router;
 use self::scanner::Scanner;
-use crate::engine::{self, MemberStatus};
+use crate::transport::{self, MemberStatus};
 use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
 
 /// A process's handle on the catalog. Clones share connections and caches.
@@ -70,11 +70,11 @@ impl Catalog {
     ///
     /// It connects when first used. Must be called inside a tokio runtime.
     pub fn connect(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
-        Self::new(Arc::new(engine::Remote::new(root_endpoints, tls)), Options::default())
+        Self::new(Arc::new(transport::Remote::new(root_endpoints, tls)), Options::default())
     }
 
-    /// A catalog on any engine.
-    pub fn new(cluster: Arc<dyn engine::Cluster>, options: Options) -> Self {
+    /// A catalog on any set of shards.
+    pub fn new(cluster: Arc<dyn transport::ShardSet>, options: Options) -> Self {
         Self { router: Router::new(cluster, options), buckets: Arc::default() }
     }
 

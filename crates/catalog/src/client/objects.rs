@@ -14,11 +14,11 @@ use super::list::{self, AgedPage};
 use super::request::request_digest;
 use super::router::Destination;
 use super::routes::Range;
-use crate::engine::{Query, Work};
 use crate::format::commands::{self, Action, Intent, WriteStep};
 use crate::format::keys::{self, Note};
 use crate::format::records::{BucketState, GarbageRecord, Record};
 use crate::format::replies::Reply;
+use crate::transport::{Query, Work};
 use crate::{BucketName, Catalog, Error, Result, Waiter, Write, WriteKey, WriteRequest, format};
 
 /// One version of an object.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use keelhaul_queue::Tenant;
 use tokio::time::{Instant, sleep_until};
 
-use crate::engine::AttemptContext;
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
+use crate::transport::AttemptContext;
 use crate::{Error, Result};
 
 pub(crate) struct Retry {

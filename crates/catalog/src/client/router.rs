@@ -15,13 +15,13 @@ use super::map::Maps;
 use super::retry::Retry;
 use super::routes::Range;
 use super::{Options, moves};
-use crate::engine::{Answer, AttemptContext, Cluster, Query, Span, Work};
 use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::BucketState;
 use crate::format::replies::Reply;
+use crate::transport::{Answer, AttemptContext, Query, ShardSet, Span, Work};
 use crate::{Error, Result, format};
 
 /// How long a caller waits for a range's mover, before it takes that one for dead. Shorter stalls
@@ -79,7 +79,7 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub(crate) fn new(cluster: Arc<dyn Cluster>, options: Options) -> Self {
+    pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let maps = Arc::new(Maps::new(cluster, options));
         Self { maps, handing_over: Arc::default(), context: RequestContext::default() }
     }

@@ -8,15 +8,15 @@ use prost::Message;
 use tokio::time::Instant;
 
 use super::retry::Retry;
-use crate::engine::{Answer, Engine, Fault, Query};
 use crate::format::commands::{Action, Command, Swap};
 use crate::format::replies::Reply;
+use crate::transport::{Answer, Fault, Query, ShardClient};
 use crate::{Error, Result, format};
 
 /// The methods whose names begin with `try` make one attempt. If that gets no answer they pause,
 /// and give `None`, so that the caller can look at the map before the next.
 #[derive(Clone)]
-pub(crate) struct Shard(pub(crate) Arc<dyn Engine>);
+pub(crate) struct Shard(pub(crate) Arc<dyn ShardClient>);
 
 impl Shard {
     pub(crate) async fn try_read(&self, query: Query, retry: &mut Retry) -> Result<Option<Answer>> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::routes::Range;
-use crate::engine::Subscription;
 use crate::format::keys::MoveKeys;
+use crate::transport::Subscription;
 use crate::{Error, Result};
 
 /// Tells a caller when a read that found nothing is worth repeating.

@@ -14,12 +14,12 @@ use tokio::time::Instant;
 use super::buckets::Known;
 use super::request::request_digest;
 use super::retry::Retry;
-use crate::engine::Work;
 use crate::format::commands::{self, Action, Completion, Content, Intent, PartNumber, WriteStep};
 use crate::format::keys;
 use crate::format::records::{Multipart, Outcome, Progress, Receipt};
 use crate::format::replies::Reply;
 use crate::timers::SUSPECT_AFTER;
+use crate::transport::Work;
 use crate::{Assembly, Catalog, Error, Result, WriteRequest};
 
 /// While its shard's leader answers, a commit may take this many times as long as another call. By

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_catalog::engine::{Cluster, Engine, Query, Role};
+use keelhaul_catalog::transport::{Query, Role, ShardClient, ShardSet};
 use keelhaul_catalog::{Catalog, Error, Options};
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use keelhaul_model::object::condition::Test;
@@ -62,7 +62,7 @@ async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
 }
 
 /// The map's record, through a process of its own that asks nothing else, and so learns nothing else.
-async fn read_map(root: &Arc<dyn Engine>) -> Bytes {
+async fn read_map(root: &Arc<dyn ShardClient>) -> Bytes {
     let read = async || root.read(Query::keys(["Mmap".into()]), attempt()).await.ok();
     eventually("the shard answers", read).await.values.remove(0).unwrap()
 }

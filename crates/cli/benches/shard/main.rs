@@ -203,8 +203,8 @@ impl Bench {
     async fn start(&mut self, member: usize) -> Duration {
         let began = Instant::now();
         self.shard.members[member].start();
-        let engine = self.shard.engine();
-        while engine.members().await[member].state.is_err() {
+        let client = self.shard.client();
+        while client.members().await[member].state.is_err() {
             sleep(Duration::from_millis(20)).await;
         }
         began.elapsed()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use keelhaul_catalog::{Catalog, Options, engine};
+use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_keeper::Config;
 use keelhaul_mux::tls;
 use keelhaul_node::{Pem, config};
@@ -98,5 +98,5 @@ fn connect(config: &Config) -> anyhow::Result<Catalog> {
     let tls = tls::client_config(&tls::Trust::from_pem(ca.as_bytes())?, Some(&identity))?;
     // Long enough for members that have only just been started.
     let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
-    Ok(Catalog::new(Arc::new(engine::Remote::new(endpoints, &tls)), options))
+    Ok(Catalog::new(Arc::new(transport::Remote::new(endpoints, &tls)), options))
 }

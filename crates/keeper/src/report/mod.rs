@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_catalog::engine::{self, MemberStatus};
+use keelhaul_catalog::transport::{self, MemberStatus};
 use keelhaul_model::chunk::{Health, Status};
 use keelhaul_model::cluster::{self, ClusterMap, StorageNode};
 use keelhaul_model::{Epoch, ErrorKind, ShardId};
@@ -211,7 +211,7 @@ fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
             reports.entry(shard).or_insert(ShardReport { shard: *shard, ..Default::default() });
         report.members += 1;
         report.members_up += usize::from(state.is_ok());
-        if *state == Ok(engine::Role::Leader) {
+        if *state == Ok(transport::Role::Leader) {
             report.leader = Some(address.clone());
         }
     }
@@ -220,8 +220,8 @@ fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
 
 fn member_report((shard, MemberStatus { address, state }): (ShardId, MemberStatus)) -> NodeReport {
     let role = state.as_ref().ok().map(|role| match role {
-        engine::Role::Leader => "leader",
-        engine::Role::Follower => "follower",
+        transport::Role::Leader => "leader",
+        transport::Role::Follower => "follower",
     });
     let name = format!("shard {shard} at {address}");
     NodeReport {

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{Found, Query, Row, Span, Value};
 use keelhaul_catalog::evaluate::Effect;
+use keelhaul_catalog::transport::remote::protocol::{Found, Query, Row, Span, Value};
 use keelhaul_mux::{ClientStream, ServerStream};
 use prost::Message;
 use rocksdb::checkpoint::Checkpoint;

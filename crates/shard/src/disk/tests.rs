@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{Query, Span};
 use keelhaul_catalog::evaluate::Effect;
+use keelhaul_catalog::transport::remote::protocol::{Query, Span};
 use raft::eraftpb::Entry;
 use tempfile::TempDir;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_catalog::engine::remote::protocol;
+use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_mux::{ClientStream, ServerStream};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio::task::spawn_blocking;

@@ -17,8 +17,8 @@ mod writes;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use keelhaul_catalog::engine::remote::protocol::KeyHash;
 use keelhaul_catalog::evaluate::Effect;
+use keelhaul_catalog::transport::remote::protocol::KeyHash;
 use prost::Message as _;
 use raft::eraftpb::Entry;
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol;
+use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_env::runtime::start_thread;
 use keelhaul_mux::task;
 use keelhaul_node::{Node, Shutdown};

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{self, Operation, Request};
+use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
 use keelhaul_mux::{Connection, Credit, Open, ServerStream};
 use keelhaul_node::Role;
 use parking_lot::Mutex;

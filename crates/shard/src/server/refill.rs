@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{Operation, Request};
+use keelhaul_catalog::transport::remote::protocol::{Operation, Request};
 use keelhaul_mux::{Code, Credit, Open, ServerStream};
 use prost::Message;
 use tokio::task::spawn_blocking;

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::Fault;
-use keelhaul_catalog::engine::remote::protocol::{self, Found, Operation, Read, Request, Response};
+use keelhaul_catalog::transport::Fault;
+use keelhaul_catalog::transport::remote::protocol::{
+    self, Found, Operation, Read, Request, Response,
+};
 use keelhaul_mux::{Admitted, Code, Hello, ServerStream, Service};
 use keelhaul_node::{Peer, Role};
 use prost::Message as _;

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use keelhaul_catalog::engine::remote::protocol::{KeyHash, Notice, SUBSCRIPTION_WINDOW};
+use keelhaul_catalog::transport::remote::protocol::{KeyHash, Notice, SUBSCRIPTION_WINDOW};
 use keelhaul_mux::{Charge, ServerStream};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;

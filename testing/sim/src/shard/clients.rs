@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::{is_confirmed, protocol};
+use keelhaul_catalog::transport::remote::{is_confirmed, protocol};
 use keelhaul_model::ShardId;
 use keelhaul_shard::member::{Call, CallError, Prefetched, Status};
 use prost::Message as _;

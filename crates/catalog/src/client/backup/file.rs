@@ -19,7 +19,7 @@ const FORMAT: u32 = 1;
 /// As much as a catalog member takes in one request.
 const MAX_ROW_BYTES: u32 = 8 << 20;
 
-/// A key and its value, as an engine has them.
+/// A key and its value, as a shard has them.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Row {
     #[prost(bytes = "bytes", tag = "1")]

@@ -24,13 +24,13 @@ use super::file::{Reader, Row};
 use super::{BATCH_ROWS, BackupError, Summary, inspect};
 use crate::client::map::{self, Maps};
 use crate::client::routes::{Range, Routes};
-use crate::engine::Query;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Dates, Guard};
 use crate::format::keys::{
     self, DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
 use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Record};
+use crate::transport::Query;
 use crate::{Error, format};
 
 const BATCH_BYTES: usize = 1 << 20;

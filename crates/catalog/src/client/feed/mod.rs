@@ -23,9 +23,9 @@ use super::buckets::Known;
 use super::retry::Retry;
 use super::router::Destination;
 use super::routes::Range;
-use crate::engine::{Query, Span};
 use crate::format::keys::{self, NamePosition};
 use crate::format::records::{BucketState, FeedEntry};
+use crate::transport::{Query, Span};
 use crate::{BucketName, Catalog, Error, Result, Waiter, format};
 
 /// How many entries are read for one page, from all ranges together.

@@ -7,10 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::client::router::{Destination, Router};
 use crate::client::routes::Range;
-use crate::engine::Query;
 use crate::format::commands::{Action, TrimFeed};
 use crate::format::records::FeedEntry;
 use crate::format::{self, keys};
+use crate::transport::Query;
 use crate::{Error, Result};
 
 /// More ends a pass sooner, and loads more shards at once.

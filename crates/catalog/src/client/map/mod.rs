@@ -23,10 +23,10 @@ use super::Options;
 use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::shard::Shard;
-use crate::engine::{AttemptContext, Cluster, MemberStatus, Query};
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::format::records::Counter;
 use crate::timers::SILENT_AFTER;
+use crate::transport::{AttemptContext, MemberStatus, Query, ShardSet};
 use crate::{Error, Result, format};
 
 /// How many changes are kept. A node that is further behind reads the whole map.
@@ -34,7 +34,7 @@ const DELTAS: u64 = 64;
 
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
-    pub(crate) cluster: Arc<dyn Cluster>,
+    pub(crate) cluster: Arc<dyn ShardSet>,
     pub(crate) options: Options,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
@@ -47,7 +47,7 @@ pub(crate) struct Maps {
 }
 
 impl Maps {
-    pub(crate) fn new(cluster: Arc<dyn Cluster>, options: Options) -> Self {
+    pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, Epoch(0)));
         let (routes, latest, fetching) = Default::default();
         Self { cluster, options, root, routes, latest, fetching, polling: Once::new() }

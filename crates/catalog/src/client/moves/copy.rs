@@ -4,10 +4,10 @@ use bytes::Bytes;
 use keelhaul_model::Epoch;
 
 use super::Mover;
-use crate::engine::{Answer, Query};
 use crate::format::commands::{Changes, Entry, KeySpan, Swap};
 use crate::format::keys::{self, MoveKeys, Space};
 use crate::format::records::{Arrival, Counter};
+use crate::transport::{Answer, Query};
 use crate::{Error, Result, format};
 
 /// The most log entries or rows in one delivery. The shard bounds their bytes.

@@ -15,12 +15,12 @@ use super::map::{self, Maps};
 use super::router::Router;
 use super::routes::Range;
 use super::shard::Shard;
-use crate::engine::Query;
 use crate::format::commands::{Action, Entry, Release, Swap};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{MoveKeys, Space};
 use crate::format::records::Arrival;
 use crate::format::replies::Reply;
+use crate::transport::Query;
 use crate::{Error, Result, format};
 
 /// So few entries of the log are delivered with the range frozen.

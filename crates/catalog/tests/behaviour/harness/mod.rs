@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::{Answer, AttemptContext, Cluster, Query};
 use keelhaul_catalog::evaluate::Clock;
+use keelhaul_catalog::transport::{Answer, AttemptContext, Query, ShardSet};
 use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
     Sample, Write, WriteKey, WriteRequest,
@@ -75,7 +75,7 @@ impl World {
 
     fn gateway_with(&self, options: Options) -> Gateway {
         let (inner, tap) = (Arc::new(self.shards.connect()), Arc::<Tap>::default());
-        let cluster = Arc::new(tap::Tapped::<dyn Cluster> { inner, tap: tap.clone() });
+        let cluster = Arc::new(tap::Tapped::<dyn ShardSet> { inner, tap: tap.clone() });
         Gateway { catalog: Catalog::new(cluster, options), tap }
     }
 
@@ -104,15 +104,15 @@ impl World {
         }
     }
 
-    /// An engine makes one attempt, which a busy machine can spoil.
+    /// A shard's client makes one attempt, which a busy machine can spoil.
     async fn read(&self, shard: usize, query: Query) -> Answer {
-        let engine = self.shards.connect().shard(&self.shards.map()[shard]);
-        let read = async || engine.read(query.clone(), attempt()).await.ok();
+        let client = self.shards.connect().shard(&self.shards.map()[shard]);
+        let read = async || client.read(query.clone(), attempt()).await.ok();
         eventually("the shard answers", read).await
     }
 }
 
-/// For one attempt on an engine.
+/// For one attempt on a shard.
 pub(crate) fn attempt() -> AttemptContext {
     AttemptContext { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
 }

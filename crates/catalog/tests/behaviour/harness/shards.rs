@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use keelhaul_catalog::engine::{Cluster, Remote, Role};
+use keelhaul_catalog::transport::{Remote, Role, ShardSet};
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::units::{Size, Time};
@@ -116,9 +116,9 @@ impl Shards {
 
     /// The members of `shard`, leader first, once it has one.
     pub(crate) async fn leader_first(&self, shard: usize) -> Vec<&Member> {
-        let engine = self.connect().shard(&self.map()[shard]);
+        let client = self.connect().shard(&self.map()[shard]);
         let find =
-            async || engine.members().await.iter().position(|it| it.state == Ok(Role::Leader));
+            async || client.members().await.iter().position(|it| it.state == Ok(Role::Leader));
         let mut members = Vec::from_iter(&self.members[shard]);
         members.swap(0, eventually("the shard has a leader", find).await);
         members

@@ -1,4 +1,4 @@
-//! Sits between one process's catalog and a real engine, to count calls and to mistime commits.
+//! Sits between one process's catalog and real shards, to count calls and to mistime commits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
-use keelhaul_catalog::engine::{
-    Answer, AttemptContext, Cluster, Engine, Fault, MemberStatus, Query, Subscription, Work,
+use keelhaul_catalog::transport::{
+    Answer, AttemptContext, Fault, MemberStatus, Query, ShardClient, ShardSet, Subscription, Work,
 };
 use keelhaul_model::cluster::Shard;
 use keelhaul_queue::RequestContext;
@@ -84,24 +84,24 @@ impl Tap {
     }
 }
 
-/// A cluster, or one of its engines, seen through a tap.
+/// A set of shards, or one of them, seen through a tap.
 pub(crate) struct Tapped<T: ?Sized> {
     pub(crate) inner: Arc<T>,
     pub(crate) tap: Arc<Tap>,
 }
 
-impl Tapped<dyn Cluster> {
-    fn wrap(&self, inner: Arc<dyn Engine>) -> Arc<dyn Engine> {
+impl Tapped<dyn ShardSet> {
+    fn wrap(&self, inner: Arc<dyn ShardClient>) -> Arc<dyn ShardClient> {
         Arc::new(Tapped { inner, tap: self.tap.clone() })
     }
 }
 
-impl Cluster for Tapped<dyn Cluster> {
-    fn root(&self) -> Arc<dyn Engine> {
+impl ShardSet for Tapped<dyn ShardSet> {
+    fn root(&self) -> Arc<dyn ShardClient> {
         self.wrap(self.inner.root())
     }
 
-    fn shard(&self, shard: &Shard) -> Arc<dyn Engine> {
+    fn shard(&self, shard: &Shard) -> Arc<dyn ShardClient> {
         self.wrap(self.inner.shard(shard))
     }
 
@@ -110,7 +110,7 @@ impl Cluster for Tapped<dyn Cluster> {
     }
 }
 
-impl Engine for Tapped<dyn Engine> {
+impl ShardClient for Tapped<dyn ShardClient> {
     fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
         Box::pin(async move {
             let answer = self.inner.read(query, attempt).await?;

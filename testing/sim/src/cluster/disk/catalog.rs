@@ -8,8 +8,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use keelhaul_catalog::engine::remote::protocol::{self, Found, Query, Row, Span, Value};
 use keelhaul_catalog::evaluate::Effect;
+use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Span, Value};
 use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{Database, Engine, Figures, Log, ReadError, Tier};
 use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};

@@ -1,4 +1,4 @@
-//! The engine whose shards are `keelhaul catalog` members, reached over the network.
+//! Shards whose members are `keelhaul catalog` processes, reached over the network.
 
 mod batcher;
 mod members;
@@ -27,7 +27,9 @@ pub use self::read::is_confirmed;
 pub use self::subscriptions::Subscription;
 use self::subscriptions::Subscriptions;
 use self::timings::Timings;
-use super::{Answer, AttemptContext, Cluster, Engine, Fault, MemberStatus, Query, Role, Work};
+use super::{
+    Answer, AttemptContext, Fault, MemberStatus, Query, Role, ShardClient, ShardSet, Work,
+};
 use crate::evaluate::Clock;
 use crate::timers::{POLL, SILENT_AFTER};
 
@@ -67,19 +69,19 @@ impl Remote {
     }
 }
 
-impl Cluster for Remote {
-    fn root(&self) -> Arc<dyn Engine> {
+impl ShardSet for Remote {
+    fn root(&self) -> Arc<dyn ShardClient> {
         self.root.clone()
     }
 
-    fn shard(&self, shard: &cluster::Shard) -> Arc<dyn Engine> {
+    fn shard(&self, shard: &cluster::Shard) -> Arc<dyn ShardClient> {
         let mut others = self.others.lock();
         if let Some(known) = others.get(&shard.id).filter(|it| it.endpoints == shard.endpoints) {
             return known.clone();
         }
-        let engine = Shard::new(shard.id, shard.endpoints.clone(), &self.dialer, &self.timings);
-        others.insert(shard.id, engine.clone());
-        engine
+        let client = Shard::new(shard.id, shard.endpoints.clone(), &self.dialer, &self.timings);
+        others.insert(shard.id, client.clone());
+        client
     }
 
     fn follow_root(&self, root: &cluster::Shard) {
@@ -105,7 +107,7 @@ impl Root {
     }
 }
 
-impl Engine for Root {
+impl ShardClient for Root {
     fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
         Box::pin(async move { self.current().read(query, attempt).await })
     }
@@ -176,7 +178,7 @@ impl Drop for Shard {
     }
 }
 
-impl Engine for Shard {
+impl ShardClient for Shard {
     fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
         let (batcher, keys) =
             (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());

@@ -5,7 +5,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-use crate::engine::Fault;
+use crate::transport::Fault;
 
 /// There is no label for the shard: hundreds of shards, times the buckets, times every gateway,
 /// would swamp Prometheus. Each member's own metrics say which shard is slow.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::members::{Members, Route};
 use super::protocol::Request;
-use crate::engine::{AttemptContext, Fault};
+use crate::transport::{AttemptContext, Fault};
 
 /// A batch is closed once it has this many bytes.
 const BATCH_BYTES: usize = 256 << 10;

@@ -17,8 +17,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::protocol::{Hello, Request, Response, Status, explain};
-use crate::engine::Fault;
 use crate::timers::{POLL, SILENT_AFTER, SUSPECT_AFTER};
+use crate::transport::Fault;
 
 /// Every member's certificate has this name, whatever its address.
 const SERVER_NAME: &str = "catalog.keelhaul";

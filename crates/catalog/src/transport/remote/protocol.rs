@@ -15,7 +15,7 @@ use keelhaul_mux::{
 };
 use prost::Message;
 
-use crate::engine::Fault;
+use crate::transport::Fault;
 
 /// Several times the largest file or batch that is ever sent.
 const MAX_BODY_BYTES: usize = 64 << 20;

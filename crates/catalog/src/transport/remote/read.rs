@@ -17,8 +17,8 @@ use tokio::time::{Instant, timeout};
 use super::batcher::Kind;
 use super::members::{Members, Route};
 use super::protocol::{Found, Operation, Query, Read, Request, Status};
-use crate::engine::Fault;
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
+use crate::transport::Fault;
 
 pub(super) struct Reader {
     pub(super) members: Arc<Members>,

@@ -18,12 +18,12 @@ use tokio::time::Instant;
 use crate::evaluate::Clock;
 
 /// A set of shards.
-pub trait Cluster: Send + Sync + 'static {
+pub trait ShardSet: Send + Sync + 'static {
     /// The shard that holds the cluster map. It is the map's first.
-    fn root(&self) -> Arc<dyn Engine>;
+    fn root(&self) -> Arc<dyn ShardClient>;
 
     /// Any shard of the map.
-    fn shard(&self, shard: &Shard) -> Arc<dyn Engine>;
+    fn shard(&self, shard: &Shard) -> Arc<dyn ShardClient>;
 
     /// Tells [`Self::root`] where the latest map says that its members are.
     fn follow_root(&self, root: &Shard);
@@ -34,9 +34,9 @@ pub trait Cluster: Send + Sync + 'static {
 
 /// One shard: an ordered, durable, strictly serializable map.
 ///
-/// Each call is one attempt, and the caller retries. The engine tells the shard how much time is
+/// Each call is one attempt, and the caller retries. The client tells the shard how much time is
 /// left until the deadline, and returns by then.
-pub trait Engine: Send + Sync + 'static {
+pub trait ShardClient: Send + Sync + 'static {
     /// Answers all of `query` as of one instant during the call.
     fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>>;
 
