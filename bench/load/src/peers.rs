@@ -52,7 +52,7 @@ pub(crate) struct Peers {
 }
 
 /// What has come from another part.
-pub(crate) enum News {
+pub(crate) enum PeerMessage {
     Clock(ClockBounds),
     /// This put of this key has succeeded.
     Word(OpId, String),
@@ -98,9 +98,9 @@ impl Peers {
         }
     }
 
-    /// Pings, answers, and hands on the news, until `is_over`. It blocks: on a thread of its own,
+    /// Pings, answers, and hands on what comes, until `is_over`. It blocks: on a thread of its own,
     /// it does not wait behind the load, and so the bounds are tighter.
-    pub(crate) fn converse(&self, is_over: impl Fn() -> bool, hear: impl Fn(News)) {
+    pub(crate) fn converse(&self, is_over: impl Fn() -> bool, hear: impl Fn(PeerMessage)) {
         let (mut next_ping, mut next_record) = (Instant::now(), Instant::now());
         let mut best = None::<ClockBounds>;
         while !is_over() {
@@ -118,16 +118,18 @@ impl Peers {
                     best = best.into_iter().chain([bounds]).min_by_key(ClockBounds::width_ns);
                 }
                 Some((Message::Word { put, key }, _)) => {
-                    put.parse().into_iter().for_each(|put| hear(News::Word(put, key.clone())));
+                    put.parse()
+                        .into_iter()
+                        .for_each(|put| hear(PeerMessage::Word(put, key.clone())));
                 }
                 None => {}
             }
             if let Some(bounds) = best.take_if(|_| now >= next_record) {
-                hear(News::Clock(bounds));
+                hear(PeerMessage::Clock(bounds));
                 next_record = now + PINGS_PER_RECORD * PING_EVERY;
             }
         }
-        best.into_iter().for_each(|bounds| hear(News::Clock(bounds)));
+        best.into_iter().for_each(|bounds| hear(PeerMessage::Clock(bounds)));
     }
 
     /// A datagram that is lost only leaves the history with less to show.

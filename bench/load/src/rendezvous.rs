@@ -41,9 +41,10 @@ pub(crate) async fn meet(
     address: Option<SocketAddr>,
 ) -> Result<(Instant, Neighbours), Error> {
     let address = address.map_or("none".to_owned(), |address| address.to_string());
-    let board = Board { session, word: format!("{:x}", rand::random::<u64>()), address };
-    let agree =
-        async { if session.part.index == 0 { board.lead().await } else { board.follow().await } };
+    let rendezvous = Rendezvous { session, word: format!("{:x}", rand::random::<u64>()), address };
+    let agree = async {
+        if session.part.index == 0 { rendezvous.lead().await } else { rendezvous.follow().await }
+    };
     // The other parts may be far behind with their prefill.
     let agreed = tokio::time::timeout(8 * OPERATION_TIMEOUT, agree).await;
     let agreed = agreed.unwrap_or_else(|_| Err(Failure::error("they did not come in 16 minutes")));
@@ -53,13 +54,13 @@ pub(crate) async fn meet(
     Ok((now + start.saturating_sub(unix_time(now)).min(NOTICE), neighbours))
 }
 
-struct Board<'a> {
+struct Rendezvous<'a> {
     session: &'a Session,
     word: String,
     address: String,
 }
 
-impl Board<'_> {
+impl Rendezvous<'_> {
     async fn lead(&self) -> Result<(Duration, Neighbours), Failure> {
         self.post(CALL.to_owned(), self.word.clone()).await?;
         let (mut words, mut addresses) = (Vec::new(), Vec::new());

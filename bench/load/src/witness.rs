@@ -12,7 +12,7 @@ use crate::Error;
 use crate::content::OpId;
 use crate::history::Line;
 use crate::operation::Operation;
-use crate::peers::{News, Peers};
+use crate::peers::{PeerMessage, Peers};
 use crate::session::Session;
 use crate::workload::Op;
 
@@ -36,11 +36,13 @@ impl Witness {
         let (reads, turns) = (TaskTracker::new(), AtomicU32::new(0));
         let tracker = reads.clone();
         let thread = spawn_blocking(move || {
-            let hear = |news| match news {
-                News::Clock(bounds) => {
+            let hear = |message| match message {
+                PeerMessage::Clock(bounds) => {
                     session.history.iter().for_each(|it| it.write(0, &Line::Clock(bounds)));
                 }
-                News::Word(put, key) if tracker.len() < MAX_READS && Instant::now() < end => {
+                PeerMessage::Word(put, key)
+                    if tracker.len() < MAX_READS && Instant::now() < end =>
+                {
                     tracker.spawn(read(
                         session.clone(),
                         turns.fetch_add(1, Relaxed),
@@ -49,7 +51,7 @@ impl Witness {
                         end,
                     ));
                 }
-                News::Word(..) => {}
+                PeerMessage::Word(..) => {}
             };
             peers.converse(|| tracker.is_closed(), hear);
         });

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_coding::{CodedChunk, stripe_blocks};
-use keelhaul_model::checksum::{ChunkSum, Position};
+use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Piece, Scheme, Seal};
 use keelhaul_model::cluster::Group;
@@ -26,7 +26,7 @@ use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
 use crate::quorum::SealRule;
 use crate::timers::{DEAD_AFTER, POLL, STALL};
-use crate::{Caller, StorageClient, Upload};
+use crate::{RequestScope, StorageClient, Upload};
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
@@ -58,19 +58,19 @@ impl Destination {
     /// If the chunk `is_new_work`, no other work is lost with it, and an overloaded group refuses it.
     pub(crate) async fn write_whole(
         &self,
-        origin: Position,
+        origin: BlockPosition,
         blocks: Vec<Block>,
         priority: Priority,
         is_new_work: bool,
     ) -> Result<Chunk, Error> {
-        let (mut tries, StorageClient { shared, caller }) = (0, &self.storage);
+        let (mut tries, StorageClient { shared, scope }) = (0, &self.storage);
         loop {
             let topology = self.storage.topology();
             let mut chunk = self.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
             let nodes = topology.writers(group);
-            let step = caller.for_step().with_priority(priority);
+            let step = scope.for_step().with_priority(priority);
             if is_new_work && is_overloaded(&nodes, topology.quorum(), &step) {
                 return Err(overloaded("storage"));
             }
@@ -89,7 +89,7 @@ impl Destination {
             // A new map makes many writes fail at once, and is no sign of overload.
             let is_stale = error.kind == ErrorKind::StaleEpoch;
             let is_allowed = || is_stale || shared.rewrites.try_spend();
-            if tries == MAX_TRIES || caller.context.is_expired() || !is_allowed() {
+            if tries == MAX_TRIES || scope.context.is_expired() || !is_allowed() {
                 return Err(topology.explain(chunk.group, error));
             }
             if is_stale {
@@ -99,7 +99,7 @@ impl Destination {
         }
     }
 
-    fn new_chunk(&self, group: GroupId, scheme: Scheme, origin: Position) -> Chunk {
+    fn new_chunk(&self, group: GroupId, scheme: Scheme, origin: BlockPosition) -> Chunk {
         let sequence = self.next_sequence.fetch_add(1, Relaxed);
         let id = Some(ChunkId { upload: Some(self.upload.id), sequence });
         Chunk {
@@ -120,8 +120,8 @@ impl Destination {
 
 /// Whether a small write would have to wait in a standing queue to reach its quorum. One slow node
 /// does not make it so, since the others are enough (P5.e).
-fn is_overloaded(nodes: &[Arc<Node>], quorum: usize, caller: &Caller) -> bool {
-    let overloaded = nodes.iter().filter(|node| node.write_queue.is_overloaded(&caller.context));
+fn is_overloaded(nodes: &[Arc<Node>], quorum: usize, scope: &RequestScope) -> bool {
+    let overloaded = nodes.iter().filter(|node| node.write_queue.is_overloaded(&scope.context));
     overloaded.count() > nodes.len().saturating_sub(quorum)
 }
 
@@ -146,7 +146,7 @@ pub(crate) struct OpenChunk {
 }
 
 impl OpenChunk {
-    pub(crate) fn new(destination: Arc<Destination>, origin: Position) -> Result<Self, Error> {
+    pub(crate) fn new(destination: Arc<Destination>, origin: BlockPosition) -> Result<Self, Error> {
         let topology = destination.storage.topology();
         let chunk = destination.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
         let nodes = topology.writers(topology.group(chunk.group)?);
@@ -157,7 +157,7 @@ impl OpenChunk {
     pub(crate) fn coded(
         destination: Arc<Destination>,
         scheme: Scheme,
-        origin: Position,
+        origin: BlockPosition,
     ) -> Option<Self> {
         let topology = destination.storage.topology();
         let chunk = destination.new_chunk(topology.choose_coded_group(scheme)?, scheme, origin);
@@ -234,9 +234,9 @@ impl OpenChunk {
         let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
         let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
         let mut cells = pieces.add(&coded, blocks, lease);
-        let StorageClient { shared, caller } = &self.destination.storage;
+        let StorageClient { shared, scope } = &self.destination.storage;
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
-        self.copies.append(caller, guard, |node| {
+        self.copies.append(scope, guard, |node| {
             let index = coded.index_at(position_of(&self.nodes, node));
             let append = append_request(&coded.piece(index), cells.first_row, None);
             (append, mem::take(&mut cells.blocks[index]))
@@ -260,7 +260,7 @@ impl OpenChunk {
         }
         let first_block = self.chunk.size.div_ceil(BLOCK_BYTES) - blocks.len() as u32;
         let append = |_| (append_request(&self.chunk, first_block, None), blocks.clone());
-        self.copies.append(&self.destination.storage.caller, (), append);
+        self.copies.append(&self.destination.storage.scope, (), append);
     }
 
     /// Drives the appends. Returns whether that has made room for another.
@@ -289,8 +289,8 @@ impl OpenChunk {
             let topology = storage.topology();
             let group = topology.group(self.chunk.group)?;
             let seals = members.iter().cloned().filter_map(|(node, caught_up)| {
-                let (request, caller) = (self.seal_for(node.id, group)?, storage.caller.for_step());
-                Some((node.clone(), seal_after(caught_up, node, caller, request)))
+                let (request, scope) = (self.seal_for(node.id, group)?, storage.scope.for_step());
+                Some((node.clone(), seal_after(caught_up, node, scope, request)))
             });
             let quorum =
                 if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
@@ -354,10 +354,10 @@ impl Drop for OpenChunk {
             return;
         }
         let request = Operation::Abandon(Abandon { id: self.chunk.id });
-        let caller = self.destination.storage.caller.clone().with_priority(Priority::Background);
+        let scope = self.destination.storage.scope.clone().with_priority(Priority::Background);
         let nodes = mem::take(&mut self.nodes);
         self.destination.storage.run_background_request(STALL, async move {
-            let abandon = |node| Node::call(node, &caller, request.clone(), Vec::new());
+            let abandon = |node| Node::call(node, &scope, request.clone(), Vec::new());
             join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
         });
     }
@@ -366,11 +366,11 @@ impl Drop for OpenChunk {
 async fn seal_after(
     caught_up: CaughtUp,
     node: Arc<Node>,
-    caller: Caller,
+    scope: RequestScope,
     request: Operation,
 ) -> Result<(), Error> {
     caught_up.await?;
-    node.write(&caller, request, Vec::new()).await
+    node.write(&scope, request, Vec::new()).await
 }
 
 fn grow(chunk: &mut Chunk, blocks: &[Block]) {

@@ -19,7 +19,7 @@ use keelhaul_mux::Block;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::node::{Node, Preference};
-use crate::{Caller, StorageClient};
+use crate::{RequestScope, StorageClient};
 
 /// A replica may lag by this many of the majority's usual writes, if that is more than the setting.
 const LAG_IN_WRITES: u32 = 8;
@@ -97,7 +97,7 @@ impl Copies {
     /// all have ended.
     pub(crate) fn append(
         &mut self,
-        caller: &Caller,
+        scope: &RequestScope,
         guard: impl Clone + Send + 'static,
         mut append_for: impl FnMut(NodeId) -> (Operation, Vec<Block>),
     ) {
@@ -105,11 +105,11 @@ impl Copies {
             self.busy_since = Instant::now();
         }
         for Member { node, appends, .. } in &mut self.members {
-            let (node, caller) = (node.clone(), caller.clone());
+            let (node, scope) = (node.clone(), scope.clone());
             let ((append, blocks), guard) = (append_for(node.id), guard.clone());
             appends.get_or_insert_default().push(Box::pin(async move {
                 let _guard = guard;
-                node.write(&caller, append, blocks).await
+                node.write(&scope, append, blocks).await
             }));
         }
     }

@@ -9,7 +9,7 @@ pub(crate) mod fuzzing;
 use std::ops::Range;
 use std::sync::Arc;
 
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Chunk, Encoding, Extent, Layout, Scheme};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Account;
@@ -74,7 +74,7 @@ pub(crate) async fn write_manifest(
     let mut lease = account.lease_units(1 + scheme.parity() as u32, 1).await;
     let mut page = lease.page().ok_or_else(|| malformed("no page to hold it"))?;
     page.extend(&bytes);
-    let origin = Position { salt: rand::random(), offset: 0 };
+    let origin = BlockPosition { salt: rand::random(), offset: 0 };
     let block = page.into_block(origin.checksum(&bytes));
     if let Some(mut open) = OpenChunk::coded(destination.clone(), scheme, origin) {
         open.append_stripe(vec![block.clone()], lease, ());

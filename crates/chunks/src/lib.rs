@@ -103,18 +103,18 @@ impl Default for Config {
 #[derive(Clone)]
 pub struct StorageClient {
     shared: Arc<Shared>,
-    caller: Caller,
+    scope: RequestScope,
 }
 
 /// The request that a [`StorageClient`] works for.
 #[derive(Clone, Default)]
-struct Caller {
+struct RequestScope {
     context: RequestContext,
     waits: Waits,
 }
 
-impl Caller {
-    /// The caller of one read or seal, which has a deadline even if its request has none.
+impl RequestScope {
+    /// The scope of one read or seal, which has a deadline even if its request has none.
     fn for_step(&self) -> Self {
         let deadline = Some(self.context.step_deadline(REQUEST_TIMEOUT));
         Self { context: RequestContext { deadline, ..self.context }, waits: self.waits.clone() }
@@ -174,14 +174,14 @@ impl StorageClient {
             stripes,
             metrics: Metrics::default(),
         });
-        Self { shared, caller: Caller::default() }
+        Self { shared, scope: RequestScope::default() }
     }
 
     /// A handle whose reads and writes belong to one request. It notes in `waits` which nodes that
     /// request is waiting for.
     #[must_use]
     pub fn for_request(&self, context: RequestContext, waits: Waits) -> Self {
-        Self { shared: self.shared.clone(), caller: Caller { context, waits } }
+        Self { shared: self.shared.clone(), scope: RequestScope { context, waits } }
     }
 
     /// Opens a stream to the storage node with this id.

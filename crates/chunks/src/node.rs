@@ -15,7 +15,7 @@ use keelhaul_queue::FairQueue;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Caller;
+use crate::RequestScope;
 use crate::link::{Link, Linker};
 use crate::timers::{RECHECK, REQUEST_TIMEOUT, STALL};
 
@@ -154,20 +154,20 @@ impl Node {
     /// soon as the socket has taken it.
     pub(crate) async fn call(
         &self,
-        caller: &Caller,
+        scope: &RequestScope,
         operation: Operation,
         body: Vec<Block>,
     ) -> Result<Bytes, Error> {
-        let request = caller.request(operation);
+        let request = scope.request(operation);
         let open = Open { request, body, end: Some(Bytes::new()), credit: Credit::None };
-        let stream = self.open(caller.context.priority, open).await?;
+        let stream = self.open(scope.context.priority, open).await?;
         stream.answer().await.map_err(|error| self.error(error))
     }
 
     /// A [`call`](Self::call) that counts towards the node's load.
     pub(crate) async fn write(
         &self,
-        caller: &Caller,
+        scope: &RequestScope,
         operation: Operation,
         body: Vec<Block>,
     ) -> Result<(), Error> {
@@ -178,19 +178,19 @@ impl Node {
             }
         }
 
-        let priority = caller.context.priority;
-        let _call = caller.waits.call(self.id);
+        let priority = scope.context.priority;
+        let _call = scope.waits.call(self.id);
         self.writes_in_flight.fetch_add(1, Relaxed);
         let _in_flight = InFlight(&self.writes_in_flight);
         let started = Instant::now();
         let weight = 1 + body.len() as u32 / BLOCKS_PER_PERMIT;
         let is_bulk_seal = body.is_empty() && !priority.is_small();
         let queue = if is_bulk_seal { &self.seal_queue } else { &self.write_queue };
-        let _permit = queue.acquire(&caller.context, weight).await;
-        if caller.context.is_expired() {
+        let _permit = queue.acquire(&scope.context, weight).await;
+        if scope.context.is_expired() {
             return Err(Error::new(ErrorKind::TimedOut, format!("in the queue for {}", self.name)));
         }
-        self.call(caller, operation, body).await?;
+        self.call(scope, operation, body).await?;
         if !priority.is_small() {
             self.bulk_write_latency.lock().record(started.elapsed());
         }

@@ -54,7 +54,7 @@ impl StorageClient {
             });
         }
         let started = Instant::now();
-        let (mut synced, mut deadline) = (0, self.caller.context.step_deadline(REQUEST_TIMEOUT));
+        let (mut synced, mut deadline) = (0, self.scope.context.step_deadline(REQUEST_TIMEOUT));
         let mut failure: Option<Box<Error>> = None;
         while synced + waiting.len() >= rule.quorum
             && let Ok(Some((node, result))) = timeout_at(deadline, calls.next()).await
@@ -82,7 +82,7 @@ impl StorageClient {
         assert!(synced <= rule.group.members.len(), "a node that is no member has counted");
         for node in &waiting {
             node.seals.was_late(Instant::now());
-            self.caller.waits.excuse(node.id);
+            self.scope.waits.excuse(node.id);
         }
         let mut expected = synced;
         if !waiting.is_empty() && !rule.late_timeout.is_zero() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use keelhaul_coding::CodedChunk;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
@@ -17,14 +17,14 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::node::{Node, Timer};
 use crate::timers::REQUEST_TIMEOUT;
-use crate::{Caller, Rows, StorageClient, for_client};
+use crate::{RequestScope, Rows, StorageClient, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]
 pub(crate) struct Wanted<'a> {
     pub(crate) chunk: &'a Chunk,
     pub(crate) first_block: u32,
-    pub(crate) caller: &'a Caller,
+    pub(crate) scope: &'a RequestScope,
 }
 
 impl StorageClient {
@@ -40,8 +40,8 @@ impl StorageClient {
         lease: Lease,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
-        let caller = &self.caller.clone().with_priority(Priority::of_size(chunk.size.into()));
-        self.read_any(Wanted { chunk, first_block, caller }, lease, account).await
+        let scope = &self.scope.clone().with_priority(Priority::of_size(chunk.size.into()));
+        self.read_any(Wanted { chunk, first_block, scope }, lease, account).await
     }
 
     pub(crate) async fn read_any(
@@ -78,8 +78,8 @@ impl StorageClient {
         lease: Lease,
     ) -> Result<Vec<Block>, Error> {
         let node = self.topology().node(node)?;
-        let caller = &self.caller.clone().with_priority(Priority::Background);
-        let read = Wanted { chunk, first_block, caller }.read(&node, lease);
+        let scope = &self.scope.clone().with_priority(Priority::Background);
+        let read = Wanted { chunk, first_block, scope }.read(&node, lease);
         Ok(timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())??.blocks)
     }
 
@@ -91,7 +91,7 @@ impl StorageClient {
         lease: Lease,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
-        let context = &wanted.caller.context;
+        let context = &wanted.scope.context;
         let hedging = self.hedging(context.priority);
         let pages = lease.pages();
         let mut lease = Some(lease);
@@ -163,18 +163,18 @@ impl Wanted<'_> {
 
     /// The node gets credit for the whole answer at once, so it never waits for our client.
     pub(crate) async fn read(self, node: &Node, lease: Lease) -> Result<Rows, Error> {
-        let Self { chunk, first_block, caller } = self;
+        let Self { chunk, first_block, scope } = self;
         let remaining = chunk.size.div_ceil(BLOCK_SIZE as u32).saturating_sub(first_block);
         let count = lease.pages().min(remaining).min(MAX_TRANSFER_BLOCKS);
         if count == 0 {
             return Err(Error::new(ErrorKind::Internal, "a read of no blocks"));
         }
         let read = Read { id: chunk.id, column: chunk.column_id(), first_block, blocks: count };
-        let priority = caller.context.priority;
-        let _watched = (caller.waits.call(node.id), Timer::start(&node.reads));
-        let step = caller.for_step();
+        let priority = scope.context.priority;
+        let _watched = (scope.waits.call(node.id), Timer::start(&node.reads));
+        let step = scope.for_step();
         let _permit = match priority {
-            Priority::Small => Some(node.read_queue.acquire(&caller.context, 1).await),
+            Priority::Small => Some(node.read_queue.acquire(&scope.context, 1).await),
             _ => None,
         };
         let open = Open {
@@ -204,7 +204,7 @@ impl Wanted<'_> {
 
     /// Whether each block has the size and the bytes that belong at its place (P4.f, P4.g).
     fn matches(self, blocks: &[Block]) -> bool {
-        let origin = Position { salt: self.chunk.salt, offset: self.chunk.origin };
+        let origin = BlockPosition { salt: self.chunk.salt, offset: self.chunk.origin };
         let offsets = (u64::from(self.first_block)..).map(|index| index * BLOCK_SIZE as u64);
         blocks.iter().zip(offsets).all(|(block, offset)| {
             block.len() as u64 == (u64::from(self.chunk.size) - offset).min(BLOCK_SIZE as u64)

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use keelhaul_coding::CodedChunk;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Chunk, Extent, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error};
@@ -37,7 +37,7 @@ pub struct Reader {
     seeker: Seeker,
     /// Of the next block to hand over. Whatever they were bound to when they were stored, blocks
     /// leave bound to this salt and their offsets in the object.
-    position: Position,
+    position: BlockPosition,
     /// Where the next read starts.
     asked_to: u64,
     end: u64,
@@ -51,7 +51,7 @@ struct Fetched {
     /// How many were asked for.
     count: u32,
     /// What the first is bound to.
-    stored_at: Position,
+    stored_at: BlockPosition,
 }
 
 impl Reader {
@@ -66,13 +66,13 @@ impl Reader {
         account: &Account,
     ) -> Result<Self, Error> {
         let mut seeker = Seeker::new(layout)?;
-        let mut position = Position { salt: 0, offset: range.start };
+        let mut position = BlockPosition { salt: 0, offset: range.start };
         if !range.is_empty() {
             let (start, chunk) = seeker.seek(range.start, storage, account).await?;
             position.offset -= (range.start - start) % BLOCK_BYTES;
             position.salt = chunk.salt;
             let (context, (chunk, _)) =
-                (&storage.caller.context, piece_at(&chunk, range.start - start));
+                (&storage.scope.context, piece_at(&chunk, range.start - start));
             if context.priority.is_small() && storage.topology().is_overloaded(&chunk, context) {
                 return Err(overloaded("storage"));
             }
@@ -102,7 +102,7 @@ impl Reader {
     }
 
     /// Where the next block that is handed over belongs.
-    pub fn position(&self) -> Position {
+    pub fn position(&self) -> BlockPosition {
         self.position
     }
 
@@ -133,7 +133,7 @@ impl Reader {
         let (start, chunk) = self.seeker.seek(self.asked_to, &self.storage, &self.account).await?;
         let blocks = self.blocks_left(start, &chunk).min(max_blocks);
         let permit = match self.queue(start, &chunk) {
-            Some(queue) => Some(queue.acquire(&self.storage.caller.context, 1).await),
+            Some(queue) => Some(queue.acquire(&self.storage.scope.context, 1).await),
             None => None,
         };
         match self.account.lease(blocks).now_or_never() {
@@ -150,7 +150,7 @@ impl Reader {
 
     /// Starts to read up to `max_blocks` more, if there is memory to spare. Returns whether it did.
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
-        let context = &self.storage.caller.context;
+        let context = &self.storage.scope.context;
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
             && let Ok(permit) = self
@@ -218,7 +218,7 @@ impl Reader {
 
     /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
     fn queue(&self, start: u64, chunk: &Chunk) -> Option<FairQueue> {
-        if self.storage.caller.context.priority.is_small() {
+        if self.storage.scope.context.priority.is_small() {
             return None;
         }
         let (stored, _) = piece_at(chunk, self.asked_to - start);
@@ -230,13 +230,13 @@ impl Reader {
         self.promised += count;
         self.asked_to = start + (within + u64::from(count) * BLOCK_BYTES).min(chunk.size.into());
 
-        let stored_at = Position { salt: chunk.salt, offset: chunk.origin }.advance(within);
+        let stored_at = BlockPosition { salt: chunk.salt, offset: chunk.origin }.advance(within);
         let first_block = (within / BLOCK_BYTES) as u32;
         let (storage, account) = (self.storage.clone(), self.account.clone());
-        self.storage.caller.context.deadline = None;
+        self.storage.scope.context.deadline = None;
         self.reads.push_back(maybe_done(Box::pin(async move {
             let _permit = permit;
-            let wanted = Wanted { chunk: &chunk, first_block, caller: &storage.caller };
+            let wanted = Wanted { chunk: &chunk, first_block, scope: &storage.scope };
             let blocks = storage.read_any(wanted, lease, &account).await?;
             Ok(Fetched { blocks, count, stored_at })
         })));

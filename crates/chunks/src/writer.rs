@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
-use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::{Chunk, Layout, Owner, UploadId};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{Error, ErrorKind, Priority};
@@ -87,8 +87,8 @@ impl Writer {
     }
 
     /// Where the next block belongs.
-    pub fn position(&self) -> Position {
-        Position { salt: self.destination.upload.salt, offset: self.size }
+    pub fn position(&self) -> BlockPosition {
+        BlockPosition { salt: self.destination.upload.salt, offset: self.size }
     }
 
     /// How much of the body is durable.
@@ -197,8 +197,8 @@ impl Writer {
     }
 
     /// Where the blocks that are in chunks end.
-    fn chunks_end(&self) -> Position {
-        Position { offset: self.sum.size, ..self.position() }
+    fn chunks_end(&self) -> BlockPosition {
+        BlockPosition { offset: self.sum.size, ..self.position() }
     }
 
     fn room_in_chunk(&self) -> u32 {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{Policy, PolicyChange};
 use keelhaul_model::object::request::Operation as Request;
@@ -277,7 +277,7 @@ impl Operation {
 
 /// Sends a body that is not an object, and waits for the answer.
 async fn send_document(exchange: &Exchange, document: &[u8]) -> Result<(), Fault> {
-    let (stream, mut position) = (&exchange.stream, Position { salt: 0, offset: 0 });
+    let (stream, mut position) = (&exchange.stream, BlockPosition { salt: 0, offset: 0 });
     for piece in document.chunks(keelhaul_model::BLOCK_SIZE) {
         if let Some(mut page) = stream.account().lease(1).await.page() {
             page.extend(piece);
@@ -295,7 +295,7 @@ async fn send_document(exchange: &Exchange, document: &[u8]) -> Result<(), Fault
 async fn read_document(exchange: &Exchange) -> Result<Bytes, Fault> {
     let mut document = Vec::new();
     while let Some(block) = exchange.stream.recv().await? {
-        let position = Position { salt: 0, offset: document.len() as u64 };
+        let position = BlockPosition { salt: 0, offset: document.len() as u64 };
         if position.checksum(&block) != block.checksum() {
             return Err(Fault::Garbled("a block of the answer is damaged"));
         }

@@ -1,7 +1,7 @@
 //! Where each block of a coded chunk is, and which node keeps each piece.
 
 use keelhaul_model::BLOCK_SIZE;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Chunk, Scheme};
 use keelhaul_model::column::Column;
 
@@ -138,9 +138,11 @@ impl CodedChunk {
 
     /// What the checksum of a piece's block in `row` is bound to. Each index has a salt of its own,
     /// so a block of one piece never passes for a block of another.
-    pub fn binding(&self, index: usize, row: u32) -> Position {
-        let first =
-            Position { salt: self.0.salt.wrapping_add(1 + index as u64), offset: self.0.origin };
+    pub fn binding(&self, index: usize, row: u32) -> BlockPosition {
+        let first = BlockPosition {
+            salt: self.0.salt.wrapping_add(1 + index as u64),
+            offset: self.0.origin,
+        };
         first.advance(u64::from(row * BLOCK_BYTES))
     }
 

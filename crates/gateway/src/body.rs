@@ -4,7 +4,7 @@
 //! memory that all tenants share. What waits is charged to the client's tenant, at its real size.
 
 use bytes::Bytes;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Lease;
@@ -65,7 +65,7 @@ impl<'a, W> ListBody<'a, W> {
         mut self,
         list: Vec<u8>,
     ) -> Result<impl Future<Output = Answer> + use<'a, W>, Error> {
-        let (call, mut position) = (self.call, Position { salt: 0, offset: 0 });
+        let (call, mut position) = (self.call, BlockPosition { salt: 0, offset: 0 });
         for piece in list.chunks(BLOCK_SIZE) {
             let too_long = || Error::new(ErrorKind::Internal, "a list is longer than its pages");
             let mut page = self.lease.page().ok_or_else(too_long)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
 use keelhaul_chunks::{Saved, Upload, Writer};
-use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
@@ -182,7 +182,7 @@ struct Intake<'a> {
     call: Call<'a>,
     declared: Option<u64>,
     /// Where the next block belongs.
-    next: Position,
+    next: BlockPosition,
     /// Taken from the client, and not yet given to the writer.
     blocks: Vec<Block>,
 }

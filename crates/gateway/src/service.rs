@@ -153,7 +153,8 @@ impl Gateway {
     fn welcome(&self, session: &Session) -> Bytes {
         let map = self.maps.borrow().clone();
         let mut bytes = 0;
-        let next_gateway = self.next_gateway.fetch_add(session.homes.into(), Ordering::Relaxed);
+        let next_gateway =
+            self.next_gateway.fetch_add(session.wanted_gateways.into(), Ordering::Relaxed);
         let first = next_gateway.checked_rem(map.gateways.len() as u64).unwrap_or(0);
         let (before, after) = map.gateways.split_at(first as usize);
         let gateways = (after.iter().chain(before).take(MAX_WELCOME_GATEWAYS))

@@ -23,7 +23,7 @@ pub(crate) struct Session {
     label: String,
     address: SocketAddr,
     /// How many gateways the client asked to be assigned.
-    pub(crate) homes: u32,
+    pub(crate) wanted_gateways: u32,
     pub(crate) wants_reserved_slots: bool,
     /// The time that goes into its welcome.
     pub(crate) began: Reading,
@@ -36,13 +36,13 @@ impl Session {
         address: SocketAddr,
         access: &Access,
     ) -> Result<Self, Error> {
-        let Hello { token, label, homes, reserved_slots } =
+        let Hello { token, label, homes: wanted_gateways, reserved_slots } =
             Hello::decode(hello).map_err(validate::undecodable)?;
         let pass = access.check(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
         let tenant = Tenant::named(&pass.claims.tenant);
         let (wants_reserved_slots, began) = (reserved_slots, Reading::now());
-        Ok(Self { tenant, pass, address, label, homes, wants_reserved_slots, began })
+        Ok(Self { tenant, pass, address, label, wanted_gateways, wants_reserved_slots, began })
     }
 
     /// How operators are shown it.

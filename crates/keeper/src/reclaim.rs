@@ -15,7 +15,7 @@ use keelhaul_model::column::Holder;
 use parking_lot::Mutex;
 
 use crate::storage_admin::IDS_PER_REMOVE;
-use crate::walk::{Copies, Key};
+use crate::walk::{ChunkKey, Copies};
 use crate::{Error, Keeper};
 
 /// Catalog calls in flight. They are batched, so many cost little more than one.
@@ -31,35 +31,35 @@ const PARALLEL_FENCE_READS: usize = 8;
 /// A chunk that nothing names, or ever will.
 pub(crate) struct Condemned {
     group: GroupId,
-    key: Key,
+    key: ChunkKey,
     /// Nodes on which it was seen. They may have no part in the group.
     seen_on: Vec<Holder>,
 }
 
 impl From<&Chunk> for Condemned {
     fn from(chunk: &Chunk) -> Self {
-        Self { group: chunk.group, key: Key::of(chunk), seen_on: Vec::new() }
+        Self { group: chunk.group, key: ChunkKey::of(chunk), seen_on: Vec::new() }
     }
 }
 
 /// The chunks that are being deleted just now. Their copies go one by one, and repair would take
 /// that for a loss.
 #[derive(Default)]
-pub(crate) struct Deleting(Mutex<HashSet<Key>>);
+pub(crate) struct Deleting(Mutex<HashSet<ChunkKey>>);
 
 impl Deleting {
-    pub(crate) fn contains(&self, key: Key) -> bool {
+    pub(crate) fn contains(&self, key: ChunkKey) -> bool {
         self.0.lock().contains(&key)
     }
 
-    fn add(&self, keys: Vec<Key>) -> Listed<'_> {
+    fn add(&self, keys: Vec<ChunkKey>) -> Listed<'_> {
         self.0.lock().extend(&keys);
         Listed(self, keys)
     }
 }
 
 /// Takes its chunks off the list when it is dropped.
-struct Listed<'a>(&'a Deleting, Vec<Key>);
+struct Listed<'a>(&'a Deleting, Vec<ChunkKey>);
 
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
@@ -80,7 +80,7 @@ impl Reclaimer<'_> {
         let reads =
             futures::stream::iter(notes).map(|note| self.0.storage.known_chunks(&note.layout));
         let chunks = reads.buffer_unordered(PARALLEL_MANIFESTS).concat().await;
-        let uploads = uploads_of(chunks.iter().map(Key::of));
+        let uploads = uploads_of(chunks.iter().map(ChunkKey::of));
         Ok(unnamed(
             &chunks,
             &self.named_by(&self.0.catalog.collector().collect(notes, &uploads).await?).await?,
@@ -115,14 +115,17 @@ impl Reclaimer<'_> {
         let suspects: Vec<_> = (notes.iter())
             .filter_map(|note| Some((&note.owner, note.layout.extents.first()?.chunk?)))
             .collect();
-        let keys = suspects.iter().map(|(owner, chunk)| (*owner, Key::of(chunk))).collect();
+        let keys = suspects.iter().map(|(owner, chunk)| (*owner, ChunkKey::of(chunk))).collect();
         let proven = self.prove_orphans(keys, |_| true).await;
         // Whatever could not be proved, the sweep finds again.
         for batch in notes.chunks(NOTES_PER_COMMAND) {
             self.0.catalog.collector().remove_notes(batch).await?;
         }
         let chunks = suspects.iter().map(|(_, chunk)| chunk);
-        Ok(chunks.filter(|chunk| proven.contains(&Key::of(chunk))).map(Condemned::from).collect())
+        Ok(chunks
+            .filter(|chunk| proven.contains(&ChunkKey::of(chunk)))
+            .map(Condemned::from)
+            .collect())
     }
 
     /// Deletes the [orphans](Self::prove_orphans) among `candidates`, and gives back the others.
@@ -130,7 +133,7 @@ impl Reclaimer<'_> {
         self,
         group: GroupId,
         candidates: Vec<Copies>,
-        abandoned: impl Fn(Key) -> bool,
+        abandoned: impl Fn(ChunkKey) -> bool,
     ) -> Vec<Copies> {
         let keys = candidates.iter().filter_map(|it| Some((it.owner()?, it.key))).collect();
         let proven = self.prove_orphans(keys, abandoned).await;
@@ -148,9 +151,9 @@ impl Reclaimer<'_> {
 
     /// Those of `chunks` that nothing saved needs just now. That is no proof that they may be deleted,
     /// since an upload may be about to name them.
-    pub(crate) async fn needless_among(self, chunks: &[Copies]) -> Result<Vec<Key>, Error> {
+    pub(crate) async fn needless_among(self, chunks: &[Copies]) -> Result<Vec<ChunkKey>, Error> {
         let keys = chunks.iter().filter_map(|it| Some((it.owner()?, it.key))).collect();
-        let needless = async |(owner, mut keys): (Owner, Vec<Key>)| {
+        let needless = async |(owner, mut keys): (Owner, Vec<ChunkKey>)| {
             let uploads = uploads_of(keys.iter().copied());
             let layouts = self.0.catalog.collector().live_references(&owner, &uploads).await?;
             let named = self.named_by(&layouts).await?;
@@ -197,9 +200,9 @@ impl Reclaimer<'_> {
     /// is said to be `abandoned` and has no checkpoint to say otherwise.
     async fn prove_orphans(
         self,
-        candidates: Vec<(&Owner, Key)>,
-        abandoned: impl Fn(Key) -> bool,
-    ) -> HashSet<Key> {
+        candidates: Vec<(&Owner, ChunkKey)>,
+        abandoned: impl Fn(ChunkKey) -> bool,
+    ) -> HashSet<ChunkKey> {
         if self.spares_orphans() {
             return HashSet::new();
         }
@@ -221,15 +224,15 @@ impl Reclaimer<'_> {
     async fn over(
         self,
         owner: &Owner,
-        keys: Vec<Key>,
-        abandoned: impl Fn(Key) -> bool,
-    ) -> Result<Vec<Key>, Error> {
+        keys: Vec<ChunkKey>,
+        abandoned: impl Fn(ChunkKey) -> bool,
+    ) -> Result<Vec<ChunkKey>, Error> {
         let holders = match keys.iter().any(|key| abandoned(*key)) {
             true => self.0.catalog.collector().checkpoint_holders(owner).await?,
             false => Vec::new(),
         };
         let holders: HashSet<_> = holders.iter().map(|it| (it.started_ms, it.random)).collect();
-        let examine = async |key: Key| {
+        let examine = async |key: ChunkKey| {
             let is_over = abandoned(key) && !holders.contains(&(key.started_ms, key.random))
                 || self.0.catalog.collector().is_fenced(owner, &key.upload()).await?;
             Ok(Vec::from_iter(is_over.then_some(key)))
@@ -237,7 +240,11 @@ impl Reclaimer<'_> {
         futures::stream::iter(keys).map(examine).buffered(PARALLEL_FENCE_READS).try_concat().await
     }
 
-    async fn orphans_among(self, owner: &Owner, mut keys: Vec<Key>) -> Result<Vec<Key>, Error> {
+    async fn orphans_among(
+        self,
+        owner: &Owner,
+        mut keys: Vec<ChunkKey>,
+    ) -> Result<Vec<ChunkKey>, Error> {
         if keys.is_empty() {
             return Ok(keys);
         }
@@ -255,10 +262,10 @@ impl Reclaimer<'_> {
         Ok(keys)
     }
 
-    async fn named_by(self, layouts: &[Layout]) -> Result<HashSet<Key>, Error> {
+    async fn named_by(self, layouts: &[Layout]) -> Result<HashSet<ChunkKey>, Error> {
         let mut named = HashSet::new();
         for layout in layouts {
-            named.extend(self.0.storage.chunks(layout).await?.iter().map(Key::of));
+            named.extend(self.0.storage.chunks(layout).await?.iter().map(ChunkKey::of));
         }
         Ok(named)
     }
@@ -292,7 +299,7 @@ impl Reclaimer<'_> {
     }
 }
 
-fn by_name(chunks: Vec<(&Owner, Key)>) -> Vec<(Owner, Vec<Key>)> {
+fn by_name(chunks: Vec<(&Owner, ChunkKey)>) -> Vec<(Owner, Vec<ChunkKey>)> {
     let mut names = BTreeMap::<_, Vec<_>>::new();
     for (owner, key) in chunks {
         names.entry((owner.bucket_id, owner.name.clone())).or_default().push(key);
@@ -300,13 +307,17 @@ fn by_name(chunks: Vec<(&Owner, Key)>) -> Vec<(Owner, Vec<Key>)> {
     names.into_iter().map(|((bucket_id, name), keys)| (Owner { bucket_id, name }, keys)).collect()
 }
 
-fn uploads_of(keys: impl Iterator<Item = Key>) -> Vec<UploadId> {
+fn uploads_of(keys: impl Iterator<Item = ChunkKey>) -> Vec<UploadId> {
     let mut uploads: Vec<_> = keys.map(|key| key.upload()).collect();
     uploads.sort_by_key(|upload| (upload.started_ms, upload.random));
     uploads.dedup();
     uploads
 }
 
-fn unnamed(chunks: &[Chunk], named: &HashSet<Key>) -> Vec<Condemned> {
-    chunks.iter().filter(|chunk| !named.contains(&Key::of(chunk))).map(Condemned::from).collect()
+fn unnamed(chunks: &[Chunk], named: &HashSet<ChunkKey>) -> Vec<Condemned> {
+    chunks
+        .iter()
+        .filter(|chunk| !named.contains(&ChunkKey::of(chunk)))
+        .map(Condemned::from)
+        .collect()
 }

@@ -14,13 +14,13 @@ use crate::storage_admin::StorageAdmin;
 
 /// A chunk id that can be ordered and hashed. The order is that of inventories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Key {
+pub(crate) struct ChunkKey {
     pub(crate) started_ms: u64,
     pub(crate) random: u64,
     pub(crate) sequence: u32,
 }
 
-impl Key {
+impl ChunkKey {
     pub(crate) fn of(chunk: &Chunk) -> Self {
         let ChunkId { upload, sequence } = chunk.id.unwrap_or_default();
         let UploadId { started_ms, random } = upload.unwrap_or_default();
@@ -49,7 +49,7 @@ impl Key {
 /// What each node holds of one chunk: a copy, or a piece.
 #[derive(Clone, Debug)]
 pub(crate) struct Copies {
-    pub(crate) key: Key,
+    pub(crate) key: ChunkKey,
     pub(crate) held: Vec<(Holder, Holding)>,
 }
 
@@ -129,14 +129,14 @@ pub(crate) enum Detail {
 pub(crate) struct Walk<'a> {
     storage: &'a StorageAdmin,
     holders: &'a [Holder],
-    after: Option<Key>,
+    after: Option<ChunkKey>,
     ended: bool,
 }
 
 impl<'a> Walk<'a> {
     /// Covers the chunks whose uploads started at `from_ms` or later.
     pub(crate) fn new(storage: &'a StorageAdmin, holders: &'a [Holder], from_ms: u64) -> Self {
-        let after = Key { started_ms: from_ms, random: 0, sequence: 0 }.before();
+        let after = ChunkKey { started_ms: from_ms, random: 0, sequence: 0 }.before();
         Self { storage, holders, after, ended: false }
     }
 
@@ -172,11 +172,11 @@ impl<'a> Walk<'a> {
 
     async fn stretch(
         &self,
-        after: Option<Key>,
+        after: Option<ChunkKey>,
         limit: u32,
         detail: Detail,
-    ) -> Result<(Vec<Copies>, Option<Key>), Error> {
-        let (after, brief) = (after.map(Key::id), detail == Detail::Brief);
+    ) -> Result<(Vec<Copies>, Option<ChunkKey>), Error> {
+        let (after, brief) = (after.map(ChunkKey::id), detail == Detail::Brief);
         let pages = try_join_all(self.holders.iter().map(|&Holder { node, column }| {
             self.storage.inventory(node, Inventory { column: column.id(), after, limit, brief })
         }));
@@ -186,8 +186,8 @@ impl<'a> Walk<'a> {
 
 /// Joins pages as far as the horizon: the end of the shortest that has more to come. Beyond it, a
 /// chunk's absence from that page would mean nothing.
-fn merge(pages: Vec<(Holder, InventoryPage)>) -> (Vec<Copies>, Option<Key>) {
-    let key = |holding: &Holding| Key::of(&holding.chunk.unwrap_or_default());
+fn merge(pages: Vec<(Holder, InventoryPage)>) -> (Vec<Copies>, Option<ChunkKey>) {
+    let key = |holding: &Holding| ChunkKey::of(&holding.chunk.unwrap_or_default());
     let cut_short = pages.iter().filter(|(_, page)| page.more);
     let horizon = cut_short.filter_map(|(_, page)| page.holdings.last().map(key)).min();
     let mut chunks = BTreeMap::<_, Vec<_>>::new();
@@ -222,7 +222,7 @@ pub(crate) mod tests {
     }
 
     fn holding(started_ms: u64, checksum: u64, damaged: bool) -> Holding {
-        let id = Some(Key { started_ms, random: 0, sequence: 0 }.id());
+        let id = Some(ChunkKey { started_ms, random: 0, sequence: 0 }.id());
         let chunk = Some(Chunk { id, checksum, ..Chunk::default() });
         Holding { chunk, owner: Some(Owner::default()), damaged }
     }
@@ -243,7 +243,7 @@ pub(crate) mod tests {
 
     #[test]
     fn the_key_before_borrows_like_a_subtraction() {
-        let key = |started_ms, random, sequence| Key { started_ms, random, sequence };
+        let key = |started_ms, random, sequence| ChunkKey { started_ms, random, sequence };
         assert_eq!(key(5, 5, 5).before(), Some(key(5, 5, 4)));
         assert_eq!(key(5, 5, 0).before(), Some(key(5, 4, u32::MAX)));
         assert_eq!(key(5, 0, 0).before(), Some(key(4, u64::MAX, u32::MAX)));
@@ -270,7 +270,7 @@ pub(crate) mod tests {
         let scheme = Scheme::Rs4Plus2.into();
         holding.chunk = holding.chunk.map(|chunk| Chunk { size, scheme, ..chunk });
         let held = (1..).zip(positions).map(|(node, &at)| (pieces_on(node, at), holding.clone()));
-        let copies = Copies { key: Key::of(&Chunk::default()), held: held.collect() };
+        let copies = Copies { key: ChunkKey::of(&Chunk::default()), held: held.collect() };
         (copies.has_spare(), copies.is_remnant())
     }
 
@@ -281,7 +281,7 @@ pub(crate) mod tests {
                 .map(copies_on)
                 .zip(copies)
                 .map(|(node, &(sum, bad))| (node, holding(1, sum, bad)));
-            let key = Key { started_ms: 1, random: 0, sequence: 0 };
+            let key = ChunkKey { started_ms: 1, random: 0, sequence: 0 };
             Copies { key, held: held.collect() }.intact().map(|it| it.node.0).collect::<Vec<_>>()
         };
         assert_eq!(intact(&[(7, true), (7, false), (7, false)]), [2, 3]);

@@ -10,14 +10,14 @@ use crate::object::PartInfo;
 /// good bytes from another object or offset fail the check, and yet a gateway can move a
 /// checksum to a new position without touching the part that the client computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Position {
+pub struct BlockPosition {
     /// Chosen at random for each body.
     pub salt: u64,
     /// Of the block's first byte.
     pub offset: u64,
 }
 
-impl Position {
+impl BlockPosition {
     /// The checksum of `block` at this position.
     pub fn checksum(self, block: &[u8]) -> u32 {
         crc32c(block) ^ self.mask()
@@ -161,9 +161,9 @@ mod tests {
 
     #[test]
     fn a_block_checksum_is_bound_to_its_position() {
-        let here = Position { salt: 7, offset: 16_384 };
+        let here = BlockPosition { salt: 7, offset: 16_384 };
         let checksum = here.checksum(b"frame");
-        for there in [here.advance(16_384), Position { salt: 8, ..here }] {
+        for there in [here.advance(16_384), BlockPosition { salt: 8, ..here }] {
             assert_ne!(there.checksum(b"frame"), checksum);
             assert_eq!(here.rebind(checksum, there), there.checksum(b"frame"));
         }

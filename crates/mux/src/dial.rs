@@ -153,7 +153,7 @@ impl Connection {
         let ((slot, is_reserved), _caller) = match signals.slots.try_acquire() {
             Ok(slot) => ((Ok(slot), false), None),
             Err(_) => {
-                let caller = Caller::new(shared);
+                let caller = SlotWaiter::new(shared);
                 // Boxed, so that the many streams that never wait do not carry room for waiting.
                 let slot = Box::pin(async {
                     tokio::select! {
@@ -265,16 +265,16 @@ impl Drop for Handle {
 }
 
 /// Counts as a caller waiting for a slot, for as long as it lives.
-struct Caller<'a>(&'a Shared);
+struct SlotWaiter<'a>(&'a Shared);
 
-impl<'a> Caller<'a> {
+impl<'a> SlotWaiter<'a> {
     fn new(shared: &'a Shared) -> Self {
         shared.with(|state| state.count_callers(1));
         Self(shared)
     }
 }
 
-impl Drop for Caller<'_> {
+impl Drop for SlotWaiter<'_> {
     fn drop(&mut self) {
         self.0.with(|state| state.count_callers(-1));
     }

@@ -1,13 +1,13 @@
 //! Bodies that are not objects, and are handled whole: reports, rosters and the like. Their blocks
 //! are bound to salt 0 (O-10).
 
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Stream;
 
 /// Sends `document` as credit allows, holding a page or so at a time.
 pub async fn send(stream: &Stream, document: &[u8]) -> Result<(), keelhaul_mux::Error> {
-    let mut position = Position { salt: 0, offset: 0 };
+    let mut position = BlockPosition { salt: 0, offset: 0 };
     for piece in document.chunks(BLOCK_SIZE) {
         while stream.room(0).await? == 0 {
             stream.flushed().await?;
@@ -25,7 +25,7 @@ pub async fn send(stream: &Stream, document: &[u8]) -> Result<(), keelhaul_mux::
 pub async fn receive(stream: &Stream, limit: usize) -> Result<Vec<u8>, Error> {
     let mut document = Vec::new();
     while let Some(block) = stream.recv().await.map_err(stream_error)? {
-        let position = Position { salt: 0, offset: document.len() as u64 };
+        let position = BlockPosition { salt: 0, offset: document.len() as u64 };
         if position.checksum(&block) != block.checksum() {
             return Err(ErrorKind::ChecksumMismatch.into());
         }

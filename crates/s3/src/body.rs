@@ -25,7 +25,7 @@ use crate::checksum::{self, Algorithm, Checksum, Hasher};
 use crate::detail::Detail;
 use crate::error::{custom, to_s3};
 use crate::keys::hex;
-use crate::overwrites::{Overwrite, Turn};
+use crate::overwrites::{CommitPermit, Overwrite};
 use crate::unsupported::parameters;
 
 /// What a client has said about a body before sending it.
@@ -179,7 +179,7 @@ pub(crate) struct Body {
 pub(crate) enum Order {
     Any,
     Waiting(Overwrite),
-    Next(Turn),
+    Next(CommitPermit),
     Overtaken,
 }
 
@@ -305,7 +305,7 @@ impl Source for &mut Body {
             (self.end, self.url) = (Some(Box::pin(url.check_in_force()).await), None);
         }
         if let (Some(Ok(())), Order::Waiting(overwrite)) = (&self.end, &self.order) {
-            self.order = overwrite.turn().await.map_or(Order::Overtaken, Order::Next);
+            self.order = overwrite.permit().await.map_or(Order::Overtaken, Order::Next);
         }
         match (&self.end, &self.order) {
             (Some(Err(_)), _) | (_, Order::Overtaken) => Err(io::ErrorKind::InvalidData.into()),

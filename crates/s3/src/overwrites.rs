@@ -45,7 +45,7 @@ pub(crate) struct Overwrite {
 }
 
 /// The right to commit a name next.
-pub(crate) struct Turn(OwnedMutexGuard<Option<Commit>>, Commit);
+pub(crate) struct CommitPermit(OwnedMutexGuard<Option<Commit>>, Commit);
 
 impl Overwrites {
     pub(crate) fn begin(&self, url_id: u64, path: String, arrival: Arrival) -> Overwrite {
@@ -65,18 +65,18 @@ impl Overwrites {
 
 impl Overwrite {
     /// Waits for the commits that are under way. Gives `None` if this put has been overtaken.
-    pub(crate) async fn turn(&self) -> Option<Turn> {
+    pub(crate) async fn permit(&self) -> Option<CommitPermit> {
         let last = self.last.clone().lock_owned().await;
         let Arrival { order, sent_by } = self.arrival;
         // On an old connection, this put may have been sent after a reader saw the last commit, and
         // must then replace it (P4).
         let overtook = |it: &Commit| it.order > order && it.began > sent_by;
         let commit = Commit { order, began: Instant::now() };
-        (!last.as_ref().is_some_and(overtook)).then_some(Turn(last, commit))
+        (!last.as_ref().is_some_and(overtook)).then_some(CommitPermit(last, commit))
     }
 }
 
-impl Turn {
+impl CommitPermit {
     pub(crate) fn committed(mut self) {
         *self.0 = Some(self.1);
     }
@@ -96,12 +96,12 @@ mod tests {
             overwrites.begin(1, "/a/b".into(), Arrival { order, sent_by: Instant::now() })
         };
         let (stalled, second, third) = (begin(1), begin(2), begin(3));
-        second.turn().await.unwrap().committed();
-        assert!(stalled.turn().await.is_none());
+        second.permit().await.unwrap().committed();
+        assert!(stalled.permit().await.is_none());
         // What the third writes can be read before the front hears that it has committed.
-        let committing = third.turn().await.unwrap();
+        let committing = third.permit().await.unwrap();
         let on_an_old_connection = begin(0);
         committing.committed();
-        assert!(on_an_old_connection.turn().await.is_some());
+        assert!(on_an_old_connection.permit().await.is_some());
     }
 }

@@ -5,7 +5,7 @@ use keelhaul_client::{
     BLOCK_SIZE, Budget, Client, Config, DeleteOptions, ErrorKind, FileSource, GetOptions, Key,
     ListOptions, Metadata, PutOptions, Range, ReaderSource,
 };
-use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::limits::{MAX_KEY_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::object::{Hello, IdempotencyKey, Put, PutEnd, Request, request};
 use keelhaul_mux::{self as mux, Dialer, Open, tls};
@@ -92,7 +92,7 @@ impl RawPut {
     fn honest() -> Self {
         let mut sum = BodySum::default();
         sum.update(Self::BODY);
-        let block_checksum = Position { salt: 7, offset: 0 }.checksum(Self::BODY);
+        let block_checksum = BlockPosition { salt: 7, offset: 0 }.checksum(Self::BODY);
         let end = PutEnd { size: sum.size, checksum: sum.checksum, tag: None };
         Self { declared: Some(sum.size), block_checksum, end }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures::FutureExt;
 use keelhaul_client::Config;
 use keelhaul_lab::Cluster;
-use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{
@@ -54,7 +54,7 @@ impl Raw {
         let block = |(bytes, offset): (&[u8], u64)| {
             let mut page = self.account.try_lease(1).unwrap().page().unwrap();
             page.extend(bytes);
-            page.into_block(Position { salt: SALT, offset }.checksum(bytes))
+            page.into_block(BlockPosition { salt: SALT, offset }.checksum(bytes))
         };
         body.chunks(BLOCK).zip((0..).step_by(BLOCK)).map(block).collect()
     }

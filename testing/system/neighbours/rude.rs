@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use keelhaul_client::{BucketOptions, Client, Config, PutOptions};
 use keelhaul_model::BLOCK_SIZE;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::{MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{self, Hello, Metadata, Request};
@@ -60,7 +60,7 @@ impl Rude {
         let budget = Budget::new(16 << 30);
         let mut page = budget.account("").lease(1).await.page().unwrap();
         page.extend(&[7; BLOCK_SIZE]);
-        let checksum = Position { salt: 0, offset: 0 }.checksum(&page);
+        let checksum = BlockPosition { salt: 0, offset: 0 }.checksum(&page);
         let mut rude = Self {
             client,
             dialer: Dialer { tls: tls.unwrap(), budget, config: Default::default() },

@@ -18,14 +18,14 @@ pub fn keys_path(dir: &Path, name: &str) -> PathBuf {
 
 /// The token and the keys are written once, and are then the operator's to change.
 pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> anyhow::Result<()> {
-    let home = node_dir(dir, name);
-    update(&home.join("ca.pem"), &files::read(&dir.join("ca.pem"))?)?;
-    if !home.join("token").exists() {
+    let folder = node_dir(dir, name);
+    update(&folder.join("ca.pem"), &files::read(&dir.join("ca.pem"))?)?;
+    if !folder.join("token").exists() {
         // All fronts have one subject, so that an idempotency key is known at any of them.
         let claims = Claims::unrestricted("default", "s3", OWNER_TOKEN_LIFETIME);
         let token =
             Signer::load(&dir.join("token.key"))?.sign(&Claims { admin: false, ..claims })?;
-        files::write_private(&home.join("token"), &token)?;
+        files::write_private(&folder.join("token"), &token)?;
     }
     if !keys_path(dir, name).exists() {
         // This is the pair with which `keelhaul presign` signs by default.
@@ -34,7 +34,7 @@ pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> 
         let keys = toml::toml! { [[key]] access_key = access_key secret_key = secret_key };
         files::write_private(&keys_path(dir, name), &toml::to_string(&keys)?)?;
     }
-    let path = home.join("client.toml");
+    let path = folder.join("client.toml");
     let client = match path.exists() {
         true => config::load(&path, &[])?,
         false => toml::toml! { ca = "ca.pem" token_file = "token" },

@@ -86,14 +86,14 @@ pub fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
     update(&dir.join(ROSTER), &(serde_json::to_string_pretty(&roster)? + "\n"))?;
     write_client_config(topology, dir)?;
     for (node, config) in topology.nodes.iter().zip(configs) {
-        let home = node_dir(dir, &node.name);
+        let folder = node_dir(dir, &node.name);
         if node.role == Role::S3 {
             front::write_credentials(topology, dir, &node.name)?;
-        } else if !home.join("node.pem").exists() {
-            authority(dir)?.issue(node.role, &node.name, &[])?.save(&home, "node")?;
+        } else if !folder.join("node.pem").exists() {
+            authority(dir)?.issue(node.role, &node.name, &[])?.save(&folder, "node")?;
         }
         if node.role == Role::Gateway {
-            update(&home.join("token.pub"), &files::read(&dir.join("token.pub"))?)?;
+            update(&folder.join("token.pub"), &files::read(&dir.join("token.pub"))?)?;
         }
         update(&config_path(dir, &node.name), &config)?;
     }

@@ -75,7 +75,7 @@ impl Cluster {
         self.apply(true).await?;
         let leaving =
             || self.topology.nodes.iter().zip(&self.units).filter(|(n, _)| is_part_of(n, name));
-        let homes: Vec<_> =
+        let folders: Vec<_> =
             leaving().map(|(node, _)| deploy::node_dir(&self.dir, &node.name)).collect();
         // Locked, so that a supervisor cannot start them again before the topology has lost them.
         self.edit(|dir, topology| {
@@ -85,7 +85,7 @@ impl Cluster {
             topology.nodes.retain(|node| !is_part_of(node, name));
             Ok(())
         })?;
-        homes.iter().try_for_each(fs::remove_dir_all)?;
+        folders.iter().try_for_each(fs::remove_dir_all)?;
         self.apply(true).await
     }
 

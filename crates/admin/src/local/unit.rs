@@ -30,7 +30,7 @@ pub struct Unit {
     arguments: Vec<PathBuf>,
     address: String,
     metrics: String,
-    home: PathBuf,
+    folder: PathBuf,
     pub(super) data_dir: PathBuf,
 }
 
@@ -63,7 +63,7 @@ impl Unit {
             name: "serve".into(),
             pid: PidFile::new(dir.join("serve.pid")),
             arguments: vec!["serve".into(), dir.to_owned()],
-            home: dir.to_owned(),
+            folder: dir.to_owned(),
             data_dir: dir.join("data"),
             ..Self::new(dir, topology, gateway)
         };
@@ -71,19 +71,19 @@ impl Unit {
     }
 
     fn new(dir: &Path, topology: &Topology, node: &Node) -> Self {
-        let home = deploy::node_dir(dir, &node.name);
+        let folder = deploy::node_dir(dir, &node.name);
         let is_member = node.role == Role::Catalog;
         let config = deploy::config_path(dir, &node.name);
         Self {
             name: node.name.clone(),
             role: node.role,
             shard: is_member.then(|| node.shard.unwrap_or(ShardId(0))),
-            pid: PidFile::new(home.join("pid")),
+            pid: PidFile::new(folder.join("pid")),
             arguments: vec![node.role.as_str().into(), "--config".into(), config],
             address: topology.address(node),
             metrics: topology.machine(node).address(node.metrics_port()),
-            data_dir: home.join(node.data_dir()),
-            home,
+            data_dir: folder.join(node.data_dir()),
+            folder,
         }
     }
 
@@ -102,11 +102,11 @@ impl Unit {
 
     /// Makes a clean folder for a node that is about to join the topology.
     pub(super) fn prepare_home(dir: &Path, node: &Node) -> anyhow::Result<()> {
-        let home = deploy::node_dir(dir, &node.name);
-        if home.exists() {
-            fs::remove_dir_all(&home)?;
+        let folder = deploy::node_dir(dir, &node.name);
+        if folder.exists() {
+            fs::remove_dir_all(&folder)?;
         }
-        Ok(keelhaul_node::files::write(&home.join(UNFORMATTED), "")?)
+        Ok(keelhaul_node::files::write(&folder.join(UNFORMATTED), "")?)
     }
 
     /// Empties the data folder of a stopped node, which may be a mount point, and forgets its runs.
@@ -115,11 +115,11 @@ impl Unit {
             let path = entry?.path();
             if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
         }
-        if self.has_run() { fs::remove_file(self.home.join("pid")) } else { Ok(()) }
+        if self.has_run() { fs::remove_file(self.folder.join("pid")) } else { Ok(()) }
     }
 
     pub(super) fn has_run(&self) -> bool {
-        self.home.join("pid").exists()
+        self.folder.join("pid").exists()
     }
 
     /// Makes the data folder of a node in a shard or a cluster that has never run.
@@ -141,10 +141,10 @@ impl Unit {
 
     /// Starts the process in a group of its own, so that it outlives this one and hears no Ctrl-C.
     pub(super) fn spawn(&self) -> anyhow::Result<()> {
-        if self.home.join(UNFORMATTED).exists() {
+        if self.folder.join(UNFORMATTED).exists() {
             self.format()?;
-            fs::remove_file(self.home.join(UNFORMATTED))?;
-            File::open(&self.home)?.sync_all()?;
+            fs::remove_file(self.folder.join(UNFORMATTED))?;
+            File::open(&self.folder)?.sync_all()?;
         }
         let child = self.command()?.process_group(0).spawn();
         let mut child = child.with_context(|| format!("cannot start {}", self.name))?;
@@ -198,6 +198,6 @@ impl Unit {
     }
 
     fn log(&self) -> PathBuf {
-        self.home.join("log")
+        self.folder.join("log")
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::{Either, select};
 use keelhaul_coding::{BlockLocation, CodedChunk};
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -15,13 +15,13 @@ use super::Recovery;
 use crate::node::{Node, Preference};
 use crate::read::Wanted;
 use crate::timers::REQUEST_TIMEOUT;
-use crate::{Caller, StorageClient};
+use crate::{RequestScope, StorageClient};
 
 /// Some blocks of one cell.
 #[derive(Clone, Copy)]
 struct CellRead<'a> {
     storage: &'a StorageClient,
-    caller: &'a Caller,
+    scope: &'a RequestScope,
     account: &'a Account,
     coded: &'a CodedChunk,
     place: BlockLocation,
@@ -32,20 +32,20 @@ impl StorageClient {
     pub(crate) async fn read_coded(
         &self,
         coded: CodedChunk,
-        Wanted { chunk, first_block, caller }: Wanted<'_>,
+        Wanted { chunk, first_block, scope }: Wanted<'_>,
         mut lease: Lease,
         account: &Account,
     ) -> Result<Vec<Block>, Error> {
         let place = coded.geometry().locate(first_block);
-        let read = CellRead { storage: self, caller, account, coded: &coded, place };
+        let read = CellRead { storage: self, scope, account, coded: &coded, place };
         drop(lease.split(lease.pages().saturating_sub(place.run)));
         let blocks = match read.first_try(lease).await {
-            Err(error) if !caller.context.is_expired() && error.kind != ErrorKind::TimedOut => {
+            Err(error) if !scope.context.is_expired() && error.kind != ErrorKind::TimedOut => {
                 Box::pin(read.last_try()).await?
             }
             result => result?,
         };
-        let origin = Position { salt: chunk.salt, offset: chunk.origin };
+        let origin = BlockPosition { salt: chunk.salt, offset: chunk.origin };
         let rebind = |(block, nth): (Block, u32)| {
             let in_chunk = origin.advance(u64::from(first_block + nth) * BLOCK_SIZE as u64);
             let in_piece = coded.binding(place.index, place.row + nth);
@@ -84,9 +84,9 @@ impl CellRead<'_> {
             drop(lease);
             return Box::pin(self.decode(count)).await;
         };
-        let wanted = Wanted { chunk: &piece, first_block: self.place.row, caller: self.caller };
+        let wanted = Wanted { chunk: &piece, first_block: self.place.row, scope: self.scope };
         let mut direct = pin!(self.storage.race(wanted, holders, lease, self.account));
-        let hedging = self.storage.hedging(self.caller.context.priority);
+        let hedging = self.storage.hedging(self.scope.context.priority);
         let mut result = timeout(hedging.delay(), &mut direct).await;
         // Decoding is a read of so many nodes.
         if result.is_err() && !(0..self.needed()).all(|_| hedging.permits()) {
@@ -94,7 +94,7 @@ impl CellRead<'_> {
         }
         match result {
             Ok(Ok(blocks)) => return Ok(blocks),
-            Ok(Err(error)) if self.caller.context.is_expired() => return Err(error),
+            Ok(Err(error)) if self.scope.context.is_expired() => return Err(error),
             Ok(Err(_)) => return Box::pin(self.decode(count)).await,
             Err(_) => self.storage.shared.metrics.hedges.inc(),
         };
@@ -111,18 +111,17 @@ impl CellRead<'_> {
 
     /// At least one block, and at most `count`.
     async fn decode(self, count: u32) -> Result<Vec<Block>, Error> {
-        let Self { storage, caller, account, coded, place: BlockLocation { index, row, .. } } =
-            self;
+        let Self { storage, scope, account, coded, place: BlockLocation { index, row, .. } } = self;
         let sources = self.sources()?;
         let sources: Vec<_> = sources.iter().map(|(index, node)| (*index, &**node)).collect();
         let read = async |index, node, lease| {
-            let wanted = Wanted { chunk: &coded.piece(index), first_block: row, caller };
+            let wanted = Wanted { chunk: &coded.piece(index), first_block: row, scope };
             let rows = wanted.read(node, lease).await;
             rows.inspect_err(|_| _ = storage.shared.metrics.failed_reads.inc())
         };
-        let hedge_delay = storage.hedging(caller.context.priority).delay();
+        let hedge_delay = storage.hedging(scope.context.priority).delay();
         let recovery = Recovery { coded, index, rows: row..row + count, hedge_delay };
-        let deadline = caller.context.step_deadline(REQUEST_TIMEOUT);
+        let deadline = scope.context.step_deadline(REQUEST_TIMEOUT);
         let rows = timeout_at(deadline, recovery.run(&sources, account, read)).await;
         let rows =
             rows.unwrap_or_else(|_| Err(Error::new(ErrorKind::TimedOut, "waiting for pieces")));

@@ -2,7 +2,7 @@
 
 use keelhaul_coding::{CELL_BLOCKS, CodedChunk, stripe_blocks};
 use keelhaul_model::BLOCK_SIZE;
-use keelhaul_model::checksum::{ChunkSum, Position};
+use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::{Piece, Scheme};
 use keelhaul_model::defect::Defect;
 use keelhaul_mux::{Block, Lease};
@@ -70,7 +70,7 @@ impl Pieces {
         let first_block = first_row * scheme.data() as u32;
         assert_eq!(first_block + blocks.len() as u32, chunk.size.div_ceil(BLOCK_SIZE as u32));
 
-        let origin = Position { salt: chunk.salt, offset: chunk.origin };
+        let origin = BlockPosition { salt: chunk.salt, offset: chunk.origin };
         let swaps =
             Defect::WrongIndex.is_planted() && geometry.piece_size(1) == geometry.piece_size(0);
         let mut cells = vec![Rows::default(); scheme.data()];

@@ -211,7 +211,7 @@ impl Striper {
         if !(scheme.is_coded() && has_group) {
             return Box::pin(async { None });
         }
-        let (pool, context) = (storage.shared.stripes.clone(), storage.caller.context);
+        let (pool, context) = (storage.shared.stripes.clone(), storage.scope.context);
         let reserving = pool.reserve(scheme, context, self.account.clone());
         Box::pin(async move {
             let (reservation, lease) = reserving.await?;

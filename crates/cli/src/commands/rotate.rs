@@ -115,22 +115,25 @@ impl Root {
 
     /// Replaces the public file of each node that has one, and last the cluster's own.
     fn trust(&self, dir: &Path, text: &str) -> anyhow::Result<()> {
-        let paths = homes(dir)?.into_iter().chain([dir.into()]).map(|home| home.join(self.public));
+        let paths = node_folders(dir)?
+            .into_iter()
+            .chain([dir.into()])
+            .map(|folder| folder.join(self.public));
         Ok(paths.filter(|path| path.exists()).try_for_each(|path| files::write(&path, text))?)
     }
 }
 
-fn homes(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
+fn node_folders(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let entries = fs::read_dir(dir.join("nodes")).context("the cluster has no nodes")?;
     entries.map(|entry| Ok(entry?.path())).collect()
 }
 
 fn reissue_certificates(dir: &Path) -> anyhow::Result<()> {
     let authority = deploy::authority(dir)?;
-    for home in homes(dir)?.into_iter().filter(|home| home.join("node.pem").exists()) {
-        let certificate = files::read(&home.join("node.pem"))?;
+    for folder in node_folders(dir)?.into_iter().filter(|folder| folder.join("node.pem").exists()) {
+        let certificate = files::read(&folder.join("node.pem"))?;
         let node = Pem { certificate, ca: String::new(), key: String::new() }.holder()?;
-        authority.issue(node.role, &node.name, &[])?.save(&home, "node")?;
+        authority.issue(node.role, &node.name, &[])?.save(&folder, "node")?;
     }
     Ok(())
 }
@@ -138,7 +141,9 @@ fn reissue_certificates(dir: &Path) -> anyhow::Result<()> {
 /// The token in `client.toml`, and each S3 front's, keeps its id and its rights.
 fn reissue_own_tokens(dir: &Path) -> anyhow::Result<()> {
     let signer = Signer::load(&dir.join("token.key"))?;
-    for path in homes(dir)?.iter().map(|home| home.join("token")).filter(|path| path.exists()) {
+    for path in
+        node_folders(dir)?.iter().map(|folder| folder.join("token")).filter(|path| path.exists())
+    {
         if let Some(claims) = Claims::unverified(files::read(&path)?.trim()) {
             files::write_private(&path, &signer.sign(&claims)?)?;
         }

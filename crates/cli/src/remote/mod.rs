@@ -15,7 +15,7 @@ pub(crate) use self::filter::Patterns;
 pub(crate) use self::url::{Location, Url};
 
 /// How long a command may have no connection before it says so.
-const PATIENCE: Duration = Duration::from_secs(2);
+const OUTAGE_NOTICE_AFTER: Duration = Duration::from_secs(2);
 
 /// The options that say which cluster to talk to.
 #[derive(clap::Args)]
@@ -34,7 +34,7 @@ pub(crate) struct Cluster {
 impl Cluster {
     pub(crate) fn connect(&self) -> anyhow::Result<Client> {
         let client = Client::new(self.config()?)?;
-        tokio::spawn(report_outages(client.with_timeout(PATIENCE)));
+        tokio::spawn(report_outages(client.with_timeout(OUTAGE_NOTICE_AFTER)));
         Ok(client)
     }
 
@@ -61,6 +61,6 @@ async fn report_outages(client: Client) {
             }
             Err(_) => {}
         }
-        tokio::time::sleep(PATIENCE / 4).await;
+        tokio::time::sleep(OUTAGE_NOTICE_AFTER / 4).await;
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops;
 
-use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::object::GetStart;
 
 use crate::error::Fault;
@@ -14,7 +14,7 @@ pub(super) struct Cursor {
     /// Of the next byte to hand over.
     offset: u64,
     /// Of the next block to arrive, which may start before `offset`.
-    block: Position,
+    block: BlockPosition,
     /// Of all that has been handed over, if that is to be the whole object.
     sum: Option<BodySum>,
 }
@@ -73,10 +73,10 @@ impl Cursor {
 
 const WRONG_HEAD: Fault = Fault::Garbled("the gateway offered other bytes than were asked for");
 
-fn first_block(start: &GetStart, range: &ops::Range<u64>) -> Result<Position, Fault> {
+fn first_block(start: &GetStart, range: &ops::Range<u64>) -> Result<BlockPosition, Fault> {
     let fits = (start.start..start.end) == *range && start.first_block_offset <= range.start;
     if fits || range.is_empty() {
-        Ok(Position { salt: start.salt, offset: start.first_block_offset })
+        Ok(BlockPosition { salt: start.salt, offset: start.first_block_offset })
     } else {
         Err(WRONG_HEAD)
     }
@@ -111,7 +111,7 @@ mod tests {
 
     fn feed(cursor: &mut Cursor, offset: usize) -> Result<&'static [u8], Fault> {
         let block = &BODY[offset..offset + 4];
-        let checksum = Position { salt: 9, offset: offset as u64 }.checksum(block);
+        let checksum = BlockPosition { salt: 9, offset: offset as u64 }.checksum(block);
         Ok(&block[cursor.take(block, checksum)?])
     }
 
@@ -127,7 +127,7 @@ mod tests {
 
     #[test]
     fn p4_f_a_damaged_block_is_not_handed_over() {
-        let checksum = Position { salt: 9, offset: 0 }.checksum(b"0123");
+        let checksum = BlockPosition { salt: 9, offset: 0 }.checksum(b"0123");
         assert!(cursor(1..3).take(b"0124", checksum).is_err());
     }
 

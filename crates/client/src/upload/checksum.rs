@@ -1,6 +1,6 @@
 //! An upload's checksums: of each block, of the body, and of one attempt against another.
 
-use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 
 /// The bytes now being sent are not those that were sent, or saved, before.
 #[derive(Debug, PartialEq)]
@@ -35,7 +35,7 @@ impl RunningChecksum {
 
     /// Adds the next block, and returns its checksum.
     pub(super) fn add(&mut self, block: &[u8]) -> Result<u32, SourceChanged> {
-        let position = Position { salt: self.salt, offset: self.sent.size };
+        let position = BlockPosition { salt: self.salt, offset: self.sent.size };
         self.sent.update(block);
         if position.offset == self.furthest.size {
             self.furthest = self.sent;

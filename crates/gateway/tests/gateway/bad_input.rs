@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{
     AdminApply, AdminStatus, BucketPage, Copy, CreateBucket, Get, List, ListBuckets, Metadata, Put,
@@ -65,7 +65,8 @@ async fn blocks_must_be_full_and_bound_to_their_place() {
     assert_eq!(upload.end().await, Err(ErrorKind::Invalid));
 
     let mut upload = peer.begin(put("a")).await;
-    let (bytes, elsewhere) = (random_bytes(BLOCK_SIZE), Position { salt: upload.salt, offset: 1 });
+    let (bytes, elsewhere) =
+        (random_bytes(BLOCK_SIZE), BlockPosition { salt: upload.salt, offset: 1 });
     upload.stream.send(peer.blocks(elsewhere, &bytes).await.remove(0)).unwrap();
     upload.sum.update(&bytes);
     assert_eq!(upload.end().await, Err(ErrorKind::ChecksumMismatch));

@@ -1,6 +1,6 @@
 //! Each operation does what `docs/spec/requests.md` says, on a healthy cluster.
 
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::range::{Bounded, Kind};
@@ -41,7 +41,7 @@ fn the_checksum_vectors_of_o_9_hold() {
         (last, salt, 16_384, 0x09c3_ef1f),
     ];
     for (bytes, salt, offset, checksum) in vectors {
-        assert_eq!(Position { salt, offset }.checksum(bytes), checksum);
+        assert_eq!(BlockPosition { salt, offset }.checksum(bytes), checksum);
     }
     assert_eq!(sum(first).checksum, 0x3a4c_dfef_6ad7_7029);
     assert_eq!(sum(&pattern).checksum, 0x692b_7c74_ceef_60fc);

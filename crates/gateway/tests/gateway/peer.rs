@@ -1,7 +1,7 @@
 //! A client written straight from `docs/spec/requests.md`, with no retries to hide anything.
 
 use bytes::Bytes;
-use keelhaul_model::checksum::{BodySum, Position};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::object::range::Kind;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{
@@ -44,7 +44,7 @@ impl Peer {
     /// The body of an answer that is not an object.
     pub(crate) async fn page(&self, operation: Operation) -> Result<Bytes, ErrorKind> {
         let stream = self.open(operation, Credit::Window).await;
-        Ok(receive(&stream, Position { salt: 0, offset: 0 }).await?.into())
+        Ok(receive(&stream, BlockPosition { salt: 0, offset: 0 }).await?.into())
     }
 
     pub(crate) async fn begin(&self, put: Put) -> Upload<'_> {
@@ -55,7 +55,7 @@ impl Peer {
 
     /// Sends the request, the body and the end mark all at once.
     pub(crate) async fn put_as(&self, put: Put, body: &[u8]) -> Result<Written, ErrorKind> {
-        let blocks = self.blocks(Position { salt: put.salt, offset: 0 }, body).await;
+        let blocks = self.blocks(BlockPosition { salt: put.salt, offset: 0 }, body).await;
         let end = Some(end_mark(sum(body)));
         let open = Open { body: blocks, end, ..Open::new(self.request(Operation::Put(put))) };
         written(&self.connection.open(open).await.unwrap()).await
@@ -90,7 +90,7 @@ impl Peer {
         assert_eq!(self.get(name).await.map(|got| sum(&got)), Ok(sum(body)), "{name}");
     }
 
-    pub(crate) async fn blocks(&self, mut position: Position, bytes: &[u8]) -> Vec<Block> {
+    pub(crate) async fn blocks(&self, mut position: BlockPosition, bytes: &[u8]) -> Vec<Block> {
         let mut blocks = Vec::new();
         for piece in bytes.chunks(BLOCK_SIZE) {
             let mut page = self.budget.account("").child().lease(1).await.page().unwrap();
@@ -113,7 +113,7 @@ pub(crate) struct Upload<'a> {
 impl Upload<'_> {
     /// Queues `bytes`. If the gateway has ended the stream, `end` will say why.
     pub(crate) async fn send(&mut self, bytes: &[u8]) {
-        let position = Position { salt: self.salt, offset: self.sum.size };
+        let position = BlockPosition { salt: self.salt, offset: self.sum.size };
         for block in self.peer.blocks(position, bytes).await {
             let _ = self.stream.send(block);
         }
@@ -135,13 +135,13 @@ impl Download {
     pub(crate) async fn read(&self) -> Result<Vec<u8>, ErrorKind> {
         let Self { stream, head } = self;
         let first = head.first_block_offset;
-        let bytes = receive(stream, Position { salt: head.salt, offset: first }).await?;
+        let bytes = receive(stream, BlockPosition { salt: head.salt, offset: first }).await?;
         assert!(first + bytes.len() as u64 - head.end < BLOCK_SIZE as u64, "too many blocks");
         Ok(bytes[(head.start - first) as usize..(head.end - first) as usize].to_vec())
     }
 }
 
-async fn receive(stream: &ClientStream, first: Position) -> Result<Vec<u8>, ErrorKind> {
+async fn receive(stream: &ClientStream, first: BlockPosition) -> Result<Vec<u8>, ErrorKind> {
     let mut bytes = Vec::new();
     while let Some(block) = stream.recv().await.map_err(kind)? {
         assert_eq!(first.advance(bytes.len() as u64).checksum(&block), block.checksum());

@@ -19,7 +19,7 @@ use super::crash_point;
 use crate::compare::Comparison;
 use crate::survey::{GroupSurvey, ids};
 use crate::timers::SETTLE;
-use crate::walk::{Copies, Key};
+use crate::walk::{ChunkKey, Copies};
 use crate::{Error, Keeper, millis, now_ms};
 
 /// A fetch must fit in a request, and not keep other groups' fetches waiting for long.
@@ -98,7 +98,7 @@ impl GroupRepair {
         let (lone, rest) = short.into_iter().partition(|copies| !copies.has_spare());
         // A collected version leaves no fence, but its upload is older than the grace time.
         let old_ms = now_ms().saturating_sub(millis(self.keeper.config.grace.0));
-        let is_old = |key: Key| key.started_ms <= old_ms;
+        let is_old = |key: ChunkKey| key.started_ms <= old_ms;
         let mut short =
             self.keeper.reclaimer().delete_orphans(self.group_survey.number, lone, is_old).await;
         short.extend::<Vec<_>>(rest);

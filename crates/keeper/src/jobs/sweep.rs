@@ -16,7 +16,7 @@ use keelhaul_model::chunk::{Layout, Status};
 use super::bloom_filter::BloomFilter;
 use super::{Job, Scan, rest_after_scan, rest_for};
 use crate::survey::{GroupSurvey, Survey, ids};
-use crate::walk::{Copies, Detail, Key, Walk};
+use crate::walk::{ChunkKey, Copies, Detail, Walk};
 use crate::{Error, Keeper, now_ms};
 
 /// To list a group takes three requests, which cost as much as this many chunks. In a small
@@ -31,7 +31,7 @@ pub(super) struct Sweep;
 
 #[derive(Hash)]
 enum Mark {
-    Chunk(Key),
+    Chunk(ChunkKey),
     /// It has a checkpoint, so its later chunks may yet be named.
     Upload((u64, u64)),
 }
@@ -44,13 +44,13 @@ struct Marks {
 }
 
 impl Marks {
-    async fn add(&mut self, keeper: &Keeper, layout: &Layout, mark: impl Fn(Key) -> Mark) {
+    async fn add(&mut self, keeper: &Keeper, layout: &Layout, mark: impl Fn(ChunkKey) -> Mark) {
         // What an unreadable manifest hides goes unmarked, but the same failure fails its proof.
         let chunks = keeper.storage.chunks(layout).await.unwrap_or_else(|_| {
             self.are_complete = false;
             layout.extents.iter().filter_map(|extent| extent.chunk).collect()
         });
-        chunks.iter().for_each(|chunk| self.filter.insert(mark(Key::of(chunk))));
+        chunks.iter().for_each(|chunk| self.filter.insert(mark(ChunkKey::of(chunk))));
     }
 }
 
@@ -150,6 +150,6 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
     Ok(marks)
 }
 
-fn upload_of(key: Key) -> (u64, u64) {
+fn upload_of(key: ChunkKey) -> (u64, u64) {
     (key.started_ms, key.random)
 }

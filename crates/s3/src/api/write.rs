@@ -77,7 +77,7 @@ impl Caller {
         let result = self.client.put(bucket, name, &mut *body, options).await;
         match mem::replace(&mut body.order, Order::Any) {
             Order::Overtaken => return Ok(None),
-            Order::Next(turn) if result.is_ok() => turn.committed(),
+            Order::Next(permit) if result.is_ok() => permit.committed(),
             _ => {}
         }
         match result {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_chunks::Rows;
 use keelhaul_coding::CodedChunk;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, Fetch, FetchFailure, Fetched, Holding, Owner, Read, Request, RowSums,
@@ -183,7 +183,7 @@ impl StorageService {
         // The lease has paid for every block, so holding some does not keep the rest from coming.
         let mut blocks = Vec::new();
         while stream.recv_many(&mut blocks, count as usize).await.map_err(from_peer)? > 0 {}
-        let position = Position { salt: chunk.salt, offset: chunk.origin };
+        let position = BlockPosition { salt: chunk.salt, offset: chunk.origin };
         match RowSums::decode(head) {
             Ok(RowSums { sums })
                 if !blocks.is_empty() && store::verify(&blocks, position, first_block).is_ok() =>

@@ -1,6 +1,6 @@
 //! The requests that only the keeper may make.
 
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Find, Found, GroupEpoch, Inventory, NodeStatus, RaiseMinEpoch, Remove, Status,
@@ -11,7 +11,7 @@ use prost::Message;
 
 use super::transfer::pages_to_send;
 use super::{StorageService, cancelled};
-use crate::store::Key;
+use crate::store::ChunkKey;
 
 const MAX_PAGE_HOLDINGS: u32 = 1000;
 
@@ -24,7 +24,7 @@ impl StorageService {
         match operation {
             Operation::Status(status) => send_result(stream, self.status(status).await?).await,
             Operation::Inventory(Inventory { column, after, limit, brief }) => {
-                let after = after.is_some().then(|| Key::try_from(after)).transpose()?;
+                let after = after.is_some().then(|| ChunkKey::try_from(after)).transpose()?;
                 let limit =
                     if limit == 0 { MAX_PAGE_HOLDINGS } else { limit.min(MAX_PAGE_HOLDINGS) };
                 let page = match brief {
@@ -41,7 +41,7 @@ impl StorageService {
                 Ok(self.store.upkeep().raise_min_epochs(epochs).await?)
             }
             Operation::Remove(Remove { column, ids, only_damaged }) => {
-                let keys = ids.into_iter().map(|id| Key::try_from(Some(id)));
+                let keys = ids.into_iter().map(|id| ChunkKey::try_from(Some(id)));
                 let keys = keys.collect::<Result<_, _>>()?;
                 match only_damaged {
                     true => Ok(self.store.upkeep().remove_damaged(column, keys).await?),
@@ -81,7 +81,7 @@ impl StorageService {
 
 /// Sends a message as the stream's body.
 async fn send_result(stream: &ServerStream, result: impl Message) -> Result<(), Error> {
-    let mut position = Position { salt: 0, offset: 0 };
+    let mut position = BlockPosition { salt: 0, offset: 0 };
     for bytes in result.encode_to_vec().chunks(BLOCK_SIZE) {
         for mut page in pages_to_send(stream, stream.account(), 1).await? {
             page.extend(bytes);

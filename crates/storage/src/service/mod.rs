@@ -46,13 +46,13 @@ pub(crate) fn link_config() -> keelhaul_mux::Config {
 }
 
 /// The other end of a link.
-pub(crate) struct Caller {
+pub(crate) struct Session {
     role: Role,
     is_bulk: bool,
     thread_handle: Option<ThreadHandle>,
 }
 
-impl Caller {
+impl Session {
     fn priority(&self) -> Priority {
         match self.role {
             Role::Gateway if self.is_bulk => Priority::Bulk,
@@ -108,7 +108,7 @@ impl StorageService {
 
     async fn perform(
         &self,
-        caller: &Caller,
+        caller: &Session,
         operation: Operation,
         context: &RequestContext,
         stream: &ServerStream,
@@ -131,9 +131,9 @@ impl StorageService {
 }
 
 impl Service for StorageService {
-    type Session = Caller;
+    type Session = Session;
 
-    fn admit(&self, hello: &Hello) -> Result<Admitted<Caller>, (Code, Bytes)> {
+    fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
         let is_bulk = LinkHello::decode(&*hello.payload).is_ok_and(|hello| hello.bulk);
         match hello.certificate.as_ref().map(Peer::from_certificate) {
             Some(Ok(Peer {
@@ -146,7 +146,7 @@ impl Service for StorageService {
                 // Each node has its own share of the memory, however many links it opens.
                 Ok(Admitted {
                     tenant: format!("{name}.{role}"),
-                    session: Caller { role, is_bulk, thread_handle },
+                    session: Session { role, is_bulk, thread_handle },
                     welcome: Bytes::new(),
                 })
             }
@@ -157,11 +157,11 @@ impl Service for StorageService {
         }
     }
 
-    fn runtime(caller: &Caller) -> Option<&Handle> {
+    fn runtime(caller: &Session) -> Option<&Handle> {
         caller.thread_handle.as_deref()
     }
 
-    async fn serve(self: Arc<Self>, caller: Arc<Caller>, request: Bytes, stream: ServerStream) {
+    async fn serve(self: Arc<Self>, caller: Arc<Session>, request: Bytes, stream: ServerStream) {
         let (span, outcome) = match Request::decode(request) {
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);

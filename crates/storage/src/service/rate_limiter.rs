@@ -10,8 +10,8 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// Short enough that a beat's bytes are no burst, and long enough that small chunks share a sync.
-const BEAT: Duration = Duration::from_millis(4);
+/// Short enough that an interval's bytes are no burst, and long enough that small chunks share a sync.
+const INTERVAL: Duration = Duration::from_millis(4);
 
 /// The share of its rate that repair keeps however busy the node is.
 const LEAST_SHARE: f64 = 0.25;
@@ -27,7 +27,7 @@ pub(super) struct FetchLimits {
 /// One for the node, whatever number of fetches it has.
 #[derive(Default)]
 pub(super) struct RateLimiter {
-    /// Bytes moved for clients in this beat.
+    /// Bytes moved for clients in this interval.
     served: AtomicU64,
     /// Bytes that repair has been let copy ahead of time. Steps queue for the lock in order.
     debt: Mutex<f64>,
@@ -47,8 +47,9 @@ impl RateLimiter {
         while *debt > 0.0 {
             self.served.store(0, Relaxed);
             let started = Instant::now();
-            sleep(BEAT).await;
-            let due = limits.bytes_a_second as f64 * started.elapsed().min(4 * BEAT).as_secs_f64();
+            sleep(INTERVAL).await;
+            let due =
+                limits.bytes_a_second as f64 * started.elapsed().min(4 * INTERVAL).as_secs_f64();
             let served = if limits.gives_way { self.served.load(Relaxed) as f64 } else { 0.0 };
             *debt -= (due - served).max(due * LEAST_SHARE);
         }
@@ -89,7 +90,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn repair_is_even_and_saves_up_nothing() {
         for (time, due) in admissions(0, true).await.into_iter().zip((0..).step_by(10)) {
-            assert!(time.abs_diff(due) <= BEAT.as_millis(), "{time} ms, for {due}");
+            assert!(time.abs_diff(due) <= INTERVAL.as_millis(), "{time} ms, for {due}");
         }
     }
 

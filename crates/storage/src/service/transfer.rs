@@ -1,6 +1,6 @@
 //! Appends and reads.
 
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Append, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
@@ -9,7 +9,7 @@ use keelhaul_queue::RequestContext;
 use prost::Message;
 
 use super::{StorageService, cancelled};
-use crate::store::{Draft, Key, Label, block_count};
+use crate::store::{ChunkKey, Draft, Label, block_count};
 
 /// Comes after each wait and before each use of the disk, so that the disk does no work whose
 /// result nobody wants (P6.d).
@@ -27,9 +27,9 @@ impl StorageService {
         context: &RequestContext,
         stream: &ServerStream,
     ) -> Result<(), Error> {
-        let key = Key::try_from(append.id)?;
+        let key = ChunkKey::try_from(append.id)?;
         let draft = Draft::by_writer(key);
-        let position = Position { salt: append.salt, offset: append.origin };
+        let position = BlockPosition { salt: append.salt, offset: append.origin };
         let seal = match append.seal {
             Some(seal) => Some((Label::new(seal.chunk, seal.owner, seal.piece)?, seal.epoch)),
             None => None,
@@ -88,7 +88,7 @@ impl StorageService {
         context: &RequestContext,
         stream: &ServerStream,
     ) -> Result<(), Error> {
-        let key = Key::try_from(read.id)?;
+        let key = ChunkKey::try_from(read.id)?;
         if read.blocks > MAX_TRANSFER_BLOCKS {
             return Err(Error::new(ErrorKind::Invalid, "too many blocks in one read"));
         }

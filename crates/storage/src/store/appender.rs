@@ -16,14 +16,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use keelhaul_model::BLOCK_SIZE;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
 use super::chunk::Blocks;
 use super::files::Kind;
-use super::heap::{self, SLOT_BYTES, Slot};
+use super::heap::{self, HeapSlot, SLOT_BYTES};
 use super::open::{Draft, HeapBlock};
 use super::run::{RUN_BYTES, Run};
 use super::{Core, Error};
@@ -49,7 +49,7 @@ pub(super) struct Appender {
     /// A permit for each block in the buffer.
     room: FairQueue,
     /// Every slot below this is durable, or else marked in the heap as lost.
-    synced: watch::Sender<Slot>,
+    synced: watch::Sender<HeapSlot>,
 }
 
 #[derive(Default)]
@@ -60,9 +60,9 @@ struct State {
     /// Oldest first. Each stays here until it has been written, so that it can still be read.
     full: VecDeque<Arc<Run>>,
     /// Each is given back once the slots below its own have been written.
-    permits: VecDeque<(Slot, Permit)>,
+    permits: VecDeque<(HeapSlot, Permit)>,
     /// A seal is waiting for the slots below this.
-    wanted: Slot,
+    wanted: HeapSlot,
     closed: bool,
 }
 
@@ -84,7 +84,7 @@ impl Appender {
     pub(super) async fn append(
         &self,
         draft: Draft,
-        position: Position,
+        position: BlockPosition,
         first_block: u32,
         blocks: &impl Blocks,
         context: &RequestContext,
@@ -95,7 +95,7 @@ impl Appender {
         space.take(u64::from(count) * SLOT_BYTES).inspect_err(|e| self.core.note_failure(e))?;
 
         let first = self.buffer(blocks, permit)?;
-        let slots = (first.0..).map(Slot).take(blocks.count());
+        let slots = (first.0..).map(HeapSlot).take(blocks.count());
         let in_heap = slots.clone().enumerate().map(|(index, slot)| {
             let (bytes, checksum) = blocks.block(index);
             let number = first_block as u16 + index as u16;
@@ -105,16 +105,16 @@ impl Appender {
     }
 
     /// Copies blocks into consecutive slots, and returns the first.
-    fn buffer(&self, blocks: &impl Blocks, permit: Permit) -> Result<Slot, Error> {
+    fn buffer(&self, blocks: &impl Blocks, permit: Permit) -> Result<HeapSlot, Error> {
         let state = &mut *self.state.lock();
         if state.closed {
             return Err(Error::Closed);
         }
         let was_idle = state.full.is_empty();
         let first = self.allocate(state, blocks.count() as u32);
-        state.permits.push_back((Slot(first.0 + blocks.count() as u64), permit));
+        state.permits.push_back((HeapSlot(first.0 + blocks.count() as u64), permit));
         for index in 0..blocks.count() {
-            let slot = Slot(first.0 + index as u64);
+            let slot = HeapSlot(first.0 + index as u64);
             let run = state.filling.get_or_insert_with(|| Run::starting_at(slot));
             run.push(blocks.block(index).0);
             if run.is_full() {
@@ -127,7 +127,7 @@ impl Appender {
         Ok(first)
     }
 
-    fn allocate(&self, state: &mut State, count: u32) -> Slot {
+    fn allocate(&self, state: &mut State, count: u32) -> HeapSlot {
         let Core { heap, files, tuning, .. } = &*self.core;
         let limit = tuning.heap_file_slots.max(count);
         loop {
@@ -140,7 +140,7 @@ impl Appender {
     }
 
     /// Copies the start of a slot, unless it has left the buffer.
-    pub(super) fn read(&self, slot: Slot, into: &mut [u8]) -> bool {
+    pub(super) fn read(&self, slot: HeapSlot, into: &mut [u8]) -> bool {
         let state = self.state.lock();
         let mut runs = state.filling.iter().chain(state.full.iter().map(Arc::as_ref));
         let block: Option<&[u8; BLOCK_SIZE]> = runs.find_map(|run| run.block(slot));
@@ -148,14 +148,14 @@ impl Appender {
     }
 
     /// Waits until slots that have been appended are durable.
-    pub(super) async fn sync(&self, slots: &[Slot]) -> Result<(), Error> {
+    pub(super) async fn sync(&self, slots: &[HeapSlot]) -> Result<(), Error> {
         let Some(&last) = slots.iter().max() else { return Ok(()) };
         {
             let mut state = self.state.lock();
             if state.closed {
                 return Err(Error::Closed);
             }
-            state.wanted = state.wanted.max(Slot(last.0 + 1));
+            state.wanted = state.wanted.max(HeapSlot(last.0 + 1));
         }
         self.wake_writer.notify_one();
         let mut synced = self.synced.subscribe();
@@ -179,7 +179,7 @@ impl Appender {
 
     /// Waits for runs to write, or for a seal that wants more than `synced`. Returns the runs'
     /// number and the slot that seals are waiting for, which those runs reach.
-    fn await_work(&self, synced: Slot) -> Option<(usize, Slot)> {
+    fn await_work(&self, synced: HeapSlot) -> Option<(usize, HeapSlot)> {
         let mut state = self.state.lock();
         loop {
             let wanted = state.wanted;
@@ -225,14 +225,14 @@ struct Writer {
     /// The file that is being written. The ones before it have been synced.
     tail: Option<(u32, Arc<dyn File>)>,
     /// One past the last slot written.
-    written: Slot,
-    synced: Slot,
+    written: HeapSlot,
+    synced: HeapSlot,
     unsynced_bytes: u64,
 }
 
 impl Writer {
     fn new(appender: Arc<Appender>) -> Self {
-        Self { appender, tail: None, written: Slot(0), synced: Slot(0), unsynced_bytes: 0 }
+        Self { appender, tail: None, written: HeapSlot(0), synced: HeapSlot(0), unsynced_bytes: 0 }
     }
 
     fn run(mut self) {
@@ -263,7 +263,7 @@ impl Writer {
             self.lose(first.file(), first, error.into());
         }
         self.appender.core.heap.note_written(first, blocks);
-        self.written = Slot(first.0 + u64::from(blocks));
+        self.written = HeapSlot(first.0 + u64::from(blocks));
         self.unsynced_bytes += u64::from(blocks) * SLOT_BYTES;
     }
 
@@ -293,7 +293,7 @@ impl Writer {
     }
 
     /// Gives up on a file's slots from `first` on.
-    fn lose(&self, file: u32, first: Slot, error: Error) {
+    fn lose(&self, file: u32, first: HeapSlot, error: Error) {
         let core = &self.appender.core;
         core.note_failure(&error);
         let reason = if matches!(error, Error::Full) { error } else { Error::Unsynced };

@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::{Buf, BufMut};
 use keelhaul_coding::CodedChunk;
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Chunk, ChunkId, Owner, Piece, UploadId};
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::{BLOCK_SIZE, ColumnId};
@@ -22,9 +22,9 @@ pub(super) const MAX_BLOCKS: u32 = MAX_CHUNK_BYTES / BLOCK_SIZE as u32;
 
 /// A chunk id, packed so that it sorts by the time of its upload.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Key(pub(super) [u8; 20]);
+pub(crate) struct ChunkKey(pub(super) [u8; 20]);
 
-impl Key {
+impl ChunkKey {
     /// The highest key of an upload that began at `started_ms`.
     pub(super) fn last_at(started_ms: u64) -> Self {
         let mut key = Self([0xff; _]);
@@ -38,20 +38,20 @@ impl Key {
 }
 
 /// The order of the bytes, without the call to `memcmp` that a derived one would make.
-impl Ord for Key {
+impl Ord for ChunkKey {
     fn cmp(&self, other: &Self) -> Ordering {
         let (mut ours, mut theirs) = (&self.0[..], &other.0[..]);
         (ours.get_u128(), ours.get_u32()).cmp(&(theirs.get_u128(), theirs.get_u32()))
     }
 }
 
-impl PartialOrd for Key {
+impl PartialOrd for ChunkKey {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl TryFrom<Option<ChunkId>> for Key {
+impl TryFrom<Option<ChunkId>> for ChunkKey {
     type Error = Error;
 
     fn try_from(id: Option<ChunkId>) -> Result<Self, Error> {
@@ -67,15 +67,15 @@ impl TryFrom<Option<ChunkId>> for Key {
     }
 }
 
-impl From<Key> for ChunkId {
-    fn from(key: Key) -> Self {
+impl From<ChunkKey> for ChunkId {
+    fn from(key: ChunkKey) -> Self {
         let mut rest = &key.0[..];
         let upload = UploadId { started_ms: rest.get_u64(), random: rest.get_u64() };
         Self { upload: Some(upload), sequence: rest.get_u32() }
     }
 }
 
-impl fmt::Debug for Key {
+impl fmt::Debug for ChunkKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut rest = &self.0[..];
         write!(f, "{}-{:016x}-{}", rest.get_u64(), rest.get_u64(), rest.get_u32())
@@ -85,13 +85,13 @@ impl fmt::Debug for Key {
 /// All that a seal says about a copy of a chunk, or about a piece of it.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Label {
-    pub(crate) key: Key,
+    pub(crate) key: ChunkKey,
     /// The number of its column.
     pub(crate) column: ColumnId,
     /// These three are of the blocks that are kept here.
     pub(crate) size: u32,
     pub(crate) checksum: u64,
-    pub(crate) position: Position,
+    pub(crate) position: BlockPosition,
     pub(crate) owner: Owner,
     pub(crate) piece: Option<PieceLabel>,
 }
@@ -141,7 +141,7 @@ impl Label {
             column: kept.column_id(),
             size: kept.size,
             checksum: kept.checksum,
-            position: Position { salt: kept.salt, offset: kept.origin },
+            position: BlockPosition { salt: kept.salt, offset: kept.origin },
             owner,
             piece,
         })
@@ -169,7 +169,7 @@ pub(crate) trait Blocks: Send + 'static {
 /// Checks blocks that claim to start at `first_block` of the chunk at `position`.
 pub(crate) fn verify(
     blocks: &impl Blocks,
-    position: Position,
+    position: BlockPosition,
     first_block: u32,
 ) -> Result<(), Error> {
     if first_block as usize + blocks.count() > MAX_BLOCKS as usize {
@@ -185,7 +185,7 @@ pub(crate) fn verify(
 }
 
 /// Whether `bytes` are block `number` of the chunk at `position`.
-pub(super) fn matches(position: Position, number: u32, bytes: &[u8], checksum: u32) -> bool {
+pub(super) fn matches(position: BlockPosition, number: u32, bytes: &[u8], checksum: u32) -> bool {
     position.advance(u64::from(number) * BLOCK_SIZE as u64).checksum(bytes) == checksum
 }
 

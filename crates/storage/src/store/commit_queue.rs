@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use super::epochs::Claim;
 use super::files::Kind;
-use super::heap::HeldSlots;
+use super::heap::HeldHeapSlots;
 use super::record::Record;
 use super::segment::SegmentWriter;
 use super::{Core, Error};
@@ -34,7 +34,7 @@ pub(super) struct HeldResources {
     /// For a small chunk's data.
     pub(super) _memory: Option<Permit>,
     /// A large chunk's blocks.
-    pub(super) slots: Option<HeldSlots>,
+    pub(super) slots: Option<HeldHeapSlots>,
 }
 
 struct Commit {

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 
 use super::Error;
-use super::chunk::Key;
+use super::chunk::ChunkKey;
 
 /// Bounds the commit queues.
 const MAX_CLAIMS: usize = 65_536;
@@ -26,13 +26,13 @@ struct State {
     map_epoch: Option<Epoch>,
     known: FxHashMap<GroupId, Epoch>,
     /// The group and epoch of each chunk that is being sealed.
-    claims: FxHashMap<Key, (GroupId, Epoch)>,
+    claims: FxHashMap<ChunkKey, (GroupId, Epoch)>,
 }
 
 /// The sole right to seal one chunk.
 pub(super) struct Claim {
     epochs: Arc<Epochs>,
-    key: Key,
+    key: ChunkKey,
 }
 
 impl Epochs {
@@ -61,7 +61,7 @@ impl Epochs {
 
     pub(super) fn claim(
         self: &Arc<Self>,
-        key: Key,
+        key: ChunkKey,
         group: GroupId,
         epoch: Epoch,
     ) -> Result<Claim, Error> {

@@ -23,9 +23,9 @@ pub(super) const FILE_SLOTS: u32 = 1 << 14;
 
 /// A block's place in the heap. Later writes get higher slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Slot(pub(super) u64);
+pub(super) struct HeapSlot(pub(super) u64);
 
-impl Slot {
+impl HeapSlot {
     pub(super) fn new(file: u32, index: u32) -> Self {
         Self(u64::from(file) * u64::from(FILE_SLOTS) + u64::from(index))
     }
@@ -50,7 +50,7 @@ pub(super) fn file_id(number: u32) -> FileId {
 /// Fills each buffer from its slot, with one read for each run of neighbours.
 pub(super) fn read(
     files: &Files,
-    slots: &[Slot],
+    slots: &[HeapSlot],
     mut buffers: &mut [IoSliceMut<'_>],
     reach: Reach,
 ) -> io::Result<()> {
@@ -88,7 +88,7 @@ struct HeapFile {
     written: u32,
     is_growing: bool,
     /// A write or a sync failed, so slots from this one on may not hold their blocks.
-    lost_from: Option<(Slot, Error)>,
+    lost_from: Option<(HeapSlot, Error)>,
 }
 
 /// The space that can be had back from one file.
@@ -109,7 +109,7 @@ impl Heap {
     }
 
     /// Marks slots that a record names as live. Returns whether they all exist.
-    pub(super) fn revive(&self, slots: impl Iterator<Item = Slot>) -> bool {
+    pub(super) fn revive(&self, slots: impl Iterator<Item = HeapSlot>) -> bool {
         let mut files = self.files.lock();
         let mut all_exist = true;
         for slot in slots {
@@ -144,7 +144,7 @@ impl Heap {
 
     /// Hands out the next `count` slots of a file, unless that would take it past `limit` slots or
     /// it has lost any.
-    pub(super) fn extend(&self, number: u32, count: u32, limit: u32) -> Option<Slot> {
+    pub(super) fn extend(&self, number: u32, count: u32, limit: u32) -> Option<HeapSlot> {
         let mut files = self.files.lock();
         let file = files.get_mut(&number)?;
         let first = file.end;
@@ -156,10 +156,10 @@ impl Heap {
             let was_free = file.set_live(index, true);
             assert!(was_free, "two blocks would share a slot");
         }
-        Some(Slot::new(number, first))
+        Some(HeapSlot::new(number, first))
     }
 
-    pub(super) fn free(&self, slots: impl IntoIterator<Item = Slot>) {
+    pub(super) fn free(&self, slots: impl IntoIterator<Item = HeapSlot>) {
         let mut files = self.files.lock();
         for slot in slots {
             if let Some(file) = files.get_mut(&slot.file()) {
@@ -170,7 +170,7 @@ impl Heap {
     }
 
     /// Records that the write of a file's next `count` slots has ended, well or badly.
-    pub(super) fn note_written(&self, first: Slot, count: u32) {
+    pub(super) fn note_written(&self, first: HeapSlot, count: u32) {
         if let Some(file) = self.files.lock().get_mut(&first.file()) {
             file.written = first.index() + count;
             let freed = (first.index()..file.written).filter(|&index| !file.is_live(index));
@@ -179,7 +179,7 @@ impl Heap {
     }
 
     /// Records that a file's slots from `first` on may not hold their blocks.
-    pub(super) fn spoil(&self, file: u32, first: Slot, reason: Error) {
+    pub(super) fn spoil(&self, file: u32, first: HeapSlot, reason: Error) {
         if let Some(file) = self.files.lock().get_mut(&file)
             && file.lost_from.as_ref().is_none_or(|(known, _)| first < *known)
         {
@@ -188,9 +188,9 @@ impl Heap {
     }
 
     /// Fails if any of the slots has been lost.
-    pub(super) fn check(&self, slots: &[Slot]) -> Result<(), Error> {
+    pub(super) fn check(&self, slots: &[HeapSlot]) -> Result<(), Error> {
         let files = self.files.lock();
-        let loss = |slot: &Slot| {
+        let loss = |slot: &HeapSlot| {
             let (first, reason) = files.get(&slot.file())?.lost_from.as_ref()?;
             (slot >= first).then(|| reason.clone())
         };
@@ -285,19 +285,19 @@ impl HeapFile {
 }
 
 /// The slots of a chunk that is being sealed. They are freed if it comes to nothing.
-pub(super) struct HeldSlots {
+pub(super) struct HeldHeapSlots {
     pub(super) core: Arc<Core>,
-    pub(super) slots: Vec<Slot>,
+    pub(super) slots: Vec<HeapSlot>,
 }
 
-impl HeldSlots {
+impl HeldHeapSlots {
     /// A record owns them now.
     pub(super) fn keep(mut self) {
         self.slots.clear();
     }
 }
 
-impl Drop for HeldSlots {
+impl Drop for HeldHeapSlots {
     fn drop(&mut self) {
         self.core.heap.free(self.slots.drain(..));
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use keelhaul_model::chunk::{Chunk, GroupDigest};
 use keelhaul_model::{ColumnId, Epoch};
 
-use super::chunk::{Key, SMALL_BYTES};
+use super::chunk::{ChunkKey, SMALL_BYTES};
 use super::files::{FileId, Kind};
 use super::piece::PieceRole;
 use super::record;
@@ -16,7 +16,7 @@ use super::sorted_index::SortedIndex;
 /// A sealed chunk, and the place of its record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Sealed {
-    pub(super) key: Key,
+    pub(super) key: ChunkKey,
     /// These two are of the whole chunk, even if only a piece of it is here.
     pub(super) size: u32,
     pub(super) checksum: u64,
@@ -96,7 +96,7 @@ pub(super) struct Index {
 #[derive(Default)]
 struct ColumnIndex {
     chunks: SortedIndex,
-    damaged: BTreeSet<Key>,
+    damaged: BTreeSet<ChunkKey>,
     /// Of the chunks that are not damaged.
     good: Totals,
 }
@@ -126,7 +126,7 @@ impl Totals {
 }
 
 impl Index {
-    pub(super) fn get(&self, column: ColumnId, key: Key) -> Option<Sealed> {
+    pub(super) fn get(&self, column: ColumnId, key: ChunkKey) -> Option<Sealed> {
         self.columns.get(&column)?.chunks.get(key).copied()
     }
 
@@ -138,7 +138,7 @@ impl Index {
         column.chunks.insert(sealed);
     }
 
-    pub(super) fn remove(&mut self, id: ColumnId, key: Key) {
+    pub(super) fn remove(&mut self, id: ColumnId, key: ChunkKey) {
         let Some(column) = self.columns.get_mut(&id) else { return };
         let Some(sealed) = column.chunks.remove(key) else { return };
         if !column.damaged.remove(&key) {
@@ -173,18 +173,23 @@ impl Index {
         is_current
     }
 
-    pub(super) fn is_damaged(&self, column: ColumnId, key: Key) -> bool {
+    pub(super) fn is_damaged(&self, column: ColumnId, key: ChunkKey) -> bool {
         self.columns.get(&column).is_some_and(|column| column.damaged.contains(&key))
     }
 
-    pub(super) fn damaged(&self) -> impl Iterator<Item = (ColumnId, Key)> {
+    pub(super) fn damaged(&self) -> impl Iterator<Item = (ColumnId, ChunkKey)> {
         self.columns
             .iter()
             .flat_map(|(&id, column)| column.damaged.iter().map(move |&key| (id, key)))
     }
 
     /// Up to `limit` of a column's chunks, in order.
-    pub(super) fn page(&self, column: ColumnId, after: Option<Key>, limit: usize) -> Vec<Sealed> {
+    pub(super) fn page(
+        &self,
+        column: ColumnId,
+        after: Option<ChunkKey>,
+        limit: usize,
+    ) -> Vec<Sealed> {
         let chunks = self.columns.get(&column).into_iter().flat_map(|g| g.chunks.after(after));
         chunks.take(limit).copied().collect()
     }
@@ -211,7 +216,7 @@ impl Index {
             return GroupDigest { column: id, ..GroupDigest::default() };
         };
         let mut totals = column.good;
-        let from = column.chunks.after(skipped_ms.start.checked_sub(1).map(Key::last_at));
+        let from = column.chunks.after(skipped_ms.start.checked_sub(1).map(ChunkKey::last_at));
         from.take_while(|sealed| skipped_ms.contains(&sealed.key.started_ms()))
             .filter(|sealed| !column.damaged.contains(&sealed.key))
             .for_each(|sealed| totals.subtract(sealed));

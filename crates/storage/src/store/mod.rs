@@ -62,7 +62,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use self::appender::Appender;
 use self::blocking_pool::BlockingPool;
-pub(crate) use self::chunk::{Blocks, Key, Label, block_count, verify};
+pub(crate) use self::chunk::{Blocks, ChunkKey, Label, block_count, verify};
 use self::commit_queue::CommitQueue;
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;

@@ -4,13 +4,13 @@
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
-use keelhaul_model::checksum::{ChunkSum, Position};
+use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Error;
-use super::chunk::{Key, Label, block_count, block_length};
-use super::heap::{Heap, Slot};
+use super::chunk::{ChunkKey, Label, block_count, block_length};
+use super::heap::{Heap, HeapSlot};
 
 /// More lets more slow uploads go on at once, and each open chunk takes memory.
 const MAX_OPEN_CHUNKS: usize = 1 << 18;
@@ -18,17 +18,17 @@ const MAX_OPEN_CHUNKS: usize = 1 << 18;
 /// Names an open chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Draft {
-    key: Key,
+    key: ChunkKey,
     /// Keeps a repair apart from the chunk's writer, which may still be sending it or abandon it.
     author: u64,
 }
 
 impl Draft {
-    pub(crate) fn by_writer(key: Key) -> Self {
+    pub(crate) fn by_writer(key: ChunkKey) -> Self {
         Self { key, author: 0 }
     }
 
-    pub(crate) fn by_repair(key: Key) -> Self {
+    pub(crate) fn by_repair(key: ChunkKey) -> Self {
         Self { key, author: rand::random_range(1..=u64::MAX) }
     }
 }
@@ -36,7 +36,7 @@ impl Draft {
 /// A block that is in the heap.
 #[derive(Clone, Copy)]
 pub(super) struct HeapBlock {
-    pub(super) slot: Slot,
+    pub(super) slot: HeapSlot,
     pub(super) checksum: u32,
     pub(super) number: u16,
     pub(super) length: u16,
@@ -48,7 +48,7 @@ pub(super) struct OpenChunks {
 }
 
 struct OpenChunk {
-    position: Position,
+    position: BlockPosition,
     /// In order of number.
     blocks: Vec<HeapBlock>,
     touched: Instant,
@@ -65,7 +65,7 @@ impl OpenChunks {
         &self,
         heap: &Heap,
         draft: Draft,
-        position: Position,
+        position: BlockPosition,
         blocks: impl Iterator<Item = HeapBlock>,
     ) -> Result<(), Error> {
         let touched = Instant::now();
@@ -117,7 +117,7 @@ impl OpenChunks {
 }
 
 impl OpenChunk {
-    fn slots(&self) -> impl Iterator<Item = Slot> {
+    fn slots(&self) -> impl Iterator<Item = HeapSlot> {
         self.blocks.iter().map(|block| block.slot)
     }
 }

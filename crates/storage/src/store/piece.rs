@@ -13,7 +13,7 @@ use keelhaul_model::{BLOCK_SIZE, ColumnId};
 use keelhaul_queue::RequestContext;
 use rand::seq::IteratorRandom;
 
-use super::chunk::Key;
+use super::chunk::ChunkKey;
 use super::index::Sealed;
 use super::read::mismatch;
 use super::record::{self, Head};
@@ -77,7 +77,7 @@ impl Store {
     pub(crate) async fn row_sums(
         &self,
         column: ColumnId,
-        key: Key,
+        key: ChunkKey,
         rows: Range<u32>,
         context: &RequestContext,
     ) -> Result<Option<Vec<u32>>, Error> {
@@ -111,7 +111,7 @@ impl Store {
         row: u32,
         expected: (u32, u32),
     ) -> Result<(), Error> {
-        let (column, key) = (piece.column_id(), Key::try_from(piece.id)?);
+        let (column, key) = (piece.column_id(), ChunkKey::try_from(piece.id)?);
         self.blocking(move |core| {
             core.with_chunk(column, key, |sealed| {
                 let filled =
@@ -145,7 +145,7 @@ impl Core {
         let column = index.columns().into_iter().filter(is_coded).choose(rng)?;
         let (oldest, newest) = index.times(column)?;
         let from_ms = rand::random_range(oldest..=newest);
-        let run = index.page(column, from_ms.checked_sub(1).map(Key::last_at), SAMPLE_RUN);
+        let run = index.page(column, from_ms.checked_sub(1).map(ChunkKey::last_at), SAMPLE_RUN);
         let sealed = run.into_iter().filter(|it| it.role.row_sums(it.size) > 0).choose(rng)?;
         Some((column, sealed))
     }

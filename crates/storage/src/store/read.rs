@@ -9,7 +9,7 @@ use keelhaul_model::{BLOCK_SIZE, ColumnId, Priority};
 use keelhaul_queue::{FairQueue, RequestContext};
 use prometheus_client::metrics::counter::Counter;
 
-use super::chunk::{self, Key, block_count, block_length};
+use super::chunk::{self, ChunkKey, block_count, block_length};
 use super::heap;
 use super::index::Sealed;
 use super::record::{self, Head, Row};
@@ -40,7 +40,7 @@ pub(crate) struct Filled {
 }
 
 impl Store {
-    pub(crate) fn size_of(&self, column: ColumnId, key: Key) -> Result<u32, Error> {
+    pub(crate) fn size_of(&self, column: ColumnId, key: ChunkKey) -> Result<u32, Error> {
         Ok(self.core.index.read().get(column, key).ok_or(Error::Missing)?.stored_size())
     }
 
@@ -49,7 +49,7 @@ impl Store {
     pub(crate) async fn read<B: Buffer>(
         &self,
         column: ColumnId,
-        key: Key,
+        key: ChunkKey,
         first_block: u32,
         buffers: Vec<B>,
         context: &RequestContext,
@@ -73,7 +73,7 @@ impl Core {
     pub(super) fn with_chunk<T>(
         &self,
         column: ColumnId,
-        key: Key,
+        key: ChunkKey,
         mut read: impl FnMut(&Sealed) -> io::Result<T>,
     ) -> io::Result<Result<T, Error>> {
         loop {

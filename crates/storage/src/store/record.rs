@@ -14,12 +14,12 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
-use keelhaul_model::checksum::{Position, crc32c};
+use keelhaul_model::checksum::{BlockPosition, crc32c};
 use keelhaul_model::chunk::Owner;
 use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId};
 
-use super::chunk::{self, Key, Label, block_count};
-use super::heap::Slot;
+use super::chunk::{self, ChunkKey, Label, block_count};
+use super::heap::HeapSlot;
 use super::index::Sealed;
 
 const FIXED_HEAD_BYTES: usize = 32;
@@ -29,7 +29,7 @@ const FIXED_HEAD_BYTES: usize = 32;
 pub(super) struct Row {
     pub(super) checksum: u32,
     /// Means nothing in a small chunk.
-    pub(super) slot: Slot,
+    pub(super) slot: HeapSlot,
 }
 
 /// A record that has no place yet.
@@ -72,7 +72,7 @@ impl Record {
 
 pub(super) struct Head<'a> {
     table_crc: u32,
-    pub(super) position: Position,
+    pub(super) position: BlockPosition,
     bucket_id: BucketId,
     row_sums: &'a [u8],
     name: &'a [u8],
@@ -87,7 +87,7 @@ impl<'a> Head<'a> {
         }
         Some(Self {
             table_crc: rest.get_u32(),
-            position: Position { salt: rest.get_u64(), offset: rest.get_u64() },
+            position: BlockPosition { salt: rest.get_u64(), offset: rest.get_u64() },
             bucket_id: BucketId(rest.get_u64()),
             row_sums: rest.split_off(..size_of::<u32>() * sealed.role.row_sums(sealed.size))?,
             name: rest,
@@ -121,7 +121,7 @@ pub(super) fn table<'a>(sealed: &Sealed, record: &'a [u8]) -> &'a [u8] {
 pub(super) fn rows(sealed: &Sealed, table: &[u8]) -> impl Iterator<Item = Row> {
     table.chunks_exact(row_length(sealed)).map(|mut row| Row {
         checksum: row.get_u32(),
-        slot: Slot(row.try_get_u64().unwrap_or_default()),
+        slot: HeapSlot(row.try_get_u64().unwrap_or_default()),
     })
 }
 
@@ -143,6 +143,6 @@ fn row_length(sealed: &Sealed) -> usize {
     if sealed.is_small() { 4 } else { 12 }
 }
 
-pub(super) fn head_crc(key: Key, rest_of_head: &[u8]) -> u32 {
+pub(super) fn head_crc(key: ChunkKey, rest_of_head: &[u8]) -> u32 {
     crc32c(&key.0) ^ crc32c(rest_of_head)
 }

@@ -11,7 +11,7 @@ use keelhaul_model::ColumnId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::chunk::Key;
+use super::chunk::ChunkKey;
 use super::upkeep::Upkeep;
 use super::{Core, Error};
 
@@ -23,13 +23,13 @@ pub(super) type Removals = Mutex<VecDeque<Removal>>;
 
 pub(super) struct Removal {
     column: ColumnId,
-    keys: Vec<Key>,
+    keys: Vec<ChunkKey>,
     done: oneshot::Sender<Result<(), Error>>,
 }
 
 impl Upkeep<'_> {
     /// Durably deletes those of the chunks that are here.
-    pub(crate) async fn remove(self, column: ColumnId, keys: Vec<Key>) -> Result<(), Error> {
+    pub(crate) async fn remove(self, column: ColumnId, keys: Vec<ChunkKey>) -> Result<(), Error> {
         let (done, mut result) = oneshot::channel();
         {
             let mut waiting = self.0.core.removals.lock();
@@ -51,7 +51,7 @@ impl Upkeep<'_> {
     pub(crate) async fn remove_damaged(
         self,
         column: ColumnId,
-        keys: Vec<Key>,
+        keys: Vec<ChunkKey>,
     ) -> Result<(), Error> {
         let remove = move |core: &Arc<Core>| {
             let _alone = core.alone()?;

@@ -6,7 +6,7 @@ use keelhaul_model::BLOCK_SIZE;
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
-use super::heap::Slot;
+use super::heap::HeapSlot;
 
 /// The size of a write beside small requests. Smaller ones cost more CPU and gain them nothing, and
 /// larger ones keep them waiting for longer at the device.
@@ -18,13 +18,13 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 static SPARE: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
 
 pub(super) struct Run {
-    first: Slot,
+    first: HeapSlot,
     memory: &'static mut [u8],
     blocks: usize,
 }
 
 impl Run {
-    pub(super) fn starting_at(first: Slot) -> Self {
+    pub(super) fn starting_at(first: HeapSlot) -> Self {
         let mut spare = SPARE.lock();
         loop {
             match spare.pop() {
@@ -43,7 +43,7 @@ impl Run {
         self.blocks += 1;
     }
 
-    pub(super) fn first(&self) -> Slot {
+    pub(super) fn first(&self) -> HeapSlot {
         self.first
     }
 
@@ -56,8 +56,8 @@ impl Run {
     }
 
     /// The slot after its last.
-    pub(super) fn end(&self) -> Slot {
-        Slot(self.first.0 + self.blocks as u64)
+    pub(super) fn end(&self) -> HeapSlot {
+        HeapSlot(self.first.0 + self.blocks as u64)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -69,7 +69,7 @@ impl Run {
         self.end() == next.first && self.first.file() == next.first.file()
     }
 
-    pub(super) fn block(&self, slot: Slot) -> Option<&[u8; BLOCK_SIZE]> {
+    pub(super) fn block(&self, slot: HeapSlot) -> Option<&[u8; BLOCK_SIZE]> {
         let index = slot.0.checked_sub(self.first.0)?;
         self.bytes().as_chunks().0.get(usize::try_from(index).ok()?)
     }

@@ -5,7 +5,7 @@ use std::io;
 
 use keelhaul_model::{BLOCK_SIZE, ColumnId};
 
-use super::chunk::{Key, block_count};
+use super::chunk::{ChunkKey, block_count};
 use super::index::Sealed;
 use super::read::mismatch;
 use super::{Core, Error, Store, segment};
@@ -21,9 +21,9 @@ const STEP_BLOCKS: u32 = 64;
 pub(crate) struct Scrub {
     columns: VecDeque<ColumnId>,
     /// The last chunk that is done with, in the first of `columns`.
-    after: Option<Key>,
+    after: Option<ChunkKey>,
     /// How far the pass has got in the chunk that follows it.
-    progress: Option<(Key, u32)>,
+    progress: Option<(ChunkKey, u32)>,
 }
 
 impl Store {

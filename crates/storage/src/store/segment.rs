@@ -28,7 +28,7 @@ use keelhaul_model::ColumnId;
 use keelhaul_model::checksum::crc32c;
 use keelhaul_model::defect::Defect;
 
-use super::chunk::Key;
+use super::chunk::ChunkKey;
 use super::files::FileId;
 use super::index::{Sealed, SegmentUse};
 use super::piece::PieceRole;
@@ -240,7 +240,7 @@ impl Entry {
 
     fn decode(bytes: &[u8], disk_id: u64, segment: u32, entry: u32) -> Option<Self> {
         let mut rest = bytes;
-        let mut key = Key::default();
+        let mut key = ChunkKey::default();
         rest.copy_to_slice(&mut key.0);
         let (column, size, checksum) = (rest.get_u32(), rest.get_u32(), rest.get_u64());
         let (offset, head_length, kind) = (rest.get_u32(), rest.get_u16(), rest.get_u16());

@@ -4,7 +4,7 @@
 //! cannot be listed in pages, and stops the world to grow. This is a list of sorted runs, each
 //! allocated to fit.
 
-use super::chunk::Key;
+use super::chunk::ChunkKey;
 use super::index::Sealed;
 
 /// An insertion moves at most this many chunks.
@@ -17,7 +17,7 @@ const GROWTH: usize = 16;
 pub(super) struct SortedIndex {
     /// The key at which each run but the first starts. They are kept apart from the runs so that
     /// a search does not chase a pointer at every step.
-    bounds: Vec<Key>,
+    bounds: Vec<ChunkKey>,
     /// None is empty.
     runs: Vec<Vec<Sealed>>,
 }
@@ -31,12 +31,12 @@ impl SortedIndex {
         self.runs.last()?.last()
     }
 
-    pub(super) fn get(&self, key: Key) -> Option<&Sealed> {
+    pub(super) fn get(&self, key: ChunkKey) -> Option<&Sealed> {
         let (run, Ok(place)) = self.find(key) else { return None };
         Some(&self.runs[run][place])
     }
 
-    pub(super) fn get_mut(&mut self, key: Key) -> Option<&mut Sealed> {
+    pub(super) fn get_mut(&mut self, key: ChunkKey) -> Option<&mut Sealed> {
         let (run, Ok(place)) = self.find(key) else { return None };
         Some(&mut self.runs[run][place])
     }
@@ -62,7 +62,7 @@ impl SortedIndex {
         }
     }
 
-    pub(super) fn remove(&mut self, key: Key) -> Option<Sealed> {
+    pub(super) fn remove(&mut self, key: ChunkKey) -> Option<Sealed> {
         let (number, Ok(place)) = self.find(key) else { return None };
         let run = &mut self.runs[number];
         let sealed = run.remove(place);
@@ -78,7 +78,7 @@ impl SortedIndex {
     }
 
     /// The chunks whose keys follow `key`, or all of them.
-    pub(super) fn after(&self, key: Option<Key>) -> impl Iterator<Item = &Sealed> {
+    pub(super) fn after(&self, key: Option<ChunkKey>) -> impl Iterator<Item = &Sealed> {
         let (run, skipped) = match key.map(|key| self.find(key)) {
             None => (0, 0),
             Some((run, Ok(place))) => (run, place + 1),
@@ -88,7 +88,7 @@ impl SortedIndex {
     }
 
     /// The run where `key` belongs, and where in that run it is or would be.
-    fn find(&self, key: Key) -> (usize, Result<usize, usize>) {
+    fn find(&self, key: ChunkKey) -> (usize, Result<usize, usize>) {
         let number = self.bounds.partition_point(|&bound| bound <= key);
         let run = self.runs.get(number).map_or(&[][..], Vec::as_slice);
         (number, run.binary_search_by_key(&key, |sealed| sealed.key))
@@ -103,8 +103,8 @@ mod tests {
 
     use super::*;
 
-    fn key(number: u32) -> Key {
-        let mut key = Key::default();
+    fn key(number: u32) -> ChunkKey {
+        let mut key = ChunkKey::default();
         key.0[..4].copy_from_slice(&number.to_be_bytes());
         key
     }

@@ -12,10 +12,10 @@ use keelhaul_model::chunk::{
 use keelhaul_model::column::Column;
 use keelhaul_model::{ColumnId, Epoch, GroupId};
 
-use super::chunk::Key;
+use super::chunk::ChunkKey;
 
 use super::files::FileId;
-use super::heap::Slot;
+use super::heap::HeapSlot;
 use super::index::Sealed;
 use super::read::mismatch;
 use super::record::{self, Head};
@@ -99,7 +99,7 @@ impl Upkeep<'_> {
     pub(crate) async fn inventory(
         self,
         column: ColumnId,
-        after: Option<Key>,
+        after: Option<ChunkKey>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
         self.0.blocking(move |core| core.inventory(column, after, limit)).await
@@ -109,7 +109,7 @@ impl Upkeep<'_> {
     pub(crate) fn brief_inventory(
         self,
         column: ColumnId,
-        after: Option<Key>,
+        after: Option<ChunkKey>,
         limit: usize,
     ) -> InventoryPage {
         let index = self.0.core.index.read();
@@ -130,7 +130,7 @@ impl Upkeep<'_> {
         let index = self.0.core.index.read();
         let holds = |chunk: &Chunk| {
             let sealed =
-                Key::try_from(chunk.id).ok().and_then(|key| index.get(chunk.column_id(), key));
+                ChunkKey::try_from(chunk.id).ok().and_then(|key| index.get(chunk.column_id(), key));
             sealed.is_some_and(|Sealed { key, size, checksum, .. }| {
                 (size, checksum) == (chunk.size, chunk.checksum)
                     && !index.is_damaged(chunk.column_id(), key)
@@ -173,7 +173,7 @@ impl Core {
     fn inventory(
         &self,
         column: ColumnId,
-        mut after: Option<Key>,
+        mut after: Option<ChunkKey>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
         let mut holdings = Vec::new();
@@ -245,13 +245,16 @@ impl Core {
         Ok(!page.is_empty())
     }
 
-    pub(super) fn remove(&self, column: ColumnId, key: Key) -> Result<(), Error> {
+    pub(super) fn remove(&self, column: ColumnId, key: ChunkKey) -> Result<(), Error> {
         let _alone = self.alone()?;
         self.delete_present(BTreeSet::from([(column, key)]))
     }
 
     /// Deletes those of the chunks that are here, by group and key. The caller must be [alone](Self::alone).
-    pub(super) fn delete_present(&self, chunks: BTreeSet<(ColumnId, Key)>) -> Result<(), Error> {
+    pub(super) fn delete_present(
+        &self,
+        chunks: BTreeSet<(ColumnId, ChunkKey)>,
+    ) -> Result<(), Error> {
         let find = |(column, key)| Some((column, self.index.read().get(column, key)?));
         self.delete(chunks.into_iter().filter_map(find))
     }
@@ -285,7 +288,7 @@ impl Core {
 
     /// None if the table is damaged, for it might name another chunk's. Its own then stay in use
     /// until a restart.
-    pub(super) fn slots_of(&self, sealed: &Sealed) -> Vec<Slot> {
+    pub(super) fn slots_of(&self, sealed: &Sealed) -> Vec<HeapSlot> {
         if sealed.is_small() {
             return Vec::new();
         }

@@ -3,7 +3,7 @@
 use std::io::IoSliceMut;
 use std::sync::Arc;
 
-use keelhaul_model::checksum::Position;
+use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Priority};
 use keelhaul_queue::{Permit, RequestContext};
@@ -11,7 +11,7 @@ use keelhaul_queue::{Permit, RequestContext};
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
 use super::commit_queue::HeldResources;
 use super::epochs::Claim;
-use super::heap::{self, HeldSlots, Slot};
+use super::heap::{self, HeapSlot, HeldHeapSlots};
 use super::open::{self, Draft, HeapBlock};
 use super::record::{Record, Row};
 use super::{Error, Store};
@@ -56,7 +56,7 @@ impl Store {
     pub(crate) async fn append(
         &self,
         draft: Draft,
-        position: Position,
+        position: BlockPosition,
         first_block: u32,
         blocks: impl Blocks,
         context: &RequestContext,
@@ -111,7 +111,8 @@ impl Store {
         if self.holds(label)? {
             return Ok(());
         }
-        let rows = staged.checksums.iter().map(|&checksum| Row { checksum, slot: Slot::default() });
+        let rows =
+            staged.checksums.iter().map(|&checksum| Row { checksum, slot: HeapSlot::default() });
         let held_resources =
             HeldResources { _claim: claim, _memory: Some(staged.memory), slots: None };
         self.commit(Record::new(label, rows, staged.data), held_resources).await
@@ -134,7 +135,7 @@ impl Store {
         let in_heap = self.core.open.take(draft, label)?;
         assert_eq!(in_heap.len(), chunk::block_count(label.size) as usize, "a block is missing");
         let slots = in_heap.iter().map(|block| block.slot).collect();
-        let held = HeldSlots { core: Arc::clone(&self.core), slots };
+        let held = HeldHeapSlots { core: Arc::clone(&self.core), slots };
         let rows = in_heap.iter().map(|&HeapBlock { checksum, slot, .. }| Row { checksum, slot });
         if label.sealed().is_small() {
             // Copying it into its record is quicker than waiting for the heap to be synced.
@@ -179,7 +180,7 @@ impl Store {
         &self,
         label: &Label,
         in_heap: &[HeapBlock],
-        held: HeldSlots,
+        held: HeldHeapSlots,
         context: &RequestContext,
     ) -> Result<(Vec<u8>, Permit), Error> {
         let memory = self.gathering.acquire(context, label.size).await;
@@ -193,7 +194,7 @@ impl Store {
             .run(context, in_heap.len() as u32, data, move |data, reach| {
                 let blocks = data.chunks_mut(BLOCK_SIZE).map(IoSliceMut::new).zip(&held.slots);
                 let on_disk = blocks.zip(&in_memory).filter(|(_, in_memory)| !**in_memory);
-                let (mut buffers, slots): (Vec<_>, Vec<Slot>) = on_disk.map(|(b, _)| b).unzip();
+                let (mut buffers, slots): (Vec<_>, Vec<HeapSlot>) = on_disk.map(|(b, _)| b).unzip();
                 heap::read(&held.core.files, &slots, &mut buffers, reach)
             })
             .await?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_model::checksum::{ChunkSum, Position};
+use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Append, Chunk, ChunkId, Holding, LinkHello, NodeStatus, Owner, Read, Request, Seal, Status,
@@ -131,7 +131,7 @@ impl Sample {
     }
 
     pub(crate) fn of(number: u64, bytes: Arc<[u8]>) -> Self {
-        let position = Position { salt: number * 77, offset: 5 << 30 };
+        let position = BlockPosition { salt: number * 77, offset: 5 << 30 };
         let blocks = bytes.chunks(BLOCK_SIZE).zip((0..).step_by(BLOCK_SIZE));
         let checksums: Vec<_> =
             blocks.map(|(block, at)| position.advance(at).checksum(block)).collect();
@@ -230,7 +230,7 @@ impl Caller {
     ) -> Result<M, ErrorKind> {
         let mut bytes = Vec::new();
         for block in self.exchange(operation, Vec::new(), Credit::Window).await? {
-            let position = Position { salt: 0, offset: bytes.len() as u64 };
+            let position = BlockPosition { salt: 0, offset: bytes.len() as u64 };
             assert_eq!(position.checksum(&block), block.checksum());
             bytes.extend_from_slice(&block);
         }

@@ -17,7 +17,7 @@ use super::search::{self, Presence};
 use super::usage::Usage;
 use crate::reclaim::PARALLEL_PROOFS;
 use crate::storage_admin::CHUNKS_PER_FIND;
-use crate::walk::Key;
+use crate::walk::ChunkKey;
 use crate::{Error, Keeper};
 
 /// An urgent pass may go this many times as fast as `audit_rate`.
@@ -46,7 +46,7 @@ enum Records {
 struct Reference {
     owner: Arc<Owner>,
     /// The chunk in the record itself that leads to this one.
-    root: Key,
+    root: ChunkKey,
     extent: Extent,
 }
 
@@ -179,7 +179,7 @@ impl<'a> Pass<'a> {
         let uploads: Vec<_> = unfound.iter().map(|(it, _)| it.root.upload()).collect();
         let layouts = self.keeper.catalog.collector().live_references(owner, &uploads).await?;
         let roots = layouts.iter().flat_map(|layout| &layout.extents).filter_map(|it| it.chunk);
-        let roots: HashSet<_> = roots.map(|chunk| Key::of(&chunk)).collect();
+        let roots: HashSet<_> = roots.map(|chunk| ChunkKey::of(&chunk)).collect();
         let still_named = unfound.iter().filter(|(reference, _)| roots.contains(&reference.root));
         let judge = |(reference, presence): &(&'r Reference, Presence)| match presence {
             Presence::Unknown(error) => Err(error.clone().into()),
@@ -212,7 +212,7 @@ impl Records {
                 }
                 let owner = Arc::new(owner);
                 for extent in layout.extents {
-                    let root = Key::of(&extent.chunk.unwrap_or_default());
+                    let root = ChunkKey::of(&extent.chunk.unwrap_or_default());
                     let reference = Reference { owner: owner.clone(), root, extent };
                     let _ = sender.feed(Some(reference)).await; // The receiver outlasts us.
                 }

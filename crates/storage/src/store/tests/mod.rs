@@ -8,7 +8,7 @@ mod space;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::checksum::{ChunkSum, Position};
+use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId, Epoch, Priority};
@@ -95,7 +95,7 @@ async fn list(store: &Store, column: ColumnId) -> Vec<Holding> {
     }
 }
 
-fn key_of(holding: &Holding) -> Key {
+fn key_of(holding: &Holding) -> ChunkKey {
     holding.chunk.unwrap().id.try_into().unwrap()
 }
 
@@ -120,7 +120,7 @@ impl Sample {
     fn new(number: u64, size: usize) -> Self {
         let mut bytes = vec![0; size];
         SmallRng::seed_from_u64(number).fill_bytes(&mut bytes);
-        let position = Position { salt: !number, offset: number << 25 };
+        let position = BlockPosition { salt: !number, offset: number << 25 };
         let mut sum = ChunkSum::default();
         let blocks = bytes.chunks(BLOCK_SIZE).zip((0..).step_by(BLOCK_SIZE)).map(|(block, at)| {
             let checksum = position.advance(at).checksum(block);
