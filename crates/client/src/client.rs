@@ -160,6 +160,7 @@ impl Client {
     /// It is for thousands of slow readers at once. Left to itself, each starts with as large a
     /// window as a fast one, and then has its stream closed and reopened to free the memory. With
     /// less than a block, each block costs a round trip, and a paused download holds no bytes.
+    /// Such a download never counts as a small operation, whatever its size.
     #[must_use]
     pub fn with_read_ahead(&self, bytes: u64) -> Self {
         let blocks = u32::try_from(bytes / BLOCK_SIZE as u64).unwrap_or(u32::MAX);
@@ -172,9 +173,11 @@ impl Client {
         Self { observer: Some(observer), ..self.clone() }
     }
 
-    /// A view whose operations use one of the pool's connections, counted modulo its size, and wait for a
-    /// slot there. Only a retry of what that connection's gateway turned down goes elsewhere, and a small
-    /// operation while that gateway is far slower than the pool's others.
+    /// A view whose operations prefer one of the pool's connections, counted modulo its size.
+    ///
+    /// A small operation goes elsewhere while that connection is full, or much slower than another.
+    /// A transfer does if it gets no slot for half a second, and so does a retry of what that
+    /// connection's gateway turned down.
     #[must_use]
     pub fn on_connection(&self, index: usize) -> Self {
         Self { subchannel: Some(index % self.connections()), ..self.clone() }

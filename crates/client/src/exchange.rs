@@ -7,10 +7,10 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use keelhaul_model::{ErrorKind, Outcome};
-use keelhaul_mux::{Block, ClientStream};
+use keelhaul_mux::{Block, ClientStream, Repeatable};
 
 use crate::error::Fault;
-use crate::pool::Link;
+use crate::pool::{Link, Outstanding};
 use crate::{Attempt, AttemptOutcome, Key, Observer};
 
 /// An open stream. Dropping it cancels the attempt.
@@ -19,6 +19,8 @@ pub(crate) struct Exchange {
     pub(crate) gateway: Arc<str>,
     /// This is a write, and its end mark has been handed to the connection.
     ended_write: bool,
+    /// Set while this counts as a small operation that waits for its answer.
+    outstanding: Option<Outstanding>,
     trace: Option<Box<Trace>>,
 }
 
@@ -29,8 +31,17 @@ struct Trace {
 }
 
 impl Exchange {
-    pub(crate) fn new(stream: ClientStream, link: &Link) -> Self {
-        Self { stream, gateway: link.gateway.clone(), ended_write: false, trace: None }
+    pub(crate) fn new(stream: ClientStream, link: &Link, is_small: bool) -> Self {
+        let (gateway, outstanding) = (link.gateway.clone(), is_small.then(|| link.begin_small()));
+        Self { stream, gateway, ended_write: false, outstanding, trace: None }
+    }
+
+    /// A download's head has come. How long the rest takes is up to its reader.
+    pub(crate) fn begin_body(&mut self, is_small: bool) {
+        self.outstanding = None;
+        if !is_small {
+            self.stream.set_repeatable(Repeatable::Download);
+        }
     }
 
     pub(crate) fn trace(
@@ -100,6 +111,11 @@ impl Exchange {
     pub(crate) fn fail(mut self, fault: &Fault) -> bool {
         // An end mark that is still queued must not leave after we have looked.
         self.stream.cancel();
+        let is_final =
+            matches!(fault, Fault::Answered(error) if error.outcome() == Outcome::Failed);
+        if let Some(outstanding) = self.outstanding.take().filter(|_| !is_final) {
+            outstanding.was_in_vain();
+        }
         let is_definite = matches!(fault, Fault::Answered(error) if matches!(error.outcome(), Outcome::Refused | Outcome::Failed));
         let unknown = self.ended_write && !is_definite && self.stream.end_sent();
         let outcome = if unknown { AttemptOutcome::Unknown } else { AttemptOutcome::Failed };

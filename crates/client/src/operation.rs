@@ -142,7 +142,7 @@ impl Operation {
             stream.set_repeatable(Repeatable::Download);
         }
         let key = self.key_for(&link, started);
-        let mut exchange = Exchange::new(stream, &link);
+        let mut exchange = Exchange::new(stream, &link, opening.is_small);
         if let Some(observer) = self.client.observer.clone() {
             exchange.trace(observer, &link, self.id, key.clone(), started);
         }

@@ -116,6 +116,25 @@ async fn p5_j_with_every_slot_taken_callers_wait_in_order_or_are_told() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p5_j_a_transfer_whose_own_connection_is_full_takes_a_slot_on_another() {
+    let farm = Farm::on(Cluster::builder().serve(), |config| config.connections = 2).await;
+    let master = random_bytes(3, 4 * MIB);
+    farm.put("master", &master).await;
+    let own = farm.client.on_connection(0);
+    // One at a time, so that none waits for its slot long enough to go elsewhere.
+    let (slow, mut stalled) = (own.with_read_ahead(16 << 10), Vec::new());
+    for _ in 0..SLOTS {
+        stalled.push(stall_after(&slow, "master", 1).await);
+    }
+
+    farm.log.take_attempts();
+    let download = own.get(BUCKET, "master", Default::default()).await.unwrap();
+    assert!(download.bytes().await.unwrap() == master);
+    own.put(BUCKET, "copy", master, keyed("k")).await.unwrap();
+    assert_eq!(farm.log.take_attempts().last().unwrap().connection, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p5_j_with_the_reserved_slots_taken_too_small_callers_wait_or_are_told() {
     let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
     let farm = Farm::on(cluster, |config| config.connections = 1).await;

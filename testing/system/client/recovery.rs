@@ -373,3 +373,29 @@ async fn small_operations_go_round_a_gateway_that_lags_a_little_and_its_connecti
         tokio::time::timeout(Duration::from_secs(60), reads).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_operations_pass_over_a_gateway_that_is_not_slow_enough_to_be_ejected() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[1], delay) = relay(addresses[1].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 2);
+    });
+    client.ready().await.unwrap();
+    let own = client.on_connection((0..2).find(|&it| log.gateway_at(it) == "gateway-1").unwrap());
+    for (delay_ms, expected) in [(20, "gateway-0"), (0, "gateway-1")] {
+        delay.send_replace(Duration::from_millis(delay_ms));
+        let twenty_in_a_row = async {
+            let mut count = 0;
+            while count < 20 {
+                own.head(BUCKET, "thumb", None).await.unwrap();
+                let is_expected = log.take_attempts().iter().all(|it| &*it.gateway == expected);
+                count = if is_expected { count + 1 } else { 0 };
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), twenty_in_a_row).await.unwrap();
+    }
+}

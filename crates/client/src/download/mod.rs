@@ -14,7 +14,7 @@ use futures::{FutureExt, Stream, TryStreamExt, stream};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{Get, GetStart, request};
-use keelhaul_mux::{Block, Repeatable};
+use keelhaul_mux::Block;
 use prost::Message;
 use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
@@ -40,7 +40,9 @@ impl Client {
         let wait = Wait::new(options.wait);
         let mut fetcher = Fetcher { operation: Operation::waiting(self, wait), bucket, name };
         let accept = |start| Cursor::new(start, &options);
-        let (exchange, cursor) = fetcher.open(&options, wait, accept).await?;
+        // An application that limits its read-ahead has said that it reads slowly.
+        let may_be_small = self.read_ahead.is_none();
+        let (exchange, cursor) = fetcher.open(&options, wait, may_be_small, accept).await?;
         fetcher.operation.retry.waits_until = None;
         let stream_slot = Arc::new(StreamSlot::new(SharedStream {
             exchange: Some(exchange),
@@ -191,10 +193,11 @@ impl Download {
             version: Some(self.cursor.object.version),
             ..GetOptions::default()
         };
-        let (exchange, ()) = self
-            .fetcher
-            .open(&options, Wait::new(options.wait), |start| self.cursor.resume(&start))
-            .await?;
+        let is_small =
+            self.fetcher.operation.client.read_ahead.is_none() && self.remaining() <= SMALL_BYTES;
+        let accept = |start| self.cursor.resume(&start);
+        let (exchange, ()) =
+            self.fetcher.open(&options, Wait::new(options.wait), is_small, accept).await?;
         self.stream_slot.lock().exchange = Some(exchange);
         Ok(())
     }
@@ -230,6 +233,7 @@ impl Fetcher {
         &mut self,
         options: &GetOptions,
         wait: Wait,
+        mut may_be_small: bool,
         mut accept: impl FnMut(GetStart) -> Result<T, Fault>,
     ) -> Result<(Exchange, T)> {
         let Self { operation, bucket, name } = self;
@@ -245,10 +249,6 @@ impl Fetcher {
         };
         // Only the head tells whether a download is small, which here means that its first credit
         // covers all of it. One that turns out larger leaves its reserved slot, and waits again.
-        let read_ahead =
-            operation.client.read_ahead.map(|blocks| u64::from(blocks) * BLOCK_SIZE as u64);
-        let small_bytes = SMALL_BYTES.min(read_ahead.unwrap_or(u64::MAX));
-        let mut may_be_small = small_bytes > 0;
         loop {
             let opening = Opening::without_body(true, may_be_small);
             let mut exchange = operation.open(request, opening).await?;
@@ -257,12 +257,11 @@ impl Fetcher {
                 Ok(GetStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?)
             });
             if let Ok(start) = &start {
-                may_be_small = start.end.saturating_sub(start.first_block_offset) <= small_bytes;
+                may_be_small &= start.end.saturating_sub(start.first_block_offset) <= SMALL_BYTES;
                 if !may_be_small && exchange.stream.is_in_reserved_slot() {
                     continue;
-                } else if !may_be_small {
-                    exchange.stream.set_repeatable(Repeatable::Download);
                 }
+                exchange.begin_body(may_be_small);
                 exchange.set_version(start.object.as_ref().map(|object| object.version));
             }
             match start.and_then(&mut accept) {

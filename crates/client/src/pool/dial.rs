@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::Link;
 use super::credentials::Credentials;
 use super::gateways::{Address, Gateways};
+use super::load::Load;
 use crate::error::Fault;
 use crate::timing::ANSWER_TIME;
 use crate::upload::StripeSize;
@@ -117,6 +118,7 @@ impl Directory {
                 Ok(Arc::new(Link {
                     connection,
                     health: gateways.health(&address),
+                    load: Load::new(Instant::now()),
                     status: Default::default(),
                     address,
                     subchannel,

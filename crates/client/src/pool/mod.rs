@@ -7,10 +7,13 @@ mod connector;
 mod credentials;
 mod dial;
 mod gateways;
+mod load;
 mod monitor;
+mod route;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -19,12 +22,15 @@ use keelhaul_mux::{Budget, ClientStream, Connection, Health, Open};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::dial::Directory;
 use self::gateways::Address;
+use self::load::Load;
+pub(crate) use self::load::Outstanding;
 use self::monitor::Status;
-use crate::timing::ANSWER_TIME;
+use self::route::Candidate;
+pub(crate) use self::route::Route;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
@@ -67,6 +73,7 @@ pub(crate) struct Link {
     address: Address,
     /// Its gateway's.
     health: Arc<Health>,
+    load: Arc<Load>,
     status: tokio::sync::watch::Sender<Status>,
     pub(crate) subchannel: usize,
     /// The gateway's name.
@@ -101,27 +108,15 @@ impl Link {
         }
     }
 
+    /// Counts a small operation in the connection's load.
+    pub(crate) fn begin_small(&self) -> Outstanding {
+        self.load.begin(Instant::now())
+    }
+
     /// What the gateway's clock shows at `now`, or a little less.
     pub(crate) fn time_ms(&self, now: std::time::Instant) -> u64 {
         let since = now.saturating_duration_since(self.welcomed_at.into_std());
         self.welcomed_ms.saturating_add(since.as_millis() as u64)
-    }
-}
-
-/// Where an attempt may go.
-#[derive(Clone, Copy)]
-pub(crate) struct Route<'a> {
-    /// Only to this subchannel, unless its gateway is to be avoided, or is ejected and this is small.
-    pub(crate) subchannel: Option<usize>,
-    /// To this gateway only if no other has a free slot.
-    pub(crate) avoid: Option<&'a str>,
-    /// Into a reserved slot, if there is no other.
-    pub(crate) is_small: bool,
-}
-
-impl Route<'_> {
-    fn avoids(&self, link: &Link) -> bool {
-        self.avoid == Some(&link.gateway)
     }
 }
 
@@ -211,35 +206,32 @@ impl Pool {
 
     /// The connection to try without waiting, if that would pass nobody in the queue.
     fn best_link(&self, route: Route<'_>) -> Option<Arc<Link>> {
-        let will_do = |link: &Link| !route.avoids(link) && (!route.is_small || link.is_good());
-        let pinned = match route.subchannel.map(|subchannel| self.link(subchannel)) {
-            Some(Some(link)) if !will_do(&link) => Some(link),
-            Some(pinned) => return pinned,
-            None if self.queue(route).waiting.load(Relaxed) > 0 => return None,
-            None => None,
-        };
-        let best = self.links().min_by_key(|link| {
+        if route.subchannel.is_none() && self.queue(route).waiting.load(Relaxed) > 0 {
+            return None;
+        }
+        let links = self.links_for(route).filter(|(_, delay)| delay.is_zero());
+        links.map(|(link, _)| link).min_by_key(|link| {
             let connection = &link.connection;
-            let is_full = connection.free_slots() == 0;
-            (link.status(), route.avoids(link), is_full, connection.open_streams())
-        });
-        best.filter(|link| pinned.is_none() || will_do(link)).or(pinned)
+            let is_away = route.subchannel != Some(link.subchannel);
+            (connection.free_slots() == 0, is_away, connection.open_streams())
+        })
     }
 
-    /// The connections on which an attempt waits for a slot.
-    fn links_for(&self, route: Route<'_>) -> Vec<Arc<Link>> {
-        let mut links: Vec<_> = match route.subchannel.map(|subchannel| self.link(subchannel)) {
-            Some(Some(pinned)) if route.avoids(&pinned) => self.links().collect(),
-            Some(pinned) => pinned.into_iter().collect(),
-            None => self.links().collect(),
+    /// The connections that an attempt may ask for a slot, each after its delay.
+    fn links_for(&self, route: Route<'_>) -> impl Iterator<Item = (Arc<Link>, Duration)> {
+        let now = Instant::now();
+        let describe = |link: Arc<Link>| {
+            let candidate = Candidate {
+                status: link.status(),
+                is_avoided: route.avoid == Some(&link.gateway),
+                is_own: route.subchannel == Some(link.subchannel),
+                cost: link.load.cost(now),
+            };
+            (link, candidate)
         };
-        if route.is_small && links.iter().any(|link| !link.is_good()) {
-            let good: Vec<_> = self.links().filter(|link| link.is_good()).collect();
-            if !good.is_empty() {
-                links = good;
-            }
-        }
-        links
+        let (links, candidates): (Vec<_>, Vec<_>) = self.links().map(describe).unzip();
+        let delay = route.delays(&candidates);
+        links.into_iter().zip(candidates).filter_map(move |(link, it)| Some((link, delay(it)?)))
     }
 
     fn queue(&self, route: Route<'_>) -> &Queue {
@@ -251,32 +243,28 @@ impl Pool {
         route: Route<'_>,
         open: impl Fn(&Link) -> Result<Open>,
     ) -> Result<(ClientStream, Arc<Link>)> {
-        let (subchannel, queue) = (route.subchannel, self.queue(route));
-        // An attempt that is pinned waits in its connection's own queue.
+        let (subchannel, queue, began) = (route.subchannel, self.queue(route), Instant::now());
+        // An attempt that has a connection of its own waits in that connection's queue.
         let _waiting = subchannel.is_none().then(|| Waiting::join(&queue.waiting));
         let _head = if subchannel.is_none() { Some(queue.head.lock().await) } else { None };
+        // The queue's first attempt does not hold up the rest for a reason that they do not share.
+        let route = Route { avoid: subchannel.and(route.avoid), ..route };
         loop {
             let changed = self.changed.notified();
-            let links = self.links_for(route);
-            if links.is_empty() {
-                self.check_welcome()?;
-            }
             // Stalled streams may hold one connection's slots for ever, so wait on them all.
             // Only the future that completes has sent anything.
             let mut opens = FuturesUnordered::new();
-            // The queue's first attempt does not hold up the rest in the hope of a better gateway.
-            let may_wait_for_better =
-                subchannel.is_some() && !links.iter().all(|link| route.avoids(link));
-            for link in links {
+            for (link, delay) in self.links_for(route) {
                 let open = open(&link)?;
                 opens.push(async move {
-                    if may_wait_for_better && route.avoids(&link) {
-                        // Slots follow demand, so a burst of retries finds none free at the other
-                        // gateways until it has asked for more.
-                        sleep(ANSWER_TIME).await;
+                    if !delay.is_zero() {
+                        sleep_until(began + delay).await;
                     }
                     (link.open(open, route.is_small).await, link)
                 });
+            }
+            if opens.is_empty() {
+                self.check_welcome()?;
             }
             tokio::select! {
                 biased;

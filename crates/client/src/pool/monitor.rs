@@ -54,6 +54,8 @@ pub(super) async fn run(pool: Arc<Pool>) {
         let links: Vec<_> = pool.links().chain(retiring).collect();
         slow_since = since(judge_gateways(&links, now), &slow_since, now);
         for link in &links {
+            // Pings keep a slow connection's cost up, so that no request has to find that out.
+            link.load.record(link.connection.lag(POLL_PERIOD).unwrap_or_default(), now);
             let status = if link.connection.silence() >= SILENT_AFTER {
                 Status::Silent
             } else if link.connection.is_cut_off() {
