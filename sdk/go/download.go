@@ -198,6 +198,7 @@ func (r *Reader) open() error {
 	if err != nil {
 		return err
 	}
+	r.op.stopTiming() // how long the rest takes is up to the reader
 	var head pb.GetStart
 	if err := decode(payload, &head); err != nil {
 		return err

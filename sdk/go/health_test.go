@@ -35,9 +35,13 @@ func spread(addresses []string) bool { return len(addresses) == 2 && addresses[0
 
 func TestDownloadsLeaveAGatewayThatStaysSlow(t *testing.T) {
 	var isSlow atomic.Bool
+	var heads atomic.Int64
 	var relay string
 	s, data := newStore(t, func(c *keelhaul.Config) {
-		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, _ *frame.Frame) bool {
+		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, f *frame.Frame) bool {
+			if f.Type == frame.Head {
+				heads.Add(1)
+			}
 			if !fromClient && isSlow.Load() {
 				time.Sleep(200 * time.Millisecond) // too short for it to seem silent
 			}
@@ -47,8 +51,12 @@ func TestDownloadsLeaveAGatewayThatStaysSlow(t *testing.T) {
 	}), random(24*mib)
 	s.put("a", data)
 	s.workUntil("both gateways are used", spread)
-	// Each goes to the connection with fewer streams.
-	downloads := []*keelhaul.Reader{must(s.Get(t.Context(), s.bucket, "a", nil)), must(s.Get(t.Context(), s.bucket, "a", nil))}
+	// Any get may go to either connection, and one of them must be through the relay.
+	var downloads []*keelhaul.Reader
+	for len(downloads) < 2 || heads.Load() == 0 {
+		downloads = append(downloads, must(s.Get(t.Context(), s.bucket, "a", nil)))
+		time.Sleep(100 * time.Millisecond)
+	}
 	isSlow.Store(true)
 	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
 	for _, download := range downloads { // through the relay, this would take five minutes
@@ -68,4 +76,44 @@ func TestP6cAGatewayThatReturnsGetsItsShareBack(t *testing.T) {
 		s.workUntil("the other has both", func(addresses []string) bool { return len(addresses) == 2 && !spread(addresses) })
 	})
 	s.workUntil("its share is back", spread)
+}
+
+func TestSmallOperationsPassOverAGatewayThatIsSlowToServeThem(t *testing.T) {
+	var isSlow atomic.Bool
+	var served atomic.Int64
+	s := newStore(t, func(c *keelhaul.Config) {
+		// It answers pings promptly, and is never ejected.
+		relay := cluster.Relay(t, c.Gateways[1], func(fromClient bool, f *frame.Frame) bool {
+			if !fromClient && f.Type == frame.Close {
+				if served.Add(1); isSlow.Load() {
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery, c.Connections = []string{c.Gateways[0], relay}, true, 2
+	})
+	s.put("a", nil)
+	s.workUntil("both gateways are used", spread)
+	// If only their streams counted, each connection would get one of a pair.
+	statPairsUntil := func(what string, inARow int, isUsed bool) {
+		for deadline, count := time.Now().Add(30*time.Second), 0; count < inARow; {
+			if time.Now().After(deadline) {
+				t.Fatalf("gave up waiting until %s", what)
+			}
+			before := served.Load()
+			var stats sync.WaitGroup
+			for range 2 {
+				stats.Go(func() { must(s.Stat(t.Context(), s.bucket, "a", nil)) })
+			}
+			stats.Wait()
+			if count++; (served.Load() != before) != isUsed {
+				count = 0
+			}
+		}
+	}
+	isSlow.Store(true)
+	statPairsUntil("it is passed over", 50, false)
+	isSlow.Store(false)
+	statPairsUntil("it is used again", 5, true)
 }

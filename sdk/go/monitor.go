@@ -52,6 +52,7 @@ func (p *pool) judge(now time.Time) {
 		}
 		if lag, ok := c.Lag(pollPeriod); ok {
 			lags[c.gateway] = max(lags[c.gateway], lag)
+			c.load.Record(lag, now) // so that no request has to find out that it is still slow
 		}
 	}
 	least, ejections := time.Duration(math.MaxInt64), 0

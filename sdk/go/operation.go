@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/health"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
@@ -38,9 +39,10 @@ type operation struct {
 	request            *pb.Request
 	key                *pb.IdempotencyKey // the one in request; nil for a read
 
-	stream       *mux.Stream // the present attempt's
-	gateway      *gateway    // the last attempt's
-	failures     int         // since the last progress
+	stream       *mux.Stream  // the present attempt's
+	gateway      *gateway     // the last attempt's
+	load         *health.Load // of its connection, while it is small and has no answer
+	failures     int          // since the last progress
 	failingSince time.Time
 	wasRetried   bool
 	inDoubt      bool // O-14
@@ -79,7 +81,8 @@ func (o *operation) open(opening mux.Opening) error {
 	if o.failures > 0 {
 		since, avoid = o.failingSince, o.gateway
 	}
-	conn, err := o.client.pool.get(o.ctx, avoid, since.Add(opening.Timeout))
+	opening.Small = opening.Small && !time.Now().Before(o.waitsUntil)
+	conn, err := o.client.pool.get(o.ctx, avoid, opening.Small, since.Add(opening.Timeout))
 	if err != nil {
 		return err
 	}
@@ -87,10 +90,9 @@ func (o *operation) open(opening mux.Opening) error {
 		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
 		cryptorand.Read(o.key.Id)
 	}
-	if o.waitMs != nil {
-		o.opened, opening.Wait = time.Now(), max(time.Until(o.waitsUntil), 0)
+	if o.opened = time.Now(); o.waitMs != nil {
+		opening.Wait = max(time.Until(o.waitsUntil), 0)
 		*o.waitMs = uint32((opening.Wait + time.Millisecond - 1).Milliseconds())
-		opening.Small = opening.Small && opening.Wait == 0
 	}
 	o.request.TimeLeftMs = 0
 	if o.request.GetPut() == nil || opening.Trailer != nil { // any other put goes at its own pace
@@ -103,7 +105,19 @@ func (o *operation) open(opening mux.Opening) error {
 		return fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)
 	}
 	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
+	if opening.Small {
+		o.load = conn.load
+		o.load.Begin(o.opened)
+	}
 	return nil
+}
+
+// stopTiming takes the present attempt out of its connection's load.
+func (o *operation) stopTiming() {
+	if o.load != nil {
+		o.load.End(o.opened, time.Now())
+		o.load = nil
+	}
 }
 
 // timeLeftMs says how long an attempt that starts now will be waited for (O-75).
@@ -120,6 +134,7 @@ func (o *operation) hangUp() (effective bool) {
 	if o.stream == nil {
 		return false
 	}
+	o.stopTiming()
 	o.stream.Close()
 	open, end := o.stream.Sent()
 	o.stream = nil
@@ -155,6 +170,10 @@ func (o *operation) recover(err error) error {
 	var code Code
 	if answered {
 		code = Code(answer.Code)
+	}
+	if o.load != nil && (lost || (answered && !code.failed())) {
+		// Otherwise a gateway that refuses everything at once would attract all requests.
+		o.load.Record(health.Longest, time.Now())
 	}
 	if o.hangUp() && !code.refused() && !code.failed() {
 		o.inDoubt = true

@@ -31,6 +31,10 @@ const (
 	// A connection is replaced after one to two of these, since only a welcome tells of new gateways.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
+	// A small operation passes over a connection that costs this much more than so many times the
+	// cheapest, as in crates/client/src/pool/route.rs.
+	costSlack = 2 * time.Millisecond
+	costRatio = 2
 )
 
 type gateway struct {
@@ -46,6 +50,7 @@ type gateway struct {
 type connection struct {
 	*mux.Conn
 	gateway *gateway
+	load    *health.Load
 
 	// The rest is guarded by pool.mu.
 	status   status
@@ -85,13 +90,13 @@ func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
 }
 
 // get returns the best connection for a new stream, on another gateway than avoid if it can.
-func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (*connection, error) {
+func (p *pool) get(ctx context.Context, avoid *gateway, small bool, deadline time.Time) (*connection, error) {
 	for waited := false; ; waited = true {
 		if p.life.Err() != nil {
 			return nil, ErrClosed
 		}
 		p.mu.Lock()
-		best, ideal := p.choose(avoid)
+		best, ideal := p.choose(avoid, small)
 		if !ideal {
 			p.grow(avoid)
 		}
@@ -118,20 +123,31 @@ func (p *pool) get(ctx context.Context, avoid *gateway, deadline time.Time) (*co
 }
 
 // choose returns the best connection, if any, and whether a new one could be no better.
-func (p *pool) choose(avoid *gateway) (best *connection, ideal bool) {
-	const avoided, perStatus = 1 << 20, 1 << 21
-	lowest := -1
+func (p *pool) choose(avoid *gateway, small bool) (best *connection, ideal bool) {
+	type candidate struct {
+		*connection
+		standing, streams int // less is better
+		cost              time.Duration
+	}
+	now, candidates := time.Now(), make([]candidate, 0, 8)
 	for _, c := range p.open {
-		state := c.State()
-		cost := state.Streams + int(c.status)*perStatus
-		if c.gateway == avoid {
-			cost += avoided
-		}
-		if state.Usable && (lowest < 0 || cost < lowest) {
-			best, lowest = c, cost
+		if state := c.State(); state.Usable {
+			standing := 2 * int(c.status)
+			if c.gateway == avoid {
+				standing++
+			}
+			candidates = append(candidates, candidate{c, standing, state.Streams, c.load.Cost(now)})
 		}
 	}
-	return best, lowest == 0
+	if len(candidates) == 0 {
+		return nil, false
+	}
+	cheapest := slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Or(a.standing-b.standing, cmp.Compare(a.cost, b.cost)) })
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
+		return c.standing > cheapest.standing || (small && c.cost > costRatio*cheapest.cost+costSlack)
+	})
+	chosen := slices.MinFunc(candidates, func(a, b candidate) int { return a.streams - b.streams })
+	return chosen.connection, chosen.standing == 0 && chosen.streams == 0
 }
 
 // usable returns the connections that take new streams, oldest first, and by how many each gateway's
@@ -253,7 +269,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		p.assign(welcome.Gateways)
 	}
 	now := time.Now()
-	added := &connection{Conn: conn, gateway: g, promptAt: now, usefulAt: now}
+	added := &connection{Conn: conn, gateway: g, load: health.NewLoad(now), promptAt: now, usefulAt: now}
 	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
 		worst := slices.MaxFunc(connections, func(a, b *connection) int {
 			return cmp.Or(int(max(a.status, ejected)-max(b.status, ejected)), excess[a.gateway]-excess[b.gateway])

@@ -30,3 +30,21 @@ func TestACooldownDoublesOnlyWhileTheTroubleKeepsComingBack(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadCountsOutstandingRequestsAndRemembersItsPeak(t *testing.T) {
+	start := time.Now()
+	load, now := NewLoad(start), start.Add(20*time.Millisecond)
+	expect := func(at time.Time, want time.Duration) {
+		t.Helper()
+		if got := load.Cost(at); got != want {
+			t.Errorf("the cost is %v, not %v", got, want)
+		}
+	}
+	load.Begin(start)
+	load.Begin(now)
+	expect(now, 3*10*time.Millisecond)
+	load.End(start, now)
+	load.End(now, now)
+	expect(now, 20*time.Millisecond)
+	expect(now.Add(2*halfLife), 5*time.Millisecond)
+}

@@ -1,0 +1,68 @@
+package health
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	halfLife = time.Second
+	// Longest is the most that one request counts for.
+	Longest = 500 * time.Millisecond
+)
+
+// Load is how long a small operation should expect to wait on one connection: the requests that are
+// outstanding, weighted by a latency that rises at once and falls slowly. It follows
+// crates/client/src/pool/load.rs, and is safe for concurrent use.
+type Load struct {
+	epoch time.Time // the other times are counted from it
+
+	mu           sync.Mutex
+	peak, peakAt time.Duration
+	outstanding  int
+	starts       time.Duration // the sum of the times at which those began
+}
+
+// NewLoad returns the load of a connection that has just been made.
+func NewLoad(now time.Time) *Load { return &Load{epoch: now} }
+
+// Record notes how long an answer took, or a ping is taking.
+func (l *Load) Record(took time.Duration, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.peak, l.peakAt = max(l.faded(now), min(took, Longest)), now.Sub(l.epoch)
+}
+
+// Begin counts a request as outstanding, until End is given the same start.
+func (l *Load) Begin(start time.Time) { l.count(1, start) }
+
+// End notes that a request is over, whether or not it was answered.
+func (l *Load) End(start, now time.Time) {
+	l.count(-1, start)
+	l.Record(now.Sub(start), now)
+}
+
+// Cost is that of one more request. The age of those that are outstanding counts as a latency too,
+// so a gateway that has stopped answering is noticed before any request has ended.
+func (l *Load) Cost(now time.Time) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	latency, n := l.faded(now), time.Duration(l.outstanding)
+	if n > 0 {
+		latency = max(latency, min(now.Sub(l.epoch)-l.starts/n, Longest))
+	}
+	return latency * (n + 1)
+}
+
+func (l *Load) count(change int, start time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.outstanding += change
+	l.starts += time.Duration(change) * start.Sub(l.epoch)
+}
+
+func (l *Load) faded(now time.Time) time.Duration {
+	age := max(now.Sub(l.epoch)-l.peakAt, 0)
+	return time.Duration(float64(l.peak) * math.Exp2(-float64(age)/float64(halfLife)))
+}
