@@ -1,6 +1,7 @@
 //! Changing a running cluster, through a gateway: what `admin` and `cluster` commands share.
 
 use std::collections::HashMap;
+use std::io::{IsTerminal, stderr, stdin};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -15,8 +16,30 @@ use crate::timers::REFRESH;
 pub async fn apply(client: &Client, dir: &Path) -> anyhow::Result<u64> {
     let roster = deploy::roster(dir)?.context("there is no roster: run `keelhaul generate`")?;
     let cluster_id = files::read(&dir.join("cluster-id"))?;
+    if let Some(narrowing) = roster.narrowing_of(&report(client).await?) {
+        confirm(&narrowing)?;
+    }
     client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&roster)?).await?;
     Ok(roster.revision)
+}
+
+/// Gives a warning, and at a terminal asks whether to go on. A script goes on.
+fn confirm(warning: &str) -> anyhow::Result<()> {
+    eprintln!("warning: {warning}");
+    if stdin().is_terminal() && stderr().is_terminal() {
+        eprint!("Go on? [y/N] ");
+        let mut answer = String::new();
+        stdin().read_line(&mut answer)?;
+        ensure!(
+            matches!(&*answer.trim().to_lowercase(), "y" | "yes"),
+            "the cluster is unchanged, but its topology file has the change: undo it there"
+        );
+    }
+    Ok(())
+}
+
+async fn report(client: &Client) -> anyhow::Result<Report> {
+    serde_json::from_str(&client.admin_status().await?).context("a bad report")
 }
 
 /// Waits until all the moves that a roster calls for have ended.
@@ -53,7 +76,7 @@ async fn await_nothing(
 ) -> anyhow::Result<Report> {
     let mut shown = Vec::new();
     loop {
-        let report = serde_json::from_str(&client.admin_status().await?).context("a bad report")?;
+        let report = report(client).await?;
         let obstacles = obstacles(&report);
         if obstacles.is_empty() {
             return Ok(report);

@@ -16,6 +16,9 @@ use crate::{Error, Roster};
 /// survivors and a new node gets a fairer share; with fewer, maps and digests are smaller.
 const GROUPS_PER_NODE: usize = 24;
 
+/// The widest first.
+pub(crate) const CODED: [Scheme; 2] = [Scheme::Rs6Plus3, Scheme::Rs4Plus2];
+
 /// What the keeper makes of a storage node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NodeState {
@@ -58,8 +61,28 @@ fn groups_for(nodes: usize, copies: usize) -> usize {
     (nodes * GROUPS_PER_NODE).div_ceil(copies).max(1)
 }
 
-/// Sets the scheme for new chunks, and makes its first groups. It is the widest that leaves a failure
-/// domain to spare, so that writes go on being coded while one is down, and repair has somewhere to go.
+/// The widest scheme that leaves one of so many failure domains to spare, so that writes go on being
+/// coded while one is down, and repair has somewhere to go.
+pub(crate) fn scheme_for(domains: usize) -> Scheme {
+    CODED.into_iter().find(|scheme| scheme.pieces() < domains).unwrap_or(Scheme::Copies)
+}
+
+/// What an operator should know, if new chunks are kept in a narrower scheme than `before`.
+pub(crate) fn narrowing(before: Scheme, now: Scheme) -> Option<String> {
+    let cost = match now {
+        Scheme::Copies => "take twice the space".to_owned(),
+        _ => format!("survive the loss of {} disks instead of {}", now.parity(), before.parity()),
+    };
+    let needed = before.pieces() + 1;
+    (before.is_coded() && now.pieces() < before.pieces()).then(|| {
+        format!(
+            "{before} needs {needed} failure domains that are not draining; with fewer, new large \
+             uploads are kept as {now}, and {cost}"
+        )
+    })
+}
+
+/// Sets the scheme for new chunks, and makes its first groups.
 pub(crate) fn choose_scheme(
     map: &mut ClusterMap,
     is_coding: bool,
@@ -68,8 +91,7 @@ pub(crate) fn choose_scheme(
     let staying = || map.storage_nodes.iter().filter(|node| !node.draining);
     let fit = || staying().filter(|node| state_of(node.id) == NodeState::Fit);
     let domains = staying().map(|node| &node.domain).collect::<HashSet<_>>().len();
-    let mut widest_first = [Scheme::Rs6Plus3, Scheme::Rs4Plus2].into_iter().filter(|_| is_coding);
-    let scheme = widest_first.find(|scheme| scheme.pieces() < domains).unwrap_or(Scheme::Copies);
+    let scheme = if is_coding { scheme_for(domains) } else { Scheme::Copies };
     if !map.groups.iter().any(|group| group.scheme() == scheme) {
         let fit_domains = fit().map(|node| &node.domain).collect::<HashSet<_>>().len();
         if fit_domains <= scheme.pieces()

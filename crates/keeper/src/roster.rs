@@ -11,8 +11,9 @@ use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, StorageNode};
 use keelhaul_model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::domains::{Domains, check_shard_domains, pieces_per_domain};
+use crate::status::Report;
+use crate::{Error, placement};
 
 /// The nodes of a cluster, by name. The first keeper to start makes the cluster map from its own.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -52,6 +53,14 @@ pub struct Storage {
 }
 
 impl Roster {
+    /// What an operator should be told first, if this roster would narrow the erasure coding of the
+    /// cluster that gave `report`.
+    pub fn narrowing_of(&self, report: &Report) -> Option<String> {
+        let before = placement::CODED.into_iter().find(|it| it.to_string() == report.scheme)?;
+        let staying = self.storage.values().filter(|it| !it.drain).map(|it| &it.domain);
+        placement::narrowing(before, placement::scheme_for(staying.collect::<HashSet<_>>().len()))
+    }
+
     /// Fails unless this can be the next roster of the cluster that has `map`.
     pub(crate) fn check(&self, map: &ClusterMap) -> Result<(), Error> {
         let staying = || self.storage.values().filter(|it| !it.drain).map(|it| &*it.domain);

@@ -59,6 +59,15 @@ pub struct ShardReport {
     pub members: usize,
     /// Those that answer, and have caught up.
     pub members_up: usize,
+    /// Those whose disks or quotas are nearly used up.
+    pub members_full: usize,
+}
+
+impl ShardReport {
+    /// No majority has room, so it refuses new objects.
+    pub fn is_full(&self) -> bool {
+        2 * self.members_full >= self.members
+    }
 }
 
 /// An object some of whose bytes cannot be read.

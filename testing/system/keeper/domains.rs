@@ -142,3 +142,22 @@ fn p1_h_a_drained_keeper_hands_over() {
     wait_until("the standby leads", || cluster.metric(standby, "keelhaul_keeper_leading") == 1.0);
     cluster.wait_healthy();
 }
+
+#[test]
+fn a_drain_that_narrows_the_coding_is_announced_and_then_stays_in_the_report() {
+    let cluster = Harness::start(Cluster::builder().storage(11));
+    let drain = |node: &str| {
+        let arguments = ["cluster", "drain", cluster.dir().to_str().unwrap(), node];
+        let output = cluster.command().args(arguments).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    cluster.wait_status("it codes as 6+3", |status| status["scheme"] == "6+3");
+    assert!(!drain("storage-10").contains("warning"));
+    assert_eq!(cluster.admin_status()["warnings"][0], Value::Null);
+
+    let said = drain("storage-9");
+    assert!(said.starts_with("warning: 6+3 needs 10") && said.contains("kept as 4+2"), "{said}");
+    let status = cluster.wait_status("it codes as 4+2", |status| status["scheme"] == "4+2");
+    assert!(status["warnings"][0].as_str().is_some_and(|it| said.contains(it)), "{status:#}");
+}

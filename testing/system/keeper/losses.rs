@@ -223,6 +223,8 @@ fn p1_h_a_keeper_takes_office_and_collects_while_the_root_shard_is_full() {
         let put = impatient.put(BUCKET, "kept/empty", body(0, 0), Default::default());
         cluster.runtime.block_on(put).is_err_and(|error| error.to_string().contains("nearly full"))
     });
+    let status = cluster.wait_status("it says so", |status| has_problem(status, "shard 0 is full"));
+    assert!(status["shards"][0]["members_full"].as_u64() >= Some(2), "{status:#}");
 
     cluster.kill(cluster.keepers().0);
     wait_until("the other keeper leads", || cluster.keeper_metric("leading") == 1.0);

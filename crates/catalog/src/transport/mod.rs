@@ -86,6 +86,8 @@ pub struct MemberStatus {
     pub address: String,
     /// Its role if it is up and has caught up, and otherwise what is wrong.
     pub state: Result<Role, String>,
+    /// It has answered that its disk or its quota is nearly used up.
+    pub is_full: bool,
 }
 
 /// What a healthy member does.

@@ -40,8 +40,10 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         keeper.catalog.probe_members(),
     );
     let shards = shard_reports(&members);
-    let leaderless = shards.iter().filter(|shard| shard.leader.is_none());
-    problems.extend(leaderless.map(|it| format!("shard {} has no leader that answers", it.shard)));
+    problems.extend(shard_problems(&shards));
+    let mut warnings = disk_warnings(&survey);
+    warnings.extend(member_warnings(&members));
+    warnings.extend(coding_warning(&map).filter(|_| keeper.config.erasure_coding));
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
     problems
@@ -78,7 +80,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         unreachable_objects: listed(&map.unreachable_objects),
         collection_held: map.restored.is_some(),
         problems,
-        warnings: disk_warnings(&survey),
+        warnings,
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
         bytes: fullest().map(|(_, digest)| digest.bytes).sum(),
         copies: map.groups.first().map_or(0, |group| group.members.len()),
@@ -102,6 +104,27 @@ fn listed(objects: &[cluster::LostObject]) -> Vec<LostObject> {
     let convert =
         |cluster::LostObject { tenant, bucket, name }| LostObject { tenant, bucket, name };
     objects.iter().cloned().map(convert).collect()
+}
+
+fn shard_problems(shards: &[ShardReport]) -> Vec<String> {
+    let mut problems = Vec::new();
+    for report @ ShardReport { shard, leader, .. } in shards {
+        if leader.is_none() {
+            problems.push(format!("shard {shard} has no leader that answers"));
+        }
+        if report.is_full() {
+            problems.push(format!(
+                "shard {shard} is full, and takes no new objects; delete some, or give it more room"
+            ));
+        }
+    }
+    problems
+}
+
+fn member_warnings(members: &[(ShardId, MemberStatus)]) -> impl Iterator<Item = String> {
+    members.iter().filter(|(_, member)| member.is_full).map(|(shard, member)| {
+        format!("shard {shard} at {}: its disk or its quota is nearly used up", member.address)
+    })
 }
 
 /// What the audit has found, and what it has yet to look into.
@@ -145,6 +168,12 @@ fn disk_warnings(survey: &Survey) -> Vec<String> {
         }
     }
     warnings
+}
+
+/// Groups are never removed, so the widest shows what the cluster could once do.
+fn coding_warning(map: &ClusterMap) -> Option<String> {
+    let widest = map.groups.iter().map(|group| group.scheme()).max_by_key(|it| it.pieces())?;
+    placement::narrowing(widest, map.scheme())
 }
 
 /// Whether the leader is about to move or add groups.
@@ -206,10 +235,11 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
 
 fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
     let mut reports = BTreeMap::new();
-    for (shard, MemberStatus { address, state }) in members {
+    for (shard, MemberStatus { address, state, is_full }) in members {
         let report =
             reports.entry(shard).or_insert(ShardReport { shard: *shard, ..Default::default() });
         report.members += 1;
+        report.members_full += usize::from(*is_full);
         report.members_up += usize::from(state.is_ok());
         if *state == Ok(transport::Role::Leader) {
             report.leader = Some(address.clone());
@@ -218,7 +248,9 @@ fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
     reports.into_values().collect()
 }
 
-fn member_report((shard, MemberStatus { address, state }): (ShardId, MemberStatus)) -> NodeReport {
+fn member_report(
+    (shard, MemberStatus { address, state, .. }): (ShardId, MemberStatus),
+) -> NodeReport {
     let role = state.as_ref().ok().map(|role| match role {
         transport::Role::Leader => "leader",
         transport::Role::Follower => "follower",

@@ -179,6 +179,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             is_serving: self.sequencer.as_ref().is_some_and(|it| it.term == term),
             applied: self.store.applied(),
             waiting: self.consensus.waiting(),
+            is_full: self.usage.is_full,
         }
     }
 

@@ -229,6 +229,8 @@ pub struct Status {
     pub applied: Applied,
     /// Why it has not yet caught up since it started.
     pub waiting: Option<Waiting>,
+    /// Its own disk or quota is nearly used up.
+    pub is_full: bool,
 }
 
 /// What a member that has started is waiting for.

@@ -104,6 +104,7 @@ impl<E: Engine> Run<E> {
             leader: status.leader.map_or(0, |id| id.0),
             applied: status.applied.position.index,
             waiting: status.waiting.map(|reason| reason.to_string()),
+            is_full: status.is_full,
         };
         Response { status, ..Response::default() }
     }

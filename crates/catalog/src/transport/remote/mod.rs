@@ -220,13 +220,14 @@ impl ShardClient for Shard {
 
             let deadline = Instant::now() + 2 * SILENT_AFTER;
             let states = all.zip(first).map(async |(member, first)| {
+                let is_full = matches!(&first, Ok(Ok(status)) if status.is_full);
                 let state = match first {
                     Ok(Ok(_)) => timeout_at(deadline, self.role(member, latest)).await.ok(),
                     Ok(Err(fault)) => Some(Err(fault.to_string())),
                     Err(_) => Some(Err("it does not answer".into())),
                 };
                 let state = state.unwrap_or_else(|| Err("it is behind the others".into()));
-                MemberStatus { address: self.endpoints[member].clone(), state }
+                MemberStatus { address: self.endpoints[member].clone(), state, is_full }
             });
             join_all(states).await
         })

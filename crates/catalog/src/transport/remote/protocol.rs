@@ -234,6 +234,9 @@ pub struct Status {
     /// Why it has not caught up since it started.
     #[prost(string, optional, tag = "7")]
     pub waiting: Option<String>,
+    /// Its disk or its quota is nearly used up.
+    #[prost(bool, tag = "8")]
+    pub is_full: bool,
 }
 
 impl Status {
