@@ -210,11 +210,19 @@ pub(super) async fn black_out(world: &World, time: Duration) {
 }
 
 async fn hold_down(machines: &[Rc<Machine>], stop: fn(&Machine), time: Duration) {
+    hold_down_during(machines, stop, sleep(time)).await;
+}
+
+pub(super) async fn hold_down_during(
+    machines: &[Rc<Machine>],
+    stop: fn(&Machine),
+    work: impl Future,
+) {
     for machine in machines {
         machine.held_down.update(|faults| faults + 1);
         stop(machine);
     }
-    sleep(time).await;
+    work.await;
     for machine in machines {
         machine.held_down.update(|faults| faults - 1);
         machine.revive();
@@ -234,7 +242,7 @@ async fn on_link(victim: &Machine, time: Duration, set: impl Fn(&mut Link, bool)
 }
 
 async fn on_disk(victim: &Machine, time: Duration, set: impl Fn(&mut Condition, bool)) {
-    let device = victim.disk.borrow().as_ref().expect("it has a disk").device().clone();
+    let device = victim.device();
     set(&mut device.condition(), true);
     victim.may_stop.update(|may_stop| may_stop || device.is_failing());
     sleep(time).await;

@@ -10,7 +10,7 @@ use keelhaul_mux::{Budget, Usage, task};
 use keelhaul_node::{Role, Shutdown};
 use tokio::runtime::Builder;
 
-use super::disk::Disk;
+use super::disk::{Device, Disk};
 use super::load::Application;
 use super::network::network;
 use super::servers::Server;
@@ -76,6 +76,11 @@ impl Machine {
         (self.ip, PORT).into()
     }
 
+    /// Only a storage node or a catalog member has one.
+    pub(super) fn device(&self) -> Device {
+        self.disk.borrow().as_ref().expect("it has a disk").device().clone()
+    }
+
     pub(super) fn process(&self) -> Option<Pid> {
         self.process.borrow().as_ref().map(|(process, _)| *process)
     }
@@ -113,7 +118,9 @@ impl Machine {
         let disk = self.disk.borrow().clone();
         let result = match program {
             Program::Server(server) => runtime.block_on(server.run(disk, stop.clone())),
-            Program::Client(application) => runtime.block_on(application.run(stop.clone())),
+            Program::Client(application) => {
+                runtime.block_on(application.run(self.address(), stop.clone()))
+            }
         };
         let has_reason = if result.is_ok() { stop.is_cancelled() } else { self.may_stop.get() };
         require!(has_reason, Check::StaysUp, "{} has stopped by itself: {result:?}", self.name);

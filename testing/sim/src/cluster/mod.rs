@@ -4,13 +4,14 @@
 //! - `plan` is what the seed draws. `world` sets up its `machine`s, each with one of the `servers` or
 //!   with a client that makes the `load`.
 //! - `network` and `disk` are what those run on.
-//! - `scenario` is the course of a history. It calls on `faults` and on the `operator`.
+//! - `scenario` is the course of a history, up to its `ending`. It calls on `faults` and on the `operator`.
 //! - `verdict` lists the checks, and `trace` shows what happened.
 //!
 //! A real process runs one history, since nothing that a killed node held is ever freed.
 
 mod credentials;
 mod disk;
+mod ending;
 mod faults;
 mod load;
 mod machine;

@@ -56,6 +56,8 @@ pub(super) struct Network {
     /// How many faults drop the packets from one machine to another.
     cuts: BTreeMap<(IpAddr, IpAddr), u32>,
     machines: BTreeMap<Pid, IpAddr>,
+    /// How many bytes have gone from one machine to another.
+    carried: BTreeMap<(IpAddr, IpAddr), u64>,
     listeners: BTreeMap<SocketAddr, Backlog>,
     /// The two ends of a connection are neighbours, so `end ^ 1` is the peer.
     ends: Vec<End>,
@@ -143,6 +145,10 @@ impl Network {
 
     pub(super) fn link(&mut self, machine: IpAddr) -> &mut Link {
         self.links.entry(machine).or_default()
+    }
+
+    pub(super) fn bytes_carried(&self, from: IpAddr, to: IpAddr) -> u64 {
+        self.carried.get(&(from, to)).copied().unwrap_or(0)
     }
 
     /// Drops the packets on these paths, until they are [mended](Self::mend).
@@ -304,6 +310,7 @@ impl Network {
         if pipe.unacknowledged > SEGMENT_BYTES {
             return false;
         }
+        *self.carried.entry((here, there)).or_default() += length as u64;
         pipe.unsent.drain(length, |piece| peer.unread.push(piece));
         if pipe.is_finishing && pipe.unsent.len == 0 {
             (pipe.has_finished, peer.has_peer_finished) = (true, true);

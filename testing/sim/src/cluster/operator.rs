@@ -16,7 +16,7 @@ use crate::kernel;
 
 /// How long the cluster may take over anything once the faults have stopped, as in the fault suite.
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
-const POLL: Duration = Duration::from_secs(1);
+pub(super) const POLL: Duration = Duration::from_secs(1);
 /// Long enough for a report to show what the last action did.
 const POLLS_BEFORE_ACTING: u32 = 6;
 /// From this many failure domains on, chunks are coded.
@@ -128,13 +128,19 @@ impl<'a> Operator<'a> {
     }
 
     /// Reads reports until one is `wanted`. It is a violation of `check` if none comes in time.
-    pub(super) async fn await_status(&self, check: Check, wanted: impl Fn(&Status) -> bool) {
+    pub(super) async fn await_status(
+        &self,
+        check: Check,
+        wanted: impl Fn(&Status) -> bool,
+    ) -> Status {
         let deadline = Instant::now() + PATIENCE;
-        for polls in 1.. {
+        let mut polls = 0;
+        loop {
             let status = self.status().await;
             if wanted(&status) {
-                return;
+                return status;
             }
+            polls += 1;
             require!(Instant::now() < deadline, check, "after {PATIENCE:?}: {status:?}");
             if polls % POLLS_BEFORE_ACTING == 0 {
                 self.heed_warnings(&status);

@@ -82,6 +82,10 @@ pub(super) struct Faults {
     pub(super) outage_chance: f64,
     /// Whether it ends by losing more than the cluster can bear, to see if the report says so.
     pub(super) ends_in_disaster: bool,
+    /// Whether the root shard is nearly full while everything is deleted.
+    pub(super) fills_root_shard: bool,
+    /// Whether an upload sends all its parts twice before that.
+    pub(super) repeats_parts: bool,
     /// Who comes once the faults have stopped.
     pub(super) neighbour: Option<Neighbour>,
 }
@@ -166,6 +170,8 @@ impl Faults {
             change_chance: dice.pick(&[0.0, 0.3, 0.8]),
             ends_in_disaster: dice.0.f64() < 0.2,
             neighbour: (dice.0.f64() < 0.1).then(|| dice.pick(&Neighbour::ALL)),
+            fills_root_shard: dice.0.f64() < 0.2,
+            repeats_parts: dice.0.f64() < 0.1,
         }
     }
 }

@@ -7,11 +7,11 @@ use futures::future::{join, join3};
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
 
-use super::disk::Disk;
+use super::ending::Ending;
 use super::faults::{self, Kind};
 use super::load::{self, Application, Phase};
 use super::machine::Machine;
-use super::operator::{Change, Operator, PATIENCE, Status};
+use super::operator::{Change, Operator, PATIENCE};
 use super::verdict::{Check, count, require};
 use super::world::World;
 use crate::kernel;
@@ -22,9 +22,6 @@ const RESTART_WITHIN: Duration = Duration::from_millis(200);
 const OUTAGE: Duration = Duration::from_secs(8);
 /// Clients get this long to notice that the cluster is healthy.
 const CLIENTS_RETURN: Duration = Duration::from_secs(2);
-/// What an empty storage node may take beyond its garbage allowance, in its largest segments: each of
-/// two lanes has one in use and one to follow.
-const SPARE_SEGMENTS: u64 = 4;
 
 pub(super) async fn play(world: &World) {
     let supervise = async {
@@ -79,9 +76,9 @@ impl Scenario<'_> {
         require!(lost.is_none(), Check::NoLoss, "{lost:?}");
 
         if world.plan.faults.ends_in_disaster {
-            self.check_disaster_is_reported().await;
+            Ending { world, operator }.check_disaster_is_reported().await;
         } else {
-            self.check_garbage_goes().await;
+            Ending { world, operator }.check_garbage_goes().await;
         }
     }
 
@@ -185,71 +182,5 @@ impl Scenario<'_> {
             sleep(RESTART_WITHIN).await;
         }
         self.world.with_role(None).iter().for_each(|client| self.world.retire(client));
-    }
-
-    async fn check_garbage_goes(&self) {
-        tracing::info!("DELETING");
-        self.delete_beside_a_slow_disk().await;
-        let is_empty = |it: &Status| it.chunks == 0 && !it.shows_damage();
-        self.operator.await_status(Check::Garbage, |it| it.healthy && is_empty(it)).await;
-        let (tuning, deadline) = (self.world.plan.settings.tuning, Instant::now() + PATIENCE);
-        let allowed = 2 * tuning.garbage_slack_bytes
-            + SPARE_SEGMENTS * tuning.max_segment_bytes.max(512 << 10);
-        for machine in self.world.machines() {
-            let Some(Disk::Storage(disk)) = machine.disk.borrow().clone() else { continue };
-            while disk.footprint() > allowed {
-                let (name, bytes) = (machine.name, disk.footprint());
-                require!(
-                    Instant::now() < deadline,
-                    Check::Garbage,
-                    "{name} still takes {bytes} bytes"
-                );
-                sleep(RESTART_WITHIN).await;
-            }
-        }
-        count("ending: all garbage went");
-    }
-
-    /// One node deletes later than the others, which no report may take for a lack of copies.
-    async fn delete_beside_a_slow_disk(&self) {
-        let delete = async {
-            load::delete_everything(&self.operator.client).await;
-            sleep(self.world.plan.settings.grace + OUTAGE).await;
-        };
-        let read_reports = async {
-            loop {
-                let status = self.operator.status().await;
-                let is_only_short =
-                    status.under_replicated_chunks > 0 && status.problems.len() == 1;
-                let is_false = is_only_short && !status.shows_damage();
-                require!(!is_false, Check::Health, "only garbage is short: {status:?}");
-                sleep(Duration::from_secs(1)).await;
-            }
-        };
-        let slow = kernel::pick(&self.world.with_role(Some(Role::Storage)));
-        let device = slow.disk.borrow().as_ref().expect("it has a disk").device().clone();
-        device.condition().is_slow_by = Duration::from_millis(kernel::pick(&[0, 300, 2000]));
-        tokio::select! {
-            () = delete => device.condition().is_slow_by = Duration::ZERO,
-            () = read_reports => unreachable!("it never ends"),
-        }
-    }
-
-    /// Destroys many disks at once. The cluster may then be healthy only if nothing was lost.
-    async fn check_disaster_is_reported(&self) {
-        tracing::info!("DISASTER");
-        self.operator.expects_losses.set(true);
-        let mut victims = self.world.with_role(Some(Role::Storage));
-        victims.retain(|_| kernel::chance(0.7));
-        faults::destroy(kernel::pick(&[Kind::LostDisk, Kind::OldDisk]), &victims);
-        for _ in 0..8 {
-            sleep(Duration::from_secs(1)).await;
-            if self.operator.status().await.healthy {
-                let lost = load::first_unreadable(&self.operator.client).await;
-                require!(lost.is_none(), Check::Health, "healthy, yet {lost:?}");
-                return count("ending: a disaster lost nothing");
-            }
-        }
-        count("ending: a disaster was reported");
     }
 }

@@ -19,6 +19,8 @@ pub(super) struct Condition {
     pub(super) latency: Duration,
     pub(super) is_slow_by: Duration,
     pub(super) is_full: bool,
+    /// It says that it has no room, and yet takes every write.
+    pub(super) is_nearly_full: bool,
     pub(super) fails_syncs: bool,
 }
 
@@ -48,7 +50,8 @@ impl Device {
     }
 
     fn free_bytes(&self) -> u64 {
-        if self.condition().is_full { 0 } else { 1 << 40 }
+        let Condition { is_full, is_nearly_full, .. } = *self.condition();
+        if is_full || is_nearly_full { 0 } else { 1 << 40 }
     }
 }
 

@@ -3,17 +3,20 @@
 //! - `calls` makes random calls on a few shared names, and `history` records them for the checker.
 //! - `scripts` are short sequences that check their own results.
 //! - `feeds` follows the changes to its own names, and waits for them.
+//! - `front` has scripts that go through an S3 front.
 //! - `neighbours` are rude on purpose.
 //! - `body` makes and checks the bytes.
 
 mod body;
 mod calls;
 mod feeds;
+mod front;
 mod history;
 mod neighbours;
 mod scripts;
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -79,14 +82,21 @@ impl Application {
         Self { number, config, load, feed_retention }
     }
 
-    /// Runs until `stop`, which cancels its calls.
-    pub(super) async fn run(self, stop: Shutdown) -> Result<(), Box<dyn Error>> {
-        let (client, mut tasks) = (Client::new(self.config)?, JoinSet::new());
+    /// Runs until `stop`, which cancels its calls. Its S3 front listens at `address`.
+    pub(super) async fn run(
+        self,
+        address: SocketAddr,
+        stop: Shutdown,
+    ) -> Result<(), Box<dyn Error>> {
+        let (client, mut tasks) = (Client::new(self.config.clone())?, JoinSet::new());
         watch_budget(client.budget(), false);
         for _ in 0..self.load.workers {
             tasks.spawn(Worker::new(client.clone(), self.number).work(self.load));
         }
         tasks.spawn(feeds::run(client.clone(), self.load.rest, self.feed_retention));
+        if self.number == 0 {
+            tasks.spawn(front::run(client.clone(), self.config, address, self.load));
+        }
         tasks.spawn(scripts::run(client, self.load));
         stop.cancelled().await;
         tasks.shutdown().await;
@@ -109,6 +119,18 @@ pub(super) async fn put_large_objects(client: &Client) {
         let _ = client.put(scripts::BUCKET, &name, body, PutOptions::default()).await;
     };
     join_all([(); 3].map(|()| put(history::next_number()))).await;
+}
+
+/// Sends each of so many parts of one upload twice, which makes the first garbage.
+pub(super) async fn send_parts_twice(client: &Client, parts: u32) {
+    let send = async {
+        let upload = &client.create_multipart(scripts::BUCKET, "twice", Default::default()).await?;
+        let part = |number| upload.put_part(number, Body::plain(content(0, 1)), None);
+        let numbers = futures::stream::iter((1..=parts).chain(1..=parts));
+        numbers.map(part).buffered(4 * PARALLEL_CALLS).try_collect::<Vec<_>>().await
+    };
+    let sent = send.await.map(drop);
+    require!(sent.is_ok(), Check::Recovery, "a healthy cluster takes no parts: {sent:?}");
 }
 
 /// Reads every name that the history has written.

@@ -105,14 +105,14 @@ async fn bucket_with_an_object_stays(client: &Client, bucket: &str) -> Result<()
     expect(client, bucket, "name", bytes?).await
 }
 
-async fn put(client: &Client, bucket: &str, name: &str) -> Result<&'static [u8]> {
+pub(super) async fn put(client: &Client, bucket: &str, name: &str) -> Result<&'static [u8]> {
     let write = next_number();
     let bytes = content(write, draw_size(0.02));
     let options = PutOptions { key: Some(Key::new(write.to_string())), ..Default::default() };
     client.put(bucket, name, Body::plain(bytes), options).await.map(|_| bytes)
 }
 
-async fn expect(client: &Client, bucket: &str, name: &str, bytes: &[u8]) -> Result<()> {
+pub(super) async fn expect(client: &Client, bucket: &str, name: &str, bytes: &[u8]) -> Result<()> {
     let read = async { client.get(bucket, name, GetOptions::default()).await?.bytes().await }.await;
     let is_wrong = match &read {
         Ok(found) => found != bytes,

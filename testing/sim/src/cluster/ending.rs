@@ -1,0 +1,143 @@
+//! The two ways in which a history ends: everything is deleted, or too many disks are destroyed.
+
+use std::time::Duration;
+
+use keelhaul_node::Role;
+use tokio::time::{Instant, sleep};
+
+use super::disk::Disk;
+use super::faults::{self, Kind};
+use super::load;
+use super::machine::Machine;
+use super::network::network;
+use super::operator::{Operator, PATIENCE, POLL, Status};
+use super::verdict::{Check, count, require};
+use super::world::World;
+use crate::kernel;
+
+const REPEATED_PARTS: u32 = 1000;
+/// What the keepers may read of the catalog to collect those. Their scans read each part many times
+/// meanwhile, but to read all the parts once for each would take several times this.
+const BYTES_PER_PART: u64 = 30_000;
+/// What an empty storage node may take beyond its garbage allowance, in its largest segments: each of
+/// two lanes has one in use and one to follow.
+const SPARE_SEGMENTS: u64 = 4;
+
+pub(super) struct Ending<'a> {
+    pub(super) world: &'a World,
+    pub(super) operator: &'a Operator<'a>,
+}
+
+impl Ending<'_> {
+    pub(super) async fn check_garbage_goes(&self) {
+        tracing::info!("DELETING");
+        if self.world.plan.faults.repeats_parts {
+            self.check_collection_is_linear().await;
+        }
+        match self.world.plan.faults.fills_root_shard {
+            true => self.delete_from_a_full_shard().await,
+            false => self.delete_beside_a_slow_disk().await,
+        }
+        let is_empty = |it: &Status| it.chunks == 0 && !it.shows_damage();
+        self.operator.await_status(Check::Garbage, |it| it.healthy && is_empty(it)).await;
+        let (tuning, deadline) = (self.world.plan.settings.tuning, Instant::now() + PATIENCE);
+        let allowed = 2 * tuning.garbage_slack_bytes
+            + SPARE_SEGMENTS * tuning.max_segment_bytes.max(512 << 10);
+        for machine in self.world.machines() {
+            let Some(Disk::Storage(disk)) = machine.disk.borrow().clone() else { continue };
+            while disk.footprint() > allowed {
+                let (name, bytes) = (machine.name, disk.footprint());
+                require!(
+                    Instant::now() < deadline,
+                    Check::Garbage,
+                    "{name} still takes {bytes} bytes"
+                );
+                sleep(POLL).await;
+            }
+        }
+        count("ending: all garbage went");
+    }
+
+    /// Work takes no time here, so work that grows faster than its input shows only in bytes read.
+    async fn check_collection_is_linear(&self) {
+        let (keepers, members) =
+            (self.world.with_role(Some(Role::Keeper)), self.world.with_role(Some(Role::Catalog)));
+        let bytes_read = || -> u64 {
+            let paths = members.iter().flat_map(|from| keepers.iter().map(|to| (from.ip, to.ip)));
+            paths.map(|(from, to)| network().bytes_carried(from, to)).sum()
+        };
+        let kept = self.operator.await_status(Check::Recovery, |it| it.healthy).await.chunks;
+        let send = load::send_parts_twice(&self.operator.client, REPEATED_PARTS);
+        faults::hold_down_during(&keepers, Machine::kill, send).await;
+        let (before, started) = (bytes_read(), Instant::now());
+        let has_collected =
+            |it: &Status| it.healthy && it.chunks < kept + u64::from(REPEATED_PARTS) * 3 / 2;
+        self.operator.await_status(Check::Garbage, has_collected).await;
+        let bytes = bytes_read() - before;
+        let allowed = BYTES_PER_PART * u64::from(REPEATED_PARTS);
+        tracing::info!("the keepers have read {bytes} bytes in {:?}", started.elapsed());
+        require!(bytes < allowed, Check::Garbage, "one upload cost the keepers {bytes} bytes");
+        count("ending: repeated parts were collected");
+    }
+
+    /// Only the keepers can free a full shard, so one must be able to take office in it.
+    async fn delete_from_a_full_shard(&self) {
+        let root = self.world.roster.borrow().shards[0].clone();
+        let mut members = self.world.with_role(Some(Role::Catalog));
+        members.retain(|member| root.contains(&member.address().to_string()));
+        members.iter().for_each(|member| member.device().condition().is_nearly_full = true);
+        let says_so = |it: &Status| it.problems.iter().any(|it| it.starts_with("shard 0 is full"));
+        self.operator.await_status(Check::Health, |it| !it.healthy && says_so(it)).await;
+        self.world.with_role(Some(Role::Keeper)).iter().for_each(|keeper| keeper.kill());
+        load::delete_everything(&self.operator.client).await;
+        let is_all_that_is_wrong = |it: &Status| says_so(it) && it.problems.len() == 1;
+        self.operator
+            .await_status(Check::Garbage, |it| is_all_that_is_wrong(it) && it.chunks == 0)
+            .await;
+        members.iter().for_each(|member| member.device().condition().is_nearly_full = false);
+        count("ending: a full shard was emptied");
+    }
+
+    /// One node deletes later than the others, which no report may take for a lack of copies.
+    async fn delete_beside_a_slow_disk(&self) {
+        let delete = async {
+            load::delete_everything(&self.operator.client).await;
+            sleep(self.world.plan.settings.grace + 8 * POLL).await;
+        };
+        let read_reports = async {
+            loop {
+                let status = self.operator.status().await;
+                let is_only_short =
+                    status.under_replicated_chunks > 0 && status.problems.len() == 1;
+                let is_false = is_only_short && !status.shows_damage();
+                require!(!is_false, Check::Health, "only garbage is short: {status:?}");
+                sleep(POLL).await;
+            }
+        };
+        let slow = kernel::pick(&self.world.with_role(Some(Role::Storage)));
+        let device = slow.device();
+        device.condition().is_slow_by = Duration::from_millis(kernel::pick(&[0, 300, 2000]));
+        tokio::select! {
+            () = delete => device.condition().is_slow_by = Duration::ZERO,
+            () = read_reports => unreachable!("it never ends"),
+        }
+    }
+
+    /// Destroys many disks at once. The cluster may then be healthy only if nothing was lost.
+    pub(super) async fn check_disaster_is_reported(&self) {
+        tracing::info!("DISASTER");
+        self.operator.expects_losses.set(true);
+        let mut victims = self.world.with_role(Some(Role::Storage));
+        victims.retain(|_| kernel::chance(0.7));
+        faults::destroy(kernel::pick(&[Kind::LostDisk, Kind::OldDisk]), &victims);
+        for _ in 0..8 {
+            sleep(POLL).await;
+            if self.operator.status().await.healthy {
+                let lost = load::first_unreadable(&self.operator.client).await;
+                require!(lost.is_none(), Check::Health, "healthy, yet {lost:?}");
+                return count("ending: a disaster lost nothing");
+            }
+        }
+        count("ending: a disaster was reported");
+    }
+}
