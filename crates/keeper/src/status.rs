@@ -29,7 +29,7 @@ pub struct Report {
     /// Why it is not healthy, for people.
     pub problems: Vec<String>,
     /// What needs an operator, although it is no reason not to stop the next node.
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
     /// Each counted once, with those that await collection.
     pub chunks: u64,
     pub bytes: u64,
@@ -47,6 +47,34 @@ pub struct Report {
     pub reported_by: String,
     pub shards: Vec<ShardReport>,
     pub nodes: Vec<NodeReport>,
+}
+
+/// Something that needs an operator.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Warning {
+    pub kind: WarningKind,
+    /// Its name among the report's `nodes`, if it is about one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<String>,
+    /// For people.
+    pub message: String,
+}
+
+/// What a [`Warning`] is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WarningKind {
+    /// A storage node's disk should be replaced.
+    UnreadableFiles,
+    /// A storage node gets no groups until it is restarted.
+    DiskKeptFailing,
+    /// A catalog member's disk or quota is nearly used up.
+    MemberFull,
+    /// New uploads get a narrower code than the cluster once had, or none.
+    NarrowerCoding,
+    /// A kind that a later version has added.
+    #[serde(other)]
+    Other,
 }
 
 /// One shard of the catalog.

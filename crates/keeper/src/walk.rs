@@ -100,12 +100,6 @@ impl Copies {
         known.len() < self.scheme().data() && self.held.iter().all(|(_, it)| !it.damaged)
     }
 
-    /// Whether all that is left is one copy or piece, too damaged to say whose it is. It cannot be
-    /// repaired. If the catalog names it, it is for the audit to report, and if not, for the sweep.
-    pub(crate) fn is_nameless(&self) -> bool {
-        self.held.len() == 1 && self.model().is_none()
-    }
-
     pub(crate) fn owner(&self) -> Option<&Owner> {
         self.model()?.owner.as_ref()
     }

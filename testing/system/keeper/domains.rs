@@ -159,5 +159,5 @@ fn a_drain_that_narrows_the_coding_is_announced_and_then_stays_in_the_report() {
     let said = drain("storage-9");
     assert!(said.starts_with("warning: 6+3 needs 10") && said.contains("kept as 4+2"), "{said}");
     let status = cluster.wait_status("it codes as 4+2", |status| status["scheme"] == "4+2");
-    assert!(status["warnings"][0].as_str().is_some_and(|it| said.contains(it)), "{status:#}");
+    assert_eq!(status["warnings"][0]["kind"], "narrower_coding");
 }

@@ -174,6 +174,31 @@ fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
     wait_lost(&cluster, ["master".to_owned()]);
 }
 
+/// The comparison of copies must show it, since a large store's audit takes days to come by.
+#[test]
+fn p1_h_damage_to_an_only_copy_counts_as_soon_as_it_is_found() {
+    let server = Cluster::builder().set("storage.scrub_pause=1s").serve();
+    let file = server.dir().join("master");
+    let bytes = body(7, MIB);
+    fs::write(&file, &bytes).unwrap();
+    server.run(&["mb", "kh://media"]);
+    server.run(&["cp", file.to_str().unwrap(), "kh://media/master"]);
+    fs::remove_file(file).unwrap();
+    server.wait_healthy();
+
+    let target = &bytes[200_000..][..32];
+    let find = |path: PathBuf| {
+        let at = fs::read(&path).ok()?.windows(32).position(|bytes| bytes == target)?;
+        Some((fs::File::options().write(true).open(path).unwrap(), at))
+    };
+    let (file, at) = files_under(server.dir()).into_iter().find_map(find).expect("the bytes");
+    file.write_at(&[!target[0]], at as u64).unwrap();
+    let status = server.wait_status("the scrubber has found it", |status| {
+        status["nodes"].as_array().into_iter().flatten().any(|node| node["damaged_chunks"] == 1)
+    });
+    assert!(has_problem(&status, "short of copies"), "{status:#}");
+}
+
 #[test]
 fn p1_h_it_is_not_healthy_after_a_restart_until_the_audit_ends_nor_when_audits_stall() {
     let points = tempfile::tempdir().unwrap();

@@ -6,6 +6,7 @@
 //! are older, so they count only while the storage nodes are the processes that it audited.
 
 mod short;
+mod warnings;
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -41,9 +42,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     );
     let shards = shard_reports(&members);
     problems.extend(shard_problems(&shards));
-    let mut warnings = disk_warnings(&survey);
-    warnings.extend(member_warnings(&members));
-    warnings.extend(coding_warning(&map).filter(|_| keeper.config.erasure_coding));
+    let warnings = warnings::all(&survey, &members, keeper.config.erasure_coding);
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
     problems
@@ -121,12 +120,6 @@ fn shard_problems(shards: &[ShardReport]) -> Vec<String> {
     problems
 }
 
-fn member_warnings(members: &[(ShardId, MemberStatus)]) -> impl Iterator<Item = String> {
-    members.iter().filter(|(_, member)| member.is_full).map(|(shard, member)| {
-        format!("shard {shard} at {}: its disk or its quota is nearly used up", member.address)
-    })
-}
-
 /// What the audit has found, and what it has yet to look into.
 fn audit_problems(survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
@@ -148,32 +141,6 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
         problems.push(format!("{first}{others}, and the audit of the disks has yet to end"));
     }
     problems
-}
-
-/// The chunks in an unreadable file count as missing until repair has replaced them. After that the
-/// disk is still bad, and an unhealthy cluster would only keep the operator from replacing it.
-///
-/// A broken node's disk has nothing left to fail at once its groups have gone, so it seems well. But
-/// it gets no groups, and a drain or a move that needs it would wait with no reason given.
-fn disk_warnings(survey: &Survey) -> Vec<String> {
-    let mut warnings = Vec::new();
-    for StorageNode { id, name, broken, .. } in &survey.map.storage_nodes {
-        if let Some(files @ 1..) = survey.status(*id).map(|status| status.unreadable_files) {
-            warnings.push(format!("{name}: {files} files have unreadable parts; replace its disk"));
-        }
-        if *broken {
-            warnings.push(format!(
-                "{name}: its disk kept failing, so it is given no groups; see to the disk, and restart the node"
-            ));
-        }
-    }
-    warnings
-}
-
-/// Groups are never removed, so the widest shows what the cluster could once do.
-fn coding_warning(map: &ClusterMap) -> Option<String> {
-    let widest = map.groups.iter().map(|group| group.scheme()).max_by_key(|it| it.pieces())?;
-    placement::narrowing(widest, map.scheme())
 }
 
 /// Whether the leader is about to move or add groups.
@@ -255,11 +222,15 @@ fn member_report(
         transport::Role::Leader => "leader",
         transport::Role::Follower => "follower",
     });
-    let name = format!("shard {shard} at {address}");
+    let name = member_name(shard, &address);
     NodeReport {
         state: role.map(str::to_owned),
         ..NodeReport::new(&name, Role::Catalog, &address, state.err())
     }
+}
+
+fn member_name(shard: ShardId, address: &str) -> String {
+    format!("shard {shard} at {address}")
 }
 
 fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
@@ -283,23 +254,4 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
         damaged_chunks: status.damaged_chunks,
     };
     NodeReport { problem: problem.map(str::to_owned), disk: Some(disk), ..report }
-}
-
-#[cfg(test)]
-mod tests {
-    use keelhaul_model::NodeId;
-    use keelhaul_model::chunk::NodeStatus;
-
-    use super::*;
-    use crate::roster::tests::roster;
-
-    #[test]
-    fn a_disk_with_unreadable_files_is_named() {
-        let status = |unreadable_files| Ok(NodeStatus { unreadable_files, ..Default::default() });
-        let map = placement::first_map("c", &roster(3, 3)).unwrap().into();
-        let survey =
-            Survey { map, statuses: [(NodeId(1), status(0)), (NodeId(2), status(4))].into() };
-        let expected = "s0001: 4 files have unreadable parts; replace its disk";
-        assert_eq!(disk_warnings(&survey), [expected]);
-    }
 }

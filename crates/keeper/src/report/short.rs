@@ -84,7 +84,6 @@ impl Counter<'_> {
         let is_short = |copies: &Copies| {
             self.domains.spread(scheme, copies.intact().filter(|it| counted.contains(it))) < wanted
                 && !copies.is_remnant()
-                && !copies.is_nameless()
         };
         let mut comparison = Comparison::start(&self.keeper.storage, &holders).await?;
         let mut short = 0;

@@ -48,7 +48,7 @@ impl Metrics {
             ("scrub_passes", "Times the scrubber has checked every chunk", &self.scrub_passes),
             ("damage_found", "Times a chunk was found to be damaged", &self.damage_found),
             ("disk_failures", "Writes and syncs that failed", &self.disk_failures),
-            ("unreadable_files", "Files not read in full at the start", &self.unreadable_files),
+            ("unreadable_files", "Files that could not be read in full", &self.unreadable_files),
         ] {
             registry.register(name, help, counter.clone());
         }

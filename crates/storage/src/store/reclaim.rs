@@ -11,6 +11,7 @@ use super::files::{FileId, Kind};
 use super::heap::{self, Garbage, SLOT_BYTES};
 use super::index::{Sealed, SegmentUse};
 use super::record::{self, Record};
+use super::salvage::is_damage;
 use super::segment::{ENTRY_BYTES, SegmentWriter};
 use super::{Core, Error, Store};
 use keelhaul_model::ColumnId;
@@ -181,9 +182,11 @@ impl Reclaimer<'_> {
         let mut moved = Vec::with_capacity(chunks.len());
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for (&(column, sealed), count) in chunks.iter().zip(1..) {
-            let bytes = self.0.read_record(&sealed, record::length(&sealed)).inspect_err(|_| {
-                self.0.index.write().segments.entry(sealed.file()).or_default().pinned = true;
-            })?;
+            let bytes =
+                self.0.read_record(&sealed, record::length(&sealed)).inspect_err(|error| {
+                    self.0.metrics.unreadable_files.inc_by(is_damage(error).into());
+                    self.0.index.write().segments.entry(sealed.file()).or_default().pinned = true;
+                })?;
             batch.push(Record { column, sealed, parts: [bytes, Vec::new()] });
             batch_bytes += sealed.footprint();
             let is_full = batch_bytes >= COPY_BATCH_BYTES || batch.len() == COPY_BATCH_RECORDS;

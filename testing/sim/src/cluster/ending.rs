@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelhaul_keeper::status::{Report, WarningKind};
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
 
@@ -10,7 +11,7 @@ use super::faults::{self, Kind};
 use super::load;
 use super::machine::Machine;
 use super::network::network;
-use super::operator::{Operator, PATIENCE, POLL, Status};
+use super::operator::{Operator, PATIENCE, POLL};
 use super::verdict::{Check, count, require};
 use super::world::World;
 use crate::kernel;
@@ -23,6 +24,15 @@ const BYTES_PER_PART: u64 = 30_000;
 /// two lanes has one in use and one to follow.
 const SPARE_SEGMENTS: u64 = 4;
 
+/// What is wrong while everything is deleted.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Hindrance {
+    SlowDisk,
+    FullRootShard,
+    /// A storage node is down meanwhile, and comes back with damage.
+    DamagedGarbage,
+}
+
 pub(super) struct Ending<'a> {
     pub(super) world: &'a World,
     pub(super) operator: &'a Operator<'a>,
@@ -34,19 +44,27 @@ impl Ending<'_> {
         if self.world.plan.faults.repeats_parts {
             self.check_collection_is_linear().await;
         }
-        match self.world.plan.faults.fills_root_shard {
-            true => self.delete_from_a_full_shard().await,
-            false => self.delete_beside_a_slow_disk().await,
+        match self.world.plan.faults.hindrance {
+            Hindrance::SlowDisk => self.delete_beside_a_slow_disk().await,
+            Hindrance::FullRootShard => self.delete_from_a_full_shard().await,
+            Hindrance::DamagedGarbage => self.delete_without_one_node().await,
         }
-        let is_empty = |it: &Status| it.chunks == 0 && !it.shows_damage();
+        let is_empty = |it: &Report| it.chunks == 0 && !shows_damage(it);
         self.operator.await_status(Check::Garbage, |it| it.healthy && is_empty(it)).await;
         let (tuning, deadline) = (self.world.plan.settings.tuning, Instant::now() + PATIENCE);
         let allowed = 2 * tuning.garbage_slack_bytes
             + SPARE_SEGMENTS * tuning.max_segment_bytes.max(512 << 10);
         for machine in self.world.machines() {
-            let Some(Disk::Storage(disk)) = machine.disk.borrow().clone() else { continue };
-            while disk.footprint() > allowed {
-                let (name, bytes) = (machine.name, disk.footprint());
+            while let Some(Disk::Storage(disk)) = { machine.disk.borrow().clone() }
+                && let bytes = disk.footprint()
+                && bytes > allowed
+            {
+                // The space of an unreadable file does not come back, and the report must say so.
+                let status = self.operator.status().await;
+                for bad in self.operator.warned_of(&status, WarningKind::UnreadableFiles) {
+                    faults::replace_disk(&bad);
+                }
+                let name = machine.name;
                 require!(
                     Instant::now() < deadline,
                     Check::Garbage,
@@ -71,7 +89,7 @@ impl Ending<'_> {
         faults::hold_down_during(&keepers, Machine::kill, send).await;
         let (before, started) = (bytes_read(), Instant::now());
         let has_collected =
-            |it: &Status| it.healthy && it.chunks < kept + u64::from(REPEATED_PARTS) * 3 / 2;
+            |it: &Report| it.healthy && it.chunks < kept + u64::from(REPEATED_PARTS) * 3 / 2;
         self.operator.await_status(Check::Garbage, has_collected).await;
         let bytes = bytes_read() - before;
         let allowed = BYTES_PER_PART * u64::from(REPEATED_PARTS);
@@ -86,16 +104,27 @@ impl Ending<'_> {
         let mut members = self.world.with_role(Some(Role::Catalog));
         members.retain(|member| root.contains(&member.address().to_string()));
         members.iter().for_each(|member| member.device().condition().is_nearly_full = true);
-        let says_so = |it: &Status| it.problems.iter().any(|it| it.starts_with("shard 0 is full"));
+        let says_so = |it: &Report| it.shards.first().is_some_and(|root| root.is_full());
         self.operator.await_status(Check::Health, |it| !it.healthy && says_so(it)).await;
         self.world.with_role(Some(Role::Keeper)).iter().for_each(|keeper| keeper.kill());
         load::delete_everything(&self.operator.client).await;
-        let is_all_that_is_wrong = |it: &Status| says_so(it) && it.problems.len() == 1;
+        let is_all_that_is_wrong = |it: &Report| says_so(it) && it.problems.len() == 1;
         self.operator
             .await_status(Check::Garbage, |it| is_all_that_is_wrong(it) && it.chunks == 0)
             .await;
         members.iter().for_each(|member| member.device().condition().is_nearly_full = false);
         count("ending: a full shard was emptied");
+    }
+
+    /// What it has kept is then the only copy of some garbage, and may not even say whose it was.
+    async fn delete_without_one_node(&self) {
+        let absent = [kernel::pick(&self.world.with_role(Some(Role::Storage)))];
+        let delete = async {
+            load::delete_everything(&self.operator.client).await;
+            sleep(self.world.plan.settings.grace + 4 * POLL).await;
+            faults::destroy(Kind::Damage, &absent);
+        };
+        faults::hold_down_during(&absent, Machine::kill, delete).await;
     }
 
     /// One node deletes later than the others, which no report may take for a lack of copies.
@@ -104,12 +133,13 @@ impl Ending<'_> {
             load::delete_everything(&self.operator.client).await;
             sleep(self.world.plan.settings.grace + 8 * POLL).await;
         };
+        let has_bad_sectors = self.world.machines().iter().any(|it| it.has_bad_sectors.get());
         let read_reports = async {
             loop {
                 let status = self.operator.status().await;
                 let is_only_short =
                     status.under_replicated_chunks > 0 && status.problems.len() == 1;
-                let is_false = is_only_short && !status.shows_damage();
+                let is_false = is_only_short && !shows_damage(&status) && !has_bad_sectors;
                 require!(!is_false, Check::Health, "only garbage is short: {status:?}");
                 sleep(POLL).await;
             }
@@ -128,8 +158,20 @@ impl Ending<'_> {
         tracing::info!("DISASTER");
         self.operator.expects_losses.set(true);
         let mut victims = self.world.with_role(Some(Role::Storage));
-        victims.retain(|_| kernel::chance(0.7));
-        faults::destroy(kernel::pick(&[Kind::LostDisk, Kind::OldDisk]), &victims);
+        let is_alone = victims.len() == 1;
+        victims.retain(|_| is_alone || kernel::chance(0.7));
+        let kind = kernel::pick(&[Kind::LostDisk, Kind::OldDisk, Kind::Damage]);
+        faults::destroy(kind, &victims);
+        if kind == Kind::Damage {
+            // No report can know of it until a read or the scrub has met it.
+            let lost = load::first_unreadable(&self.operator.client).await;
+            let is_false = lost.is_some() && self.operator.status().await.healthy;
+            require!(!is_false, Check::Health, "healthy, yet {lost:?}");
+            return count(format!(
+                "ending: damage {}",
+                lost.map_or("lost nothing", |_| "was reported")
+            ));
+        }
         for _ in 0..8 {
             sleep(POLL).await;
             if self.operator.status().await.healthy {
@@ -140,4 +182,8 @@ impl Ending<'_> {
         }
         count("ending: a disaster was reported");
     }
+}
+
+fn shows_damage(report: &Report) -> bool {
+    report.nodes.iter().flat_map(|node| &node.disk).any(|disk| disk.damaged_chunks > 0)
 }

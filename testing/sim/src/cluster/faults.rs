@@ -188,7 +188,14 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
             on_disk(victim, time, |disk, is_on| disk.is_slow_by = slowness * is_on.into()).await;
         }
         Kind::FullDisk => on_disk(victim, time, |disk, is_on| disk.is_full = is_on).await,
-        Kind::FailedSync => on_disk(victim, time, |disk, is_on| disk.fails_syncs = is_on).await,
+        Kind::FailedSync => {
+            // Some begin in the middle of a start.
+            if kernel::chance(0.3) {
+                hold_down(alone, Machine::kill, Duration::ZERO).await;
+                sleep(world.plan.disk_latency.mul_f64(3.0 * kernel::fraction())).await;
+            }
+            on_disk(victim, time, |disk, is_on| disk.fails_syncs = is_on).await;
+        }
         Kind::Damage | Kind::BadSectors | Kind::LostDisk | Kind::OldDisk => {
             unreachable!("it does not pass")
         }
@@ -257,7 +264,8 @@ pub(super) fn destroy(kind: Kind, victims: &[Rc<Machine>]) {
         let disk = victim.disk.borrow().clone().expect("it has a disk");
         let replacement = match (kind, victim.old_disk.take()) {
             (Kind::Damage | Kind::BadSectors, _) => {
-                victim.has_bad_sectors.set(kind == Kind::BadSectors);
+                victim.has_bad_sectors.update(|has| has || kind == Kind::BadSectors);
+                victim.was_damaged.set(true);
                 disk.damage(kind == Kind::BadSectors);
                 continue;
             }
@@ -269,14 +277,12 @@ pub(super) fn destroy(kind: Kind, victims: &[Rc<Machine>]) {
     }
 }
 
-/// A node goes on with bad sectors, but may never be well again until its disk is replaced.
-pub(super) fn replace_bad_disks(world: &World) {
-    for machine in world.machines().iter().filter(|machine| machine.has_bad_sectors.take()) {
-        tracing::info!("REPLACING the disk of {}", machine.name);
-        machine.kill();
-        machine.disk.replace_with(|disk| disk.as_ref().map(Disk::emptied));
-        machine.old_disk.take();
-    }
+pub(super) fn replace_disk(machine: &Machine) {
+    tracing::info!("REPLACING the disk of {}", machine.name);
+    machine.kill();
+    machine.disk.replace_with(|disk| disk.as_ref().map(Disk::emptied));
+    machine.old_disk.take();
+    machine.has_bad_sectors.set(false);
 }
 
 /// Takes a copy of some disks, for [`Kind::OldDisk`].

@@ -33,6 +33,8 @@ pub(super) struct Machine {
     /// What its disk held in an earlier round.
     pub(super) old_disk: RefCell<Option<Disk>>,
     pub(super) has_bad_sectors: Cell<bool>,
+    /// Any disk that it has had was given damage or bad sectors.
+    pub(super) was_damaged: Cell<bool>,
     /// How many faults keep it from being started.
     pub(super) held_down: Cell<u32>,
     /// A fault of a storm is in force on it.
@@ -62,6 +64,7 @@ impl Machine {
             disk: RefCell::default(),
             old_disk: RefCell::default(),
             has_bad_sectors: Cell::new(false),
+            was_damaged: Cell::new(false),
             held_down: Cell::new(0),
             is_faulty: Cell::new(false),
             may_stop: Cell::new(false),

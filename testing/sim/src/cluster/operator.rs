@@ -1,14 +1,16 @@
 //! The operator, who reads the health report and changes the cluster's size, through the gateways.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keelhaul_client::{Client, ErrorKind};
+use keelhaul_keeper::status::{Report, WarningKind};
 use keelhaul_node::Role;
-use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::load::TENANT;
+use super::machine::Machine;
 use super::servers::CLUSTER_ID;
 use super::verdict::{Check, count, require};
 use super::world::World;
@@ -17,39 +19,10 @@ use crate::kernel;
 /// How long the cluster may take over anything once the faults have stopped, as in the fault suite.
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 pub(super) const POLL: Duration = Duration::from_secs(1);
-/// Long enough for a report to show what the last action did.
-const POLLS_BEFORE_ACTING: u32 = 6;
+/// A restart could hide a bug by curing it, so the cluster first gets half of [`PATIENCE`] to itself.
+const RESTART_AFTER: Duration = Duration::from_secs(60);
 /// From this many failure domains on, chunks are coded.
 const CODED_FROM: usize = 7;
-
-/// The part of the health report that is looked at.
-#[derive(Debug, Default, Deserialize)]
-#[serde(default)]
-pub(super) struct Status {
-    pub(super) healthy: bool,
-    pub(super) problems: Vec<String>,
-    pub(super) warnings: Vec<String>,
-    pub(super) changes: Vec<String>,
-    pub(super) roster_revision: u64,
-    pub(super) chunks: u64,
-    pub(super) lost_chunks: u64,
-    pub(super) unreachable_chunks: u64,
-    pub(super) under_replicated_chunks: u64,
-    nodes: Vec<Node>,
-    pub(super) coded_bytes: u64,
-}
-
-impl Status {
-    pub(super) fn shows_damage(&self) -> bool {
-        self.nodes.iter().any(|node| node.damaged_chunks > 0)
-    }
-}
-
-#[derive(Debug, Default, Deserialize)]
-#[serde(default)]
-struct Node {
-    damaged_chunks: u64,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Change {
@@ -101,14 +74,14 @@ impl<'a> Operator<'a> {
     }
 
     /// Asks for a report, and holds it against what is known of the servers.
-    pub(super) async fn status(&self) -> Status {
+    pub(super) async fn status(&self) -> Report {
         let revision = self.world.roster.borrow().revision;
         let mut down = self.world.machines();
         down.retain(|it| self.world.is_listed(it) && it.process().is_none());
         let starts = Vec::from_iter(down.iter().map(|it| it.starts.get()));
-        let status: Status = match self.client.admin_status().await {
+        let status: Report = match self.client.admin_status().await {
             Ok(json) => serde_json::from_str(&json).expect("the report is JSON"),
-            Err(error) => Status { problems: vec![error.to_string()], ..Status::default() },
+            Err(error) => Report { problems: vec![error.to_string()], ..Report::default() },
         };
         tracing::debug!(?status, "the health report");
         require!(status.lost_chunks == 0 || self.expects_losses.get(), Check::NoLoss, "{status:?}");
@@ -117,6 +90,14 @@ impl<'a> Operator<'a> {
                 let name = machine.name;
                 require!(machine.starts.get() > starts, Check::Health, "healthy, with {name} down");
             }
+        }
+        for machine in self.warned_of(&status, WarningKind::UnreadableFiles) {
+            let name = machine.name;
+            require!(
+                machine.was_damaged.get(),
+                Check::Health,
+                "the sound disk of {name} is to be replaced"
+            );
         }
         if status.unreachable_chunks > 0 {
             count("a report showed unreachable chunks");
@@ -131,34 +112,33 @@ impl<'a> Operator<'a> {
     pub(super) async fn await_status(
         &self,
         check: Check,
-        wanted: impl Fn(&Status) -> bool,
-    ) -> Status {
+        wanted: impl Fn(&Report) -> bool,
+    ) -> Report {
         let deadline = Instant::now() + PATIENCE;
-        let mut polls = 0;
+        let mut next_restart = Instant::now() + RESTART_AFTER;
         loop {
             let status = self.status().await;
             if wanted(&status) {
                 return status;
             }
-            polls += 1;
             require!(Instant::now() < deadline, check, "after {PATIENCE:?}: {status:?}");
-            if polls % POLLS_BEFORE_ACTING == 0 {
-                self.heed_warnings(&status);
+            if Instant::now() >= next_restart {
+                for machine in self.warned_of(&status, WarningKind::DiskKeptFailing) {
+                    tracing::info!("RESTARTING {}, as the report advises", machine.name);
+                    machine.terminate();
+                    next_restart = Instant::now() + RESTART_AFTER / 4;
+                }
             }
             sleep(POLL).await;
         }
     }
 
-    fn heed_warnings(&self, status: &Status) {
-        for machine in self.world.machines() {
-            let is_about_it =
-                |warning: &&String| warning.starts_with(&format!("{}:", machine.name));
-            if status.warnings.iter().filter(is_about_it).any(|it| it.ends_with("restart the node"))
-            {
-                tracing::info!("RESTARTING {}, as the report advises", machine.name);
-                machine.terminate();
-            }
-        }
+    /// The machines of which a report has this kind of warning.
+    pub(super) fn warned_of(&self, status: &Report, kind: WarningKind) -> Vec<Rc<Machine>> {
+        let warnings = || status.warnings.iter().filter(|warning| warning.kind == kind);
+        let mut machines = self.world.machines();
+        machines.retain(|machine| warnings().any(|it| it.node.as_deref() == Some(machine.name)));
+        machines
     }
 
     pub(super) async fn await_healthy(&self) {
@@ -171,7 +151,7 @@ impl<'a> Operator<'a> {
     pub(super) async fn await_settled(&self) {
         let revision = self.world.roster.borrow().revision;
         let is_settled =
-            |it: &Status| it.healthy && it.changes.is_empty() && it.roster_revision == revision;
+            |it: &Report| it.healthy && it.changes.is_empty() && it.roster_revision == revision;
         self.await_status(Check::Recovery, is_settled).await;
         tracing::info!("SETTLED");
         for machine in self.world.machines() {
@@ -207,7 +187,7 @@ impl<'a> Operator<'a> {
         let are_all_listed =
             world.with_role(Some(Role::Catalog)).iter().all(|it| world.is_listed(it));
         match change {
-            Change::AddStorage if !has_racks => {
+            Change::AddStorage if !has_racks && roster.copies > 1 => {
                 world.add(Role::Storage);
                 self.most_storage_nodes.set(most.max(roster.storage.len() + 1));
             }

@@ -6,6 +6,7 @@ use fastrand::Rng;
 use keelhaul_mux::tls::RecordLayer;
 use keelhaul_storage::Tuning;
 
+use super::ending::Hindrance;
 use super::faults::Kind;
 use super::load::Neighbour;
 use super::network;
@@ -23,7 +24,8 @@ pub(super) struct Plan {
 
 #[derive(Debug)]
 pub(super) struct Size {
-    /// Chunks are coded as 4+2 from seven, and as 6+3 from ten.
+    /// One keeps single copies, as `keelhaul serve` does. Chunks are coded as 4+2 from seven, and
+    /// as 6+3 from ten.
     pub(super) storage_nodes: usize,
     pub(super) gateways: usize,
     pub(super) keepers: usize,
@@ -48,6 +50,8 @@ pub(super) struct Settings {
     pub(super) abandon_after: Duration,
     pub(super) retry_window: Duration,
     pub(super) scrub_pause: Duration,
+    /// A slow audit stands for that of a large cluster.
+    pub(super) audit_rate: u32,
     pub(super) tuning: Tuning,
 }
 
@@ -82,9 +86,9 @@ pub(super) struct Faults {
     pub(super) outage_chance: f64,
     /// Whether it ends by losing more than the cluster can bear, to see if the report says so.
     pub(super) ends_in_disaster: bool,
-    /// Whether the root shard is nearly full while everything is deleted.
-    pub(super) fills_root_shard: bool,
-    /// Whether an upload sends all its parts twice before that.
+    /// What is wrong while everything is deleted, if there is no disaster.
+    pub(super) hindrance: Hindrance,
+    /// Whether an upload sends all its parts twice just before that.
     pub(super) repeats_parts: bool,
     /// Who comes once the faults have stopped.
     pub(super) neighbour: Option<Neighbour>,
@@ -93,9 +97,10 @@ pub(super) struct Faults {
 impl Plan {
     pub(super) fn draw(seed: u64) -> Self {
         let dice = &mut Dice(Rng::with_seed(seed));
+        let storage_nodes = dice.pick(&[1, 3, 3, 3, 4, 4, 4, 5, 6, 7, 7, 7, 8, 10]);
         Self {
             size: Size {
-                storage_nodes: dice.pick(&[3, 3, 3, 4, 4, 4, 5, 6, 7, 7, 7, 8, 10]),
+                storage_nodes,
                 gateways: dice.pick(&[1, 2, 2, 3]),
                 keepers: dice.pick(&[1, 2]),
                 shards: dice.pick(&[1, 1, 2]),
@@ -112,7 +117,15 @@ impl Plan {
                 names: dice.pick(&[2, 8, 64]),
                 large_share: dice.pick(&[0.01, 0.03, 0.1]),
             },
-            faults: Faults::draw(dice),
+            faults: match Faults::draw(dice) {
+                faults if storage_nodes > 1 => faults,
+                faults => Faults {
+                    destroy_chance: 0.0,
+                    outage_chance: 0.0,
+                    ends_in_disaster: dice.0.bool(),
+                    ..faults
+                },
+            },
             network: network::Settings {
                 latency: Duration::from_micros(dice.pick(&[20, 200, 2000])),
                 receive_buffer_bytes: dice.pick(&[16 << 10, 256 << 10, 4 << 20]),
@@ -144,6 +157,7 @@ impl Settings {
             abandon_after: dice.millis(&[1000, 4000, 8000]),
             retry_window: dice.millis(&[5000, 900_000]),
             scrub_pause: dice.millis(&[3000, 6000]),
+            audit_rate: dice.pick(&[1, 2000, 2000]),
             tuning: Tuning {
                 heap_file_slots: dice.pick(&[64, 1024]),
                 first_segment_bytes: 64 << 10,
@@ -170,7 +184,12 @@ impl Faults {
             change_chance: dice.pick(&[0.0, 0.3, 0.8]),
             ends_in_disaster: dice.0.f64() < 0.2,
             neighbour: (dice.0.f64() < 0.1).then(|| dice.pick(&Neighbour::ALL)),
-            fills_root_shard: dice.0.f64() < 0.2,
+            hindrance: dice.pick(&[
+                Hindrance::SlowDisk,
+                Hindrance::SlowDisk,
+                Hindrance::FullRootShard,
+                Hindrance::DamagedGarbage,
+            ]),
             repeats_parts: dice.0.f64() < 0.1,
         }
     }

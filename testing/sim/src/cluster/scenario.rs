@@ -58,9 +58,9 @@ impl Scenario<'_> {
         }
 
         tracing::info!("CALM");
-        faults::replace_bad_disks(world);
         operator.await_settled().await;
         self.check_service().await;
+        load::try_everything(&operator.client).await;
         if let Some(neighbour) = world.plan.faults.neighbour {
             tracing::info!("NEIGHBOUR {neighbour:?}");
             count(neighbour.counted_as());
@@ -136,7 +136,14 @@ impl Scenario<'_> {
 
     /// An operator would wait for this before taking another disk away.
     async fn await_repair(&self, has_damage: bool) {
-        faults::replace_bad_disks(self.world);
+        let mut bad = self.world.machines();
+        bad.retain(|machine| machine.has_bad_sectors.get());
+        if !bad.is_empty() {
+            // The cluster must recover with them. But they go on doing damage, and it bears that in
+            // only one failure domain.
+            self.operator.await_settled().await;
+            bad.iter().for_each(|machine| faults::replace_disk(machine));
+        }
         if has_damage {
             // No report can know of it until the scrub has come by. A member's comes every 5 s.
             self.operator.await_healthy().await;

@@ -145,7 +145,7 @@ fn keeper(
         retention: Time(RETENTION),
         feed_retention: Time(settings.retry_window),
         repair_rate: Rate(100_000_000),
-        audit_rate: 2000.try_into().expect("it is not zero"),
+        audit_rate: settings.audit_rate.try_into().expect("it is not zero"),
     }
 }
 

@@ -30,7 +30,7 @@ impl World {
     pub(super) fn new(plan: Plan, credentials: Credentials) -> Self {
         let roster = Roster {
             revision: 1,
-            copies: 3,
+            copies: plan.size.storage_nodes.min(3),
             shards: Vec::new(),
             catalog_domains: Default::default(),
             gateways: Default::default(),

@@ -172,8 +172,7 @@ impl Worker {
             (json!(range.clone().map(|it| [it.start, it.end])), class.into());
         let mut stall = (class == "load" && kernel::chance(0.1)).then(draw_stall);
         // A version that is replaced goes after a grace that is very short here.
-        let may_fail = class == "load" && (range.is_some() || stall.is_some());
-        self.record(request, may_fail, async |client| {
+        self.record(request, stall.is_some(), async |client| {
             let options = GetOptions { range: range.map(Into::into), ..Default::default() };
             let mut download = client.get(BUCKET, name, options).await?;
             let (info, start) = (download.info().clone(), download.range().start as usize);
@@ -242,7 +241,9 @@ impl Worker {
         let must_answer = !may_fail && is_in(Phase::Calm);
         let (record, client) = Call::begin(&self.client, request.clone());
         let client = if must_answer { client.with_timeout(FAIR_TIMEOUT) } else { client };
-        let mut result = call(client).await.unwrap_or_else(|error| {
+        let result = call(client).await;
+        let is_bad_range = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::BadRange);
+        let mut result = result.unwrap_or_else(|error| {
             let status = match error.kind() {
                 ErrorKind::NotFound => "not_found",
                 ErrorKind::ConditionFailed => "condition_failed",
@@ -257,7 +258,7 @@ impl Worker {
         record.end(result.clone());
         let is_answered = result["status"] != "failed" && result["status"] != "unknown";
         require!(
-            is_answered || !must_answer,
+            is_answered || is_bad_range || !must_answer,
             Check::Recovery,
             "in the calm, {request} got {result}"
         );

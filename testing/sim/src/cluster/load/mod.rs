@@ -33,6 +33,7 @@ use self::body::{Body, content};
 use self::calls::Worker;
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
 pub(super) use self::neighbours::Neighbour;
+pub(super) use self::scripts::try_everything;
 use super::machine::watch_budget;
 use super::plan::{Load, Plan};
 use super::verdict::{Check, require};

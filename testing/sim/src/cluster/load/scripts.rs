@@ -42,6 +42,25 @@ pub(super) async fn run(client: Client, load: Load) {
     }
 }
 
+/// Uses each operation once, and requires that it succeeds. The cluster must be healthy.
+pub(crate) async fn try_everything(client: &Client) {
+    let (name, bytes) = (&format!("script-{}", next_number()), content(next_number(), 300_000));
+    let attempt = async {
+        let upload = client.create_multipart(BUCKET, name, MultipartOptions::default()).await?;
+        let part = upload.put_part(1, Body::plain(bytes), None).await?;
+        upload.complete(&[part], CompleteOptions::default()).await?;
+        let options = GetOptions { range: Some((1000..200_000).into()), ..Default::default() };
+        let found = client.get(BUCKET, name, options).await?.bytes().await?;
+        require!(found == bytes[1000..200_000], Check::Script, "a range of {name} is wrong");
+        client.head(BUCKET, name, None).await?;
+        late_resend(client, name, &mut Vec::new()).await?;
+        copy_outlives_its_source(client, name).await?;
+        upload_ends_with_its_bucket(client, name).await
+    };
+    let result = attempt.await;
+    require!(result.is_ok(), Check::Recovery, "a healthy cluster fails: {result:?}");
+}
+
 /// It is never replaced, so whatever is lost of it shows at the end. Its upload may be very slow.
 async fn object_is_kept(client: &Client, name: &str, load: Load) -> Result<()> {
     let bytes = content(next_number(), draw_size(5.0 * load.large_share));

@@ -1,0 +1,83 @@
+//! What needs an operator, although it is no reason not to stop the next node.
+
+use keelhaul_catalog::transport::MemberStatus;
+use keelhaul_model::ShardId;
+use keelhaul_model::cluster::{ClusterMap, StorageNode};
+
+use super::member_name;
+use crate::placement;
+use crate::status::{Warning, WarningKind};
+use crate::survey::Survey;
+
+pub(super) fn all(
+    survey: &Survey,
+    members: &[(ShardId, MemberStatus)],
+    is_coding: bool,
+) -> Vec<Warning> {
+    let mut warnings = of_disks(survey);
+    for (shard, member) in members.iter().filter(|(_, member)| member.is_full) {
+        let name = member_name(*shard, &member.address);
+        warnings.push(about(
+            &name,
+            WarningKind::MemberFull,
+            "its disk or its quota is nearly used up",
+        ));
+    }
+    warnings.extend(of_coding(&survey.map).filter(|_| is_coding));
+    warnings
+}
+
+/// The chunks in an unreadable file count as missing until repair has replaced them. After that the
+/// disk is still bad, and an unhealthy cluster would only keep the operator from replacing it.
+///
+/// A broken node's disk has nothing left to fail at once its groups have gone, so it seems well. But
+/// it gets no groups, and a drain or a move that needs it would wait with no reason given.
+fn of_disks(survey: &Survey) -> Vec<Warning> {
+    let mut warnings = Vec::new();
+    for StorageNode { id, name, broken, .. } in &survey.map.storage_nodes {
+        if let Some(files @ 1..) = survey.status(*id).map(|status| status.unreadable_files) {
+            let message = format!("{files} files have unreadable parts; replace its disk");
+            warnings.push(about(name, WarningKind::UnreadableFiles, &message));
+        }
+        if *broken {
+            let message = "its disk kept failing, so it is given no groups; see to the disk, and \
+                           restart the node";
+            warnings.push(about(name, WarningKind::DiskKeptFailing, message));
+        }
+    }
+    warnings
+}
+
+/// Groups are never removed, so the widest shows what the cluster could once do.
+fn of_coding(map: &ClusterMap) -> Option<Warning> {
+    let widest = map.groups.iter().map(|group| group.scheme()).max_by_key(|it| it.pieces())?;
+    let message = placement::narrowing(widest, map.scheme())?;
+    Some(Warning { kind: WarningKind::NarrowerCoding, node: None, message })
+}
+
+fn about(node: &str, kind: WarningKind, message: &str) -> Warning {
+    Warning { kind, node: Some(node.to_owned()), message: message.to_owned() }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::NodeId;
+    use keelhaul_model::chunk::NodeStatus;
+
+    use super::*;
+    use crate::roster::tests::roster;
+
+    #[test]
+    fn a_disk_with_unreadable_files_is_named() {
+        let status = |unreadable_files| Ok(NodeStatus { unreadable_files, ..Default::default() });
+        let map = placement::first_map("c", &roster(3, 3)).unwrap().into();
+        let survey =
+            Survey { map, statuses: [(NodeId(1), status(0)), (NodeId(2), status(4))].into() };
+        let expected = serde_json::json!([{
+            "kind": "unreadable_files",
+            "node": "s0001",
+            "message": "4 files have unreadable parts; replace its disk",
+        }]);
+        assert_eq!(serde_json::to_value(of_disks(&survey)).unwrap(), expected);
+    }
+}
