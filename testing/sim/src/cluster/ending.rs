@@ -49,8 +49,7 @@ impl Ending<'_> {
             Hindrance::FullRootShard => self.delete_from_a_full_shard().await,
             Hindrance::DamagedGarbage => self.delete_without_one_node().await,
         }
-        let is_empty = |it: &Report| it.chunks == 0 && !shows_damage(it);
-        self.operator.await_status(Check::Garbage, |it| it.healthy && is_empty(it)).await;
+        self.operator.await_status(Check::Garbage, is_healthy_and_empty).await;
         let (tuning, deadline) = (self.world.plan.settings.tuning, Instant::now() + PATIENCE);
         let allowed = 2 * tuning.garbage_slack_bytes
             + SPARE_SEGMENTS * tuning.max_segment_bytes.max(512 << 10);
@@ -125,6 +124,9 @@ impl Ending<'_> {
             faults::destroy(Kind::Damage, &absent);
         };
         faults::hold_down_during(&absent, Machine::kill, delete).await;
+        self.operator.await_status(Check::Garbage, is_healthy_and_empty).await;
+        // A record that is damaged cannot say which blocks to free, so they stay until a start.
+        absent[0].terminate();
     }
 
     /// One node deletes later than the others, which no report may take for a lack of copies.
@@ -182,6 +184,10 @@ impl Ending<'_> {
         }
         count("ending: a disaster was reported");
     }
+}
+
+fn is_healthy_and_empty(report: &Report) -> bool {
+    report.healthy && report.chunks == 0 && !shows_damage(report)
 }
 
 fn shows_damage(report: &Report) -> bool {
