@@ -65,6 +65,9 @@ numbers! {
     /// request names the epoch that its sender knew, and is refused by whoever knows a later one.
     Epoch(u64);
 
+    /// Raft's count of a shard's elections.
+    Term(u64);
+
     /// Orders the writes of one object name. Versions begin at 1, and are never used again.
     Version(u64);
 
@@ -82,6 +85,17 @@ impl GroupId {
 
 impl Epoch {
     /// The epoch after one more change.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl Term {
+    /// Earlier than the term of any leader.
+    pub const NONE: Self = Self(0);
+
+    /// The term of the next election.
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0 + 1)

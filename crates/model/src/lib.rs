@@ -17,7 +17,7 @@ pub mod units;
 
 pub use error::{Error, ErrorKind};
 pub use etag::etag_digest;
-pub use id::{BucketId, ColumnId, Epoch, GroupId, NodeId, ShardId, Stamp, Version};
+pub use id::{BucketId, ColumnId, Epoch, GroupId, NodeId, ShardId, Stamp, Term, Version};
 pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
 pub use part_set::PartSet;
 pub use priority::Priority;

@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keelhaul_model::Term;
 use keelhaul_node::{Node, Role, Shutdown, reload};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -68,7 +69,9 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     let folder = open_folder(config)?;
     let log = DiskLog::open(&folder)?;
     // A member that was started too early has a log, but it has taken no part in the shard.
-    if log.owner().is_some() && (log.stored()?.last_index > 0 || log.stored()?.state.term > 0) {
+    if log.owner().is_some()
+        && (log.stored()?.last_index > 0 || log.stored()?.state.term > Term::NONE)
+    {
         return Err(Error::NotEmpty);
     }
     let store = RocksStore::open_current(&folder, &rocksdb::Cache::new_lru_cache(1 << 20))?;

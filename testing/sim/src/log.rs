@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use keelhaul_model::Term;
 use keelhaul_shard::member::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 use raft::eraftpb::Entry;
 
@@ -32,15 +33,15 @@ impl MemoryLog {
     }
 
     pub(crate) fn end(&self) -> LogPosition {
-        let position = |entry: &Entry| LogPosition { term: entry.term, index: entry.index };
+        let position = LogPosition::of;
         self.entries.back().map_or(self.state.trimmed, position)
     }
 
     /// The term of the entry at `index`, if it is in the log or the last that was trimmed.
-    pub(crate) fn term_at(&self, index: u64) -> Option<u64> {
+    pub(crate) fn term_at(&self, index: u64) -> Option<Term> {
         match index.checked_sub(self.state.trimmed.index)? {
             0 => Some(self.state.trimmed.term),
-            offset => self.entries.get(offset as usize - 1).map(|entry| entry.term),
+            offset => self.entries.get(offset as usize - 1).map(|entry| Term(entry.term)),
         }
     }
 

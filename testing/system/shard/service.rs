@@ -84,7 +84,7 @@ async fn a_leader_that_is_asked_to_stop_hands_over() {
     let others = join_all(order[1..].iter().map(|index| shard.status(*index))).await;
     assert!(others.iter().flatten().any(|status| status.term > before.term), "{others:?}");
     let leader = shard.wait_until_healthy().await;
-    assert_eq!(shard.status(leader).await.unwrap().term, before.term + 1);
+    assert_eq!(shard.status(leader).await.unwrap().term, before.term.next());
 }
 
 /// Passes connections on to `target`. While `is_slow`, what is sent to it is late.

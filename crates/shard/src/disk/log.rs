@@ -135,7 +135,7 @@ impl Log for DiskLog {
         let last_start = state.term_starts.last().unwrap_or(&state.trimmed);
         if last_index < last_start.index
             || last_index > 0
-                && self.read(last_index, last_index + 1, 0)?[0].term != last_start.term
+                && self.read(last_index, last_index + 1, 0)?[0].term != last_start.term.0
         {
             return Err(DiskError::Damaged("the log's state does not match its entries".into()));
         }
@@ -152,7 +152,7 @@ impl Log for DiskLog {
                     batch.add_command(GROUP, Command::Compact { index });
                     if *clear {
                         // raft-engine removes later entries only when an earlier one is replaced.
-                        let filler = Entry { term, index, ..Entry::default() };
+                        let filler = Entry { term: term.0, index, ..Entry::default() };
                         batch.add_entries::<RaftEntries>(GROUP, &[filler])?;
                     }
                     batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())?;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::remote::protocol::{Query, Span};
+use keelhaul_model::Term;
 use raft::eraftpb::Entry;
 use tempfile::TempDir;
 
@@ -42,7 +43,7 @@ fn noise(length: usize) -> Bytes {
 }
 
 fn at(index: u64) -> Applied {
-    Applied { position: LogPosition { term: 1, index }, ..Applied::default() }
+    Applied { position: LogPosition { term: Term(1), index }, ..Applied::default() }
 }
 
 fn read_all(store: &RocksStore, limit: Option<u32>) -> Result<(usize, Bytes), DiskError> {
@@ -57,8 +58,9 @@ fn read_all(store: &RocksStore, limit: Option<u32>) -> Result<(usize, Bytes), Di
 /// Appends entries of term 1, each with a write of its own.
 fn append(log: &DiskLog, indexes: std::ops::RangeInclusive<u64>, data: &Bytes) {
     for index in indexes {
-        let term_starts = vec![LogPosition { term: 1, index: 1 }];
-        let state = (index == 1).then(|| LogState { term: 1, term_starts, ..LogState::default() });
+        let term_starts = vec![LogPosition { term: Term(1), index: 1 }];
+        let state =
+            (index == 1).then(|| LogState { term: Term(1), term_starts, ..LogState::default() });
         let entries = vec![Entry { term: 1, index, data: data.clone(), ..Entry::default() }];
         log.write(&[LogWrite { state, entries, ..LogWrite::default() }]).unwrap();
     }
@@ -257,7 +259,7 @@ fn p1_c_entries_that_were_cleared_do_not_come_back_at_the_next_start() {
     let log = new_log(&folder);
     // The entries fill the first file, so the write that clears them is in the second.
     append(&log, 1..=8, &noise(1 << 20));
-    trim(&log, LogPosition { term: 2, index: 4 }, true);
+    trim(&log, LogPosition { term: Term(2), index: 4 }, true);
     drop(log);
     let stored = DiskLog::open(&folder).unwrap().stored().unwrap();
     assert!(stored.last_index <= 4, "{stored:?}");
@@ -275,7 +277,7 @@ fn p1_c_a_log_that_was_kept_for_long_survives_recycling_and_restarts() {
     // The clear falls among the entries that were rewritten.
     for (term, index, clear, last) in [(1, 10, false, 100), (2, 30, true, 30), (3, 500, true, 500)]
     {
-        trim(&log, LogPosition { term, index }, clear);
+        trim(&log, LogPosition { term: Term(term), index }, clear);
         log.recycle().unwrap();
         drop(log);
         log = DiskLog::open(&folder).unwrap();

@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use keelhaul_model::Term;
+
 use super::{MemberId, Ping, Pong, Settings};
 
 /// A leader hands over when, in so many rounds of pings in a row, another member would be so many
@@ -30,7 +32,7 @@ pub(super) struct Health {
     syncs: [Duration; 2],
     slow_rounds: u32,
     /// The term in which this member last tried to hand over, and when.
-    handed_over: Option<(u64, Instant)>,
+    handed_over: Option<(Term, Instant)>,
 }
 
 #[derive(Debug)]
@@ -99,7 +101,7 @@ impl Health {
         &mut self,
         own: Option<Duration>,
         fastest: Option<(Duration, MemberId)>,
-        term: u64,
+        term: Term,
         now: Instant,
     ) -> Option<MemberId> {
         let is_far_better = |(theirs, _): &(Duration, MemberId)| {
@@ -108,7 +110,7 @@ impl Health {
         let better = fastest.filter(is_far_better);
         self.slow_rounds = if better.is_some() { self.slow_rounds + 1 } else { 0 };
         // If it still leads the same term, the last attempt failed, and is simply made again.
-        let is_recent = |(then, at): (u64, Instant)| then != term && now < at + HAND_OVER_SPACING;
+        let is_recent = |(then, at): (Term, Instant)| then != term && now < at + HAND_OVER_SPACING;
         if self.slow_rounds < SLOW_ROUNDS || self.handed_over.is_some_and(is_recent) {
             return None;
         }

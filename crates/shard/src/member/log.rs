@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
+use keelhaul_model::Term;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
@@ -76,7 +77,7 @@ impl<L> Log<L> {
         self.state.is_intact = true;
     }
 
-    pub(super) fn set_vote(&mut self, term: u64, vote: u64) {
+    pub(super) fn set_vote(&mut self, term: Term, vote: u64) {
         (self.state.term, self.state.vote) = (term, vote);
     }
 
@@ -114,7 +115,7 @@ impl<L> Log<L> {
     }
 
     fn push(&mut self, entry: Entry) {
-        let Entry { term, index, .. } = entry;
+        let LogPosition { term, index } = LogPosition::of(&entry);
         if term != self.state.term_starts.last().unwrap_or(&self.state.trimmed).term {
             self.state.term_starts.push(LogPosition { term, index });
         }
@@ -165,7 +166,7 @@ impl<L> Log<L> {
         self.failure.take().map_or(Ok(()), Err)
     }
 
-    fn term_at(&self, index: u64) -> Option<u64> {
+    fn term_at(&self, index: u64) -> Option<Term> {
         let LogState { trimmed, term_starts, .. } = &self.state;
         let start = term_starts.iter().rfind(|start| start.index <= index).unwrap_or(trimmed);
         (trimmed.index..=self.last_index).contains(&index).then_some(start.term)
@@ -180,7 +181,7 @@ impl<L: LogReader> raft::Storage for Log<L> {
     fn initial_state(&self) -> raft::Result<RaftState> {
         // The commit index is not stored, so a commit costs a follower no write of its own.
         let (term, vote, commit) = (self.state.term, self.state.vote, self.committed_at_start);
-        let hard_state = HardState { term, vote, commit, ..HardState::default() };
+        let hard_state = HardState { term: term.0, vote, commit, ..HardState::default() };
         Ok(RaftState::new(hard_state, self.voters.clone()))
     }
 
@@ -213,7 +214,7 @@ impl<L: LogReader> raft::Storage for Log<L> {
     fn term(&self, index: u64) -> raft::Result<u64> {
         let is_ahead = index > self.last_index;
         let error = if is_ahead { StorageError::Unavailable } else { StorageError::Compacted };
-        Ok(self.term_at(index).ok_or(error)?)
+        Ok(self.term_at(index).ok_or(error)?.0)
     }
 
     fn first_index(&self) -> raft::Result<u64> {
@@ -234,7 +235,7 @@ impl<L> Log<L> {
     pub(super) fn snapshot_at(&self, position: LogPosition) -> Snapshot {
         let mut snapshot = Snapshot::default();
         let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (position.term, position.index);
+        (metadata.term, metadata.index) = (position.term.0, position.index);
         metadata.set_conf_state(self.voters.clone());
         snapshot
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
+use keelhaul_model::Term;
 use prost::Message as _;
 
 use super::{DiskError, LogPosition};
@@ -23,6 +24,7 @@ pub enum Message {
 
 /// Asks a member to move to a term, and then to say what its log holds.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub struct RejoinRequest {
     /// Random, and new at each start, so that no reply from before the start is believed.
     #[prost(fixed64, tag = "1")]
@@ -31,12 +33,13 @@ pub struct RejoinRequest {
     #[prost(uint64, tag = "2")]
     pub round: u64,
     /// The receiver's term must be at least this before it replies.
-    #[prost(uint64, tag = "3")]
-    pub term: u64,
+    #[prost(message, required, tag = "3")]
+    pub term: Term,
 }
 
 /// Sent once all that it reports is on the disk.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub struct RejoinReply {
     /// The request's.
     #[prost(fixed64, tag = "1")]
@@ -45,8 +48,8 @@ pub struct RejoinReply {
     #[prost(uint64, tag = "2")]
     pub round: u64,
     /// The sender's current term.
-    #[prost(uint64, tag = "3")]
-    pub term: u64,
+    #[prost(message, required, tag = "3")]
+    pub term: Term,
     /// The end of its log.
     #[prost(message, required, tag = "4")]
     pub log: LogPosition,

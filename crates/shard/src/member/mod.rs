@@ -279,11 +279,16 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             return Ok(());
         }
         let (mut applied, mut effects, mut trim) = (self.store.applied(), Vec::new(), None);
-        for Entry { term, index, data, .. } in entries {
-            assert_eq!(index, applied.position.index + 1, "entries are applied once, in order");
+        for entry in entries {
+            let (position, data) = (LogPosition::of(&entry), entry.data);
+            assert_eq!(
+                position.index,
+                applied.position.index + 1,
+                "entries are applied once, in order"
+            );
             applied.include(&data);
             let payload = Payload::parse(data)?;
-            applied.position = LogPosition { term, index };
+            applied.position = position;
             applied.clock_ms = payload.clock_ms.unwrap_or(applied.clock_ms);
             trim = payload.trim.or(trim);
             for effect in payload.into_effects() {

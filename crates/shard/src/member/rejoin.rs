@@ -24,6 +24,7 @@
 
 use std::collections::BTreeMap;
 
+use keelhaul_model::Term;
 use raft::eraftpb::{Message, MessageType};
 
 use super::{LogPosition, MemberId, RejoinReply, RejoinRequest, Waiting};
@@ -37,7 +38,7 @@ pub(super) struct Rejoin {
     /// The latest reply of each member.
     replies: BTreeMap<MemberId, RejoinReply>,
     /// T, once enough members have replied.
-    bound: Option<u64>,
+    bound: Option<Term>,
     /// The ends of the witnesses' logs, once enough of them have reached the rejoin term.
     logs: Option<Vec<LogPosition>>,
     /// An operator has said to go on with whichever members have replied.
@@ -49,7 +50,7 @@ impl Rejoin {
         Self {
             majority,
             is_intact,
-            request: RejoinRequest { run, round: 0, term: 0 },
+            request: RejoinRequest { run, round: 0, term: Term::NONE },
             replies: BTreeMap::new(),
             bound: None,
             logs: None,
@@ -64,7 +65,7 @@ impl Rejoin {
     }
 
     /// Takes in a reply, and says whether the request has changed and should be sent at once.
-    pub(super) fn receive(&mut self, from: MemberId, reply: RejoinReply, own_term: u64) -> bool {
+    pub(super) fn receive(&mut self, from: MemberId, reply: RejoinReply, own_term: Term) -> bool {
         let is_latest = self.replies.get(&from).is_none_or(|old| old.round <= reply.round);
         if reply.run == self.request.run && is_latest {
             self.replies.insert(from, reply);
@@ -75,7 +76,7 @@ impl Rejoin {
     }
 
     /// Takes the best log among the members that have replied to be complete. It may not be.
-    pub(super) fn proceed_without_proof(&mut self, own_term: u64) {
+    pub(super) fn proceed_without_proof(&mut self, own_term: Term) {
         (self.is_overridden, self.is_intact) = (true, true);
         // A member that replied and then died must not be waited for.
         let latest = self.replies.values().map(|reply| reply.round).max().unwrap_or(0);
@@ -83,13 +84,14 @@ impl Rejoin {
         self.advance(own_term);
     }
 
-    fn advance(&mut self, own_term: u64) {
+    fn advance(&mut self, own_term: Term) {
         if self.bound.is_none() {
-            let attempt = self.witnesses(0).map(|all| all.into_iter().map(|reply| reply.term));
-            self.bound = attempt.map(|attempt| attempt.fold(own_term, u64::max));
+            let attempt =
+                self.witnesses(Term::NONE).map(|all| all.into_iter().map(|reply| reply.term));
+            self.bound = attempt.map(|attempt| attempt.fold(own_term, Term::max));
         }
         let Some(bound) = self.bound else { return };
-        let rejoin_term = bound + 1;
+        let rejoin_term = bound.next();
         // The rejoin term is a term like any other, so a majority must first reach the one before it.
         let next = if self.witnesses(bound).is_some() { rejoin_term } else { bound };
         self.request.term = self.request.term.max(next);
@@ -102,7 +104,7 @@ impl Rejoin {
     }
 
     /// The most recent replies from members that have reached `term`, if there are enough.
-    fn witnesses(&self, term: u64) -> Option<Vec<RejoinReply>> {
+    fn witnesses(&self, term: Term) -> Option<Vec<RejoinReply>> {
         let mut usable: Vec<_> = self.usable().filter(|reply| reply.term >= term).collect();
         if self.is_overridden {
             // With fewer it could not serve anyway, and it might miss the term of a living leader.
@@ -126,8 +128,8 @@ impl Rejoin {
     }
 
     /// The rejoin term, once the witnesses have reached it. Until then Raft must hear nothing.
-    pub(super) fn term(&self) -> Option<u64> {
-        self.logs.as_ref().and(self.bound).map(|bound| bound + 1)
+    pub(super) fn term(&self) -> Option<Term> {
+        self.logs.as_ref().and(self.bound).map(Term::next)
     }
 
     /// Whether Raft may see `message`, when this member's log ends at `own`.
@@ -135,13 +137,13 @@ impl Rejoin {
         let (Some(rejoin_term), Some(logs)) = (self.term(), &self.logs) else { return false };
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-                let candidate = LogPosition { term: message.log_term, index: message.index };
+                let candidate = LogPosition { term: Term(message.log_term), index: message.index };
                 // After a power cut nobody can catch up until somebody who is behind has voted. But
                 // a member that is behind a whole majority is not needed, and so catches up first.
                 let is_needed = logs.iter().filter(|log| **log > own).count() < self.majority;
                 self.is_intact
                     && is_needed
-                    && message.term > rejoin_term
+                    && Term(message.term) > rejoin_term
                     && logs.iter().all(|log| candidate >= *log)
             }
             // Only these two make a member a candidate, which is a vote for itself.

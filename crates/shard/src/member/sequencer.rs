@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Clock, Context};
+use keelhaul_model::Term;
 
 use super::message::Payload;
 use super::overlay::Overlay;
@@ -23,7 +24,7 @@ const ENTRY_BYTES: usize = 512 << 10;
 const ENTRY_COMMANDS: usize = 512;
 
 pub(super) struct Sequencer<C> {
-    pub(super) term: u64,
+    pub(super) term: Term,
     overlay: Overlay,
     in_flight: VecDeque<Proposal<C>>,
     /// As of the end of the log.

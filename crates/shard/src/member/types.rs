@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Context, Effect, Evaluated, Keys};
-use keelhaul_model::ShardId;
 use keelhaul_model::checksum::crc32c;
-use raft::eraftpb::Entry;
+use keelhaul_model::{ShardId, Term};
+use raft::eraftpb::{Entry, Snapshot};
 
 use super::{Message, Prefetched};
 
@@ -47,17 +47,32 @@ impl Settings {
 
 /// A place in the Raft log. Of two logs, the one whose end is greater is the more up to date.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub struct LogPosition {
     /// The term of the entry there.
-    #[prost(uint64, tag = "1")]
-    pub term: u64,
+    #[prost(message, required, tag = "1")]
+    pub term: Term,
     /// The entry's index.
     #[prost(uint64, tag = "2")]
     pub index: u64,
 }
 
+impl LogPosition {
+    /// Where `entry` is.
+    pub fn of(entry: &Entry) -> Self {
+        Self { term: Term(entry.term), index: entry.index }
+    }
+
+    /// The last entry that `snapshot` stands for.
+    pub(super) fn of_snapshot(snapshot: &Snapshot) -> Self {
+        let metadata = snapshot.get_metadata();
+        Self { term: Term(metadata.term), index: metadata.index }
+    }
+}
+
 /// How far a store has got. It is written atomically with the keys.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub struct Applied {
     /// The last entry whose effects the store holds.
     #[prost(message, required, tag = "1")]
@@ -69,8 +84,8 @@ pub struct Applied {
     #[prost(fixed32, tag = "3")]
     pub checksum: u32,
     /// The term of the member that applied the entry. The entry was committed in that term or before.
-    #[prost(uint64, tag = "4")]
-    pub member_term: u64,
+    #[prost(message, required, tag = "4")]
+    pub member_term: Term,
 }
 
 impl Applied {
@@ -103,10 +118,11 @@ pub trait LogReader {
 
 /// What a member keeps beside the entries of its log.
 #[derive(Clone, PartialEq, prost::Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
 pub struct LogState {
     /// Raft's current term.
-    #[prost(uint64, tag = "1")]
-    pub term: u64,
+    #[prost(message, required, tag = "1")]
+    pub term: Term,
     /// The member that it voted for in that term, or 0.
     #[prost(uint64, tag = "2")]
     pub vote: u64,
@@ -220,7 +236,7 @@ pub enum Action<C> {
 pub struct Status {
     /// The latest term that it knows of. It is 0 until the member has learnt a term that is later
     /// than any in which it may have voted before it started.
-    pub term: u64,
+    pub term: Term,
     /// The leader of that term, if it knows one.
     pub leader: Option<MemberId>,
     /// It leads, and its store holds every write that has been answered in this term or before.

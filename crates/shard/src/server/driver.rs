@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelhaul_model::now_ms;
+use keelhaul_model::{Term, now_ms};
 use keelhaul_mux::task;
 use keelhaul_node::Shutdown;
 use tokio::sync::mpsc;
@@ -137,9 +137,9 @@ impl<E: Engine> Driver<E> {
         match status.waiting {
             Some(reason) if old.waiting != status.waiting => tracing::info!(%reason, "not ready"),
             Some(_) => {}
-            None => tracing::info!(term, leader, "the shard's leader"),
+            None => tracing::info!(%term, leader, "the shard's leader"),
         }
-        server.metrics.term.set(term as i64);
+        server.metrics.term.set(term.0 as i64);
         server.metrics.has_leader.set(status.leader.is_some().into());
         server.metrics.is_leader.set((status.leader == Some(self.id())).into());
         server.node.set_ready(status.waiting.is_none() && status.leader.is_some());
@@ -185,7 +185,7 @@ impl<E: Engine> Drop for Driver<E> {
     /// A request that is still being served must not report the term of a member that is gone.
     fn drop(&mut self) {
         let mut status = self.run.status.write();
-        (status.term, status.leader, status.is_serving) = (0, None, false);
+        (status.term, status.leader, status.is_serving) = (Term::NONE, None, false);
         self.run.subscribers.dismiss_all();
         self.run.server.metrics.has_leader.set(0);
         self.run.server.metrics.is_leader.set(0);

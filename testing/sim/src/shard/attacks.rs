@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use keelhaul_model::Term;
+
 use super::disk::{Disk, Loss};
 use super::network::{Harm, Kind, Obstacle};
 use super::plan::Draw;
@@ -122,7 +124,8 @@ impl World {
         // The candidate may go on to further terms.
         let longer = timeout * self.rng.pick(&[1, 1, 24]) / 8;
         self.run_for(longer)?;
-        let old_term = followers[2..].iter().map(|seat| term(self, *seat)).fold(old_term, u64::max);
+        let old_term =
+            followers[2..].iter().map(|seat| term(self, *seat)).fold(old_term, Term::max);
 
         self.network.heal();
         self.block(timeout * 6, None, Harm::Drop, |from, to| from == first || to == first);
@@ -171,7 +174,8 @@ impl World {
         self.network.heal();
         self.block(timeout, None, Harm::Drop, is_cut);
         self.run_for(timeout / 2)?;
-        let has_rejoin_term = self.members[victim].status().is_some_and(|status| status.term > 0);
+        let has_rejoin_term =
+            self.members[victim].status().is_some_and(|status| status.term > Term::NONE);
         if has_rejoin_term {
             self.copy(source, victim, 0);
         }

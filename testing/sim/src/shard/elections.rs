@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keelhaul_model::Term;
 use keelhaul_shard::member::{LogPosition, MemberId, Message, Status};
 use raft::eraftpb::MessageType;
 
@@ -11,11 +12,11 @@ use super::{Count, Verdict};
 
 pub(super) struct Elections {
     /// The seat and the run id of each term's leader.
-    leaders: BTreeMap<u64, (Seat, u64)>,
+    leaders: BTreeMap<Term, (Seat, u64)>,
     /// By term and candidate, the end of the log that it stood with.
-    candidates: BTreeMap<(u64, Seat), LogPosition>,
+    candidates: BTreeMap<(Term, Seat), LogPosition>,
     /// By term and voter, the candidate.
-    votes: BTreeMap<(u64, Seat), Seat>,
+    votes: BTreeMap<(Term, Seat), Seat>,
     voters: Vec<Voter>,
     /// An operator has overridden the rules of rejoining, which the lemmas are about.
     pub(super) is_overridden: bool,
@@ -24,10 +25,10 @@ pub(super) struct Elections {
 #[derive(Clone, Default)]
 struct Voter {
     /// The latest term that has ever been on its disk.
-    term: u64,
+    term: Term,
     /// The latest term of any entry that has ever been on its disk, and that as of its last bad start.
-    entry_term: u64,
-    forgotten_term: u64,
+    entry_term: Term,
+    forgotten_term: Term,
     /// Since its start: who has replied to it, and the worst that each member's log has been.
     witnesses: BTreeSet<Seat>,
     worst_logs: Vec<LogPosition>,
@@ -101,7 +102,7 @@ impl World {
         Ok(())
     }
 
-    fn check_leader(&mut self, seat: Seat, term: u64) -> Verdict {
+    fn check_leader(&mut self, seat: Seat, term: Term) -> Verdict {
         let (run, id) = (self.process(seat).run, seat + 1);
         let earlier = self.elections.leaders.insert(term, (seat, run));
         if earlier == Some((seat, run)) {
@@ -121,15 +122,15 @@ impl World {
 
     fn check_term(&self, seat: Seat, old: Status, new: Status) -> Verdict {
         let (voters, id, term) = (&self.elections.voters, seat + 1, new.term);
-        if term == 0 || self.plan.size == 1 || self.elections.is_overridden {
+        if term == Term::NONE || self.plan.size == 1 || self.elections.is_overridden {
             return Ok(());
         }
-        let reached = voters.iter().filter(|voter| voter.term + 1 >= term).count();
+        let reached = voters.iter().filter(|voter| voter.term.next() >= term).count();
         let is_in_order = reached > self.plan.size / 2;
         require!(is_in_order, LemmaTermOrder, "m{id} is in term {term} with {reached} just behind");
         let before = voters[seat].term;
         require!(
-            old.term > 0 || term >= before,
+            old.term > Term::NONE || term >= before,
             LemmaRejoinTerm,
             "m{id} went from {before} to {term}"
         );
@@ -154,8 +155,8 @@ impl World {
         let Message::Raft(message) = message else { return Ok(()) };
         let candidate = match message.msg_type {
             MessageType::MsgRequestVote => {
-                let end = LogPosition { term: message.log_term, index: message.index };
-                self.elections.candidates.insert((message.term, seat), end);
+                let end = LogPosition { term: Term(message.log_term), index: message.index };
+                self.elections.candidates.insert((Term(message.term), seat), end);
                 seat
             }
             MessageType::MsgRequestVoteResponse if !message.reject => to,
@@ -164,19 +165,19 @@ impl World {
         if self.elections.is_overridden {
             return Ok(());
         }
-        let verdict = self.check_vote(seat, message.term, candidate);
+        let verdict = self.check_vote(seat, Term(message.term), candidate);
         self.note_lemma(verdict);
         self.check_voter(seat)
     }
 
-    fn check_vote(&mut self, seat: Seat, term: u64, candidate: Seat) -> Verdict {
+    fn check_vote(&mut self, seat: Seat, term: Term, candidate: Seat) -> Verdict {
         let (earlier, id) = (self.elections.votes.insert((term, seat), candidate), seat + 1);
         let is_only = earlier.is_none_or(|earlier| earlier == candidate);
         require!(is_only, LemmaOneVote, "m{id} votes twice in term {term}");
 
         let offered = self.elections.candidates[&(term, candidate)];
         let needed =
-            self.oracle.last_before(term.min(self.elections.voters[seat].forgotten_term + 1));
+            self.oracle.last_before(term.min(self.elections.voters[seat].forgotten_term.next()));
         let is_informed = offered >= needed;
         require!(is_informed, LemmaInformedVote, "m{id} votes for {offered:?}, below {needed:?}");
         Ok(())

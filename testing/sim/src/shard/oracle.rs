@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::Term;
 use keelhaul_shard::member::{LogPosition, LogWrite};
 
 use super::clients::CallId;
@@ -19,7 +20,7 @@ use crate::MemoryLog;
 
 pub(super) struct Oracle {
     /// For every entry that a leader has made, the term of the entry before it.
-    previous_terms: BTreeMap<LogPosition, u64>,
+    previous_terms: BTreeMap<LogPosition, Term>,
     /// The commands in each entry that is not known to be committed, and when they were evaluated.
     proposed: BTreeMap<LogPosition, (Duration, Vec<Evaluation>)>,
     /// By index. The first stands for the empty log.
@@ -35,7 +36,7 @@ pub(super) struct Oracle {
 pub(super) struct Committed {
     pub(super) position: LogPosition,
     /// The earliest term in which a member has applied it.
-    pub(super) in_term: u64,
+    pub(super) in_term: Term,
     pub(super) contents: Contents,
     /// How many entries up to here have changed a key.
     pub(super) version: u64,
@@ -71,7 +72,7 @@ impl Oracle {
     }
 
     /// The last entry that was committed before `term`.
-    pub(super) fn last_before(&self, term: u64) -> LogPosition {
+    pub(super) fn last_before(&self, term: Term) -> LogPosition {
         let found = self.committed.iter().rfind(|entry| entry.in_term < term);
         found.map_or_else(LogPosition::default, |entry| entry.position)
     }
@@ -91,7 +92,7 @@ impl Oracle {
         for Evaluation { command, answer, .. } in evaluations.iter() {
             self.outcomes.entry(command.call).or_default().answers.push(answer.clone());
         }
-        let position = LogPosition { term: entry.term, index: entry.index };
+        let position = LogPosition::of(entry);
         self.proposed.insert(position, (now, std::mem::take(evaluations)));
     }
 
@@ -99,7 +100,7 @@ impl Oracle {
     pub(super) fn on_write(&mut self, write: &LogWrite, log: &MemoryLog) {
         for entry in &write.entries {
             let previous = log.term_at(entry.index - 1).expect("the log has no gap");
-            let position = LogPosition { term: entry.term, index: entry.index };
+            let position = LogPosition::of(entry);
             self.previous_terms.entry(position).or_insert(previous);
         }
     }
@@ -134,7 +135,7 @@ impl Oracle {
     fn commit(
         &mut self,
         position: LogPosition,
-        in_term: u64,
+        in_term: Term,
         now: Duration,
         counts: &mut Counts,
     ) -> Verdict {

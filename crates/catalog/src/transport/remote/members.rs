@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::ShardId;
+use keelhaul_model::{ShardId, Term};
 use keelhaul_mux::{Connection, Dialer, Health};
 use parking_lot::Mutex;
 use prost::Message;
@@ -49,7 +49,7 @@ pub(super) struct Member {
 pub(super) struct Route {
     /// An index into [`Members::all`].
     pub(super) member: usize,
-    term: u64,
+    term: Term,
     /// The leader does not answer us, so this is a follower that passes requests on.
     pub(super) is_relay: bool,
 }

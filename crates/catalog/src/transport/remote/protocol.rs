@@ -8,8 +8,8 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::ShardId;
 use keelhaul_model::checksum::BodySum;
+use keelhaul_model::{ShardId, Term};
 use keelhaul_mux::{
     BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, ServerStream, Stream,
 };
@@ -223,8 +223,8 @@ pub struct Status {
     #[prost(uint32, tag = "3")]
     pub size: u32,
     /// It has voted in no later term than this. 0 if it cannot yet be sure.
-    #[prost(uint64, tag = "4")]
-    pub term: u64,
+    #[prost(message, required, tag = "4")]
+    pub term: Term,
     /// The number of that term's leader, or 0 if it knows none.
     #[prost(uint64, tag = "5")]
     pub leader: u64,

@@ -7,6 +7,7 @@ mod node;
 
 use std::time::Instant;
 
+use keelhaul_model::Term;
 use keelhaul_model::defect::Defect;
 use raft::eraftpb::{self, Entry, MessageType};
 
@@ -37,9 +38,9 @@ impl<L: LogReader> Consensus<L> {
         Self { raft, id: settings.id, peers: settings.peers().collect(), rejoin }
     }
 
-    /// The current term, or 0 while this member may have voted in a later one than it knows of.
-    pub(super) fn term(&self) -> u64 {
-        if self.has_rejoin_term() { self.raft.term() } else { 0 }
+    /// The current term, or none while this member may have voted in a later one than it knows of.
+    pub(super) fn term(&self) -> Term {
+        if self.has_rejoin_term() { self.raft.term() } else { Term::NONE }
     }
 
     fn has_rejoin_term(&self) -> bool {
@@ -121,17 +122,16 @@ impl<L: LogReader> Consensus<L> {
         // Rejoining relies on no member entering a term before a majority has reached the one
         // before. So a pre-vote is granted only from that term, and counts only for its own.
         match message.msg_type {
-            MessageType::MsgRequestPreVote => self.raft.raise_term(message.term - 1),
+            MessageType::MsgRequestPreVote => self.raft.raise_term(Term(message.term - 1)),
             MessageType::MsgRequestPreVoteResponse
-                if !message.reject && message.term != self.raft.term() + 1 =>
+                if !message.reject && Term(message.term) != self.raft.term().next() =>
             {
                 return;
             }
             MessageType::MsgSnapshot => {
-                let metadata = message.get_snapshot().get_metadata();
-                let start = LogPosition { term: metadata.term, index: metadata.index };
+                let start = LogPosition::of_snapshot(message.get_snapshot());
                 if self.raft.lacks(start) {
-                    if message.term >= self.raft.term() {
+                    if Term(message.term) >= self.raft.term() {
                         actions.push(Action::FetchStore { leader: from, at_least: start.index });
                     }
                     return;

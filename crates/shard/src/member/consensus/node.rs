@@ -4,6 +4,7 @@
 
 use std::time::Instant;
 
+use keelhaul_model::Term;
 use raft::eraftpb::{self, Entry, MessageType};
 use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 
@@ -65,8 +66,8 @@ impl<L: LogReader> Raft<L> {
         this
     }
 
-    pub(super) fn term(&self) -> u64 {
-        self.node.raft.term
+    pub(super) fn term(&self) -> Term {
+        Term(self.node.raft.term)
     }
 
     pub(super) fn tick(&mut self) {
@@ -89,9 +90,9 @@ impl<L: LogReader> Raft<L> {
         self.regaining_lead(|this| drop(this.node.step(message)));
     }
 
-    pub(super) fn raise_term(&mut self, term: u64) {
-        if term > self.node.raft.term {
-            self.node.raft.become_follower(term, raft::INVALID_ID);
+    pub(super) fn raise_term(&mut self, term: Term) {
+        if term > self.term() {
+            self.node.raft.become_follower(term.0, raft::INVALID_ID);
         }
     }
 
@@ -125,11 +126,10 @@ impl<L: LogReader> Raft<L> {
         let log = self.node.mut_store();
         log.take_failure()?;
         if let Some(state) = ready.hs() {
-            log.set_vote(state.term, state.vote);
+            log.set_vote(Term(state.term), state.vote);
         }
         if !ready.snapshot().is_empty() {
-            let metadata = ready.snapshot().get_metadata();
-            log.restart_at(LogPosition { term: metadata.term, index: metadata.index });
+            log.restart_at(LogPosition::of_snapshot(ready.snapshot()));
         }
         if let Some(write) = log.append(ready.number(), ready.take_entries()) {
             self.writes.begin(write.number, now);
@@ -170,7 +170,7 @@ impl<L: LogReader> Raft<L> {
 
     pub(crate) fn last(&self) -> LogPosition {
         let log = &self.node.raft.raft_log;
-        LogPosition { term: log.last_term(), index: log.last_index() }
+        LogPosition { term: Term(log.last_term()), index: log.last_index() }
     }
 
     pub(crate) fn log(&mut self) -> &mut Log<L> {
@@ -180,7 +180,7 @@ impl<L: LogReader> Raft<L> {
     /// Whether a committed entry is neither in the log nor in the store.
     pub(crate) fn lacks(&self, position: LogPosition) -> bool {
         let log = &self.node.raft.raft_log;
-        position.index > log.committed && !log.match_term(position.index, position.term)
+        position.index > log.committed && !log.match_term(position.index, position.term.0)
     }
 
     /// Empties the log, for a store that has reached a position which the log [lacks](Self::lacks).
