@@ -8,104 +8,102 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::read::head;
+use super::settings::{document, set_document};
 use super::{Caller, unversioned};
 use crate::error::custom;
 use crate::settings::{ACL, PUBLIC_READ};
 
 const ALL_USERS: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
 
-impl Caller {
-    pub(super) async fn get_bucket_acl(
-        &self,
-        request: S3Request<GetBucketAclInput>,
-    ) -> S3Result<GetBucketAclOutput> {
-        let is_public = self.document(&request.input.bucket, ACL).await?.is_some();
-        Ok(GetBucketAclOutput { grants: Some(self.grants(is_public)), owner: Some(self.owner()) })
-    }
+pub(super) async fn get_bucket_acl(
+    caller: &Caller,
+    request: S3Request<GetBucketAclInput>,
+) -> S3Result<GetBucketAclOutput> {
+    let is_public = document(caller, &request.input.bucket, ACL).await?.is_some();
+    Ok(GetBucketAclOutput { grants: Some(grants(caller, is_public)), owner: Some(caller.owner()) })
+}
 
-    pub(super) async fn put_bucket_acl(
-        &self,
-        request: S3Request<PutBucketAclInput>,
-    ) -> S3Result<PutBucketAclOutput> {
-        let PutBucketAclInput { bucket, acl, access_control_policy, .. } = request.input;
-        let is_public =
-            self.asks_for_public(acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
-        self.set_document(&bucket, ACL, if is_public { PUBLIC_READ } else { "" }.into()).await
-    }
+pub(super) async fn put_bucket_acl(
+    caller: &Caller,
+    request: S3Request<PutBucketAclInput>,
+) -> S3Result<PutBucketAclOutput> {
+    let PutBucketAclInput { bucket, acl, access_control_policy, .. } = request.input;
+    let is_public =
+        asks_for_public(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
+    set_document(caller, &bucket, ACL, if is_public { PUBLIC_READ } else { "" }.into()).await
+}
 
-    pub(super) async fn get_object_acl(
-        &self,
-        request: S3Request<GetObjectAclInput>,
-    ) -> S3Result<GetObjectAclOutput> {
-        let GetObjectAclInput { bucket, key, version_id, .. } = request.input;
-        unversioned(version_id.as_deref())?;
-        self.head(&bucket, &key).await?;
-        let grants = Some(self.grants(self.account.settings(&bucket).await?.is_public(&key)));
-        Ok(GetObjectAclOutput { grants, owner: Some(self.owner()), ..Default::default() })
-    }
+pub(super) async fn get_object_acl(
+    caller: &Caller,
+    request: S3Request<GetObjectAclInput>,
+) -> S3Result<GetObjectAclOutput> {
+    let GetObjectAclInput { bucket, key, version_id, .. } = request.input;
+    unversioned(version_id.as_deref())?;
+    head(caller, &bucket, &key).await?;
+    let grants = Some(grants(caller, caller.account.settings(&bucket).await?.is_public(&key)));
+    Ok(GetObjectAclOutput { grants, owner: Some(caller.owner()), ..Default::default() })
+}
 
-    /// Succeeds only if it would change nothing.
-    pub(super) async fn put_object_acl(
-        &self,
-        request: S3Request<PutObjectAclInput>,
-    ) -> S3Result<PutObjectAclOutput> {
-        let PutObjectAclInput { bucket, key, version_id, acl, access_control_policy, .. } =
-            request.input;
-        unversioned(version_id.as_deref())?;
-        self.head(&bucket, &key).await?;
-        let is_public =
-            self.asks_for_public(acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
-        self.expect_public(&bucket, &key, is_public).await.map(|()| Default::default())
-    }
+/// Succeeds only if it would change nothing.
+pub(super) async fn put_object_acl(
+    caller: &Caller,
+    request: S3Request<PutObjectAclInput>,
+) -> S3Result<PutObjectAclOutput> {
+    let PutObjectAclInput { bucket, key, version_id, acl, access_control_policy, .. } =
+        request.input;
+    unversioned(version_id.as_deref())?;
+    head(caller, &bucket, &key).await?;
+    let is_public =
+        asks_for_public(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
+    expect_public(caller, &bucket, &key, is_public).await.map(|()| Default::default())
+}
 
-    /// A write may ask for `public-read` where its object will be public anyway. Many clients send
-    /// `private` unasked, and in S3 too that does not override the bucket's policy.
-    pub(super) async fn check_acl(
-        &self,
-        (bucket, name): (&str, &str),
-        acl: Option<&ObjectCannedACL>,
-    ) -> S3Result<()> {
-        match acl {
-            Some(acl) if acl.as_str() == PUBLIC_READ => {
-                self.expect_public(bucket, name, true).await
-            }
-            _ => Ok(()),
+/// A write may ask for `public-read` where its object will be public anyway. Many clients send
+/// `private` unasked, and in S3 too that does not override the bucket's policy.
+pub(super) async fn check_acl(
+    caller: &Caller,
+    (bucket, name): (&str, &str),
+    acl: Option<&ObjectCannedACL>,
+) -> S3Result<()> {
+    match acl {
+        Some(acl) if acl.as_str() == PUBLIC_READ => expect_public(caller, bucket, name, true).await,
+        _ => Ok(()),
+    }
+}
+
+async fn expect_public(caller: &Caller, bucket: &str, name: &str, wanted: bool) -> S3Result<()> {
+    if caller.account.settings(bucket).await?.is_public(name) == wanted {
+        return Ok(());
+    }
+    let message = "An object is public only by its bucket's policy or ACL.".into();
+    Err(custom(StatusCode::BAD_REQUEST, "AccessControlListNotSupported", message))
+}
+
+fn asks_for_public(
+    caller: &Caller,
+    canned: Option<&str>,
+    list: Option<AccessControlPolicy>,
+) -> S3Result<bool> {
+    let mut is_public = canned == Some(PUBLIC_READ);
+    for Grant { grantee, permission } in list.and_then(|it| it.grants).unwrap_or_default() {
+        let is_read = permission.is_some_and(|it| it.as_str() == Permission::READ);
+        match grantee {
+            Some(it) if it.id == caller.owner().id => {}
+            Some(it) if it.uri.as_deref() == Some(ALL_USERS) && is_read => is_public = true,
+            _ => return Err(s3_error!(NotImplemented, "An ACL can only let anyone read.")),
         }
     }
+    Ok(is_public)
+}
 
-    async fn expect_public(&self, bucket: &str, name: &str, wanted: bool) -> S3Result<()> {
-        if self.account.settings(bucket).await?.is_public(name) == wanted {
-            return Ok(());
-        }
-        let message = "An object is public only by its bucket's policy or ACL.".into();
-        Err(custom(StatusCode::BAD_REQUEST, "AccessControlListNotSupported", message))
-    }
-
-    fn asks_for_public(
-        &self,
-        canned: Option<&str>,
-        list: Option<AccessControlPolicy>,
-    ) -> S3Result<bool> {
-        let mut is_public = canned == Some(PUBLIC_READ);
-        for Grant { grantee, permission } in list.and_then(|it| it.grants).unwrap_or_default() {
-            let is_read = permission.is_some_and(|it| it.as_str() == Permission::READ);
-            match grantee {
-                Some(it) if it.id == self.owner().id => {}
-                Some(it) if it.uri.as_deref() == Some(ALL_USERS) && is_read => is_public = true,
-                _ => return Err(s3_error!(NotImplemented, "An ACL can only let anyone read.")),
-            }
-        }
-        Ok(is_public)
-    }
-
-    fn grants(&self, is_public: bool) -> Vec<Grant> {
-        let grant = |kind, id: Option<String>, uri, permission| {
-            let (type_, display_name) = (Type::from_static(kind), id.clone());
-            let grantee = Grantee { type_, id, display_name, uri, email_address: None };
-            Grant { grantee: Some(grantee), permission: Some(Permission::from_static(permission)) }
-        };
-        let own = grant(Type::CANONICAL_USER, self.owner().id, None, Permission::FULL_CONTROL);
-        let public = grant(Type::GROUP, None, Some(ALL_USERS.into()), Permission::READ);
-        [own].into_iter().chain(is_public.then_some(public)).collect()
-    }
+fn grants(caller: &Caller, is_public: bool) -> Vec<Grant> {
+    let grant = |kind, id: Option<String>, uri, permission| {
+        let (type_, display_name) = (Type::from_static(kind), id.clone());
+        let grantee = Grantee { type_, id, display_name, uri, email_address: None };
+        Grant { grantee: Some(grantee), permission: Some(Permission::from_static(permission)) }
+    };
+    let own = grant(Type::CANONICAL_USER, caller.owner().id, None, Permission::FULL_CONTROL);
+    let public = grant(Type::GROUP, None, Some(ALL_USERS.into()), Permission::READ);
+    [own].into_iter().chain(is_public.then_some(public)).collect()
 }

@@ -8,85 +8,83 @@ use s3s::dto::{
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::Caller;
+use super::settings::set_document;
 use crate::REGION;
 use crate::error::to_s3;
 use crate::metadata::timestamp;
 use crate::settings::{ACL, PUBLIC_READ};
 
-impl Caller {
-    /// A cluster is one place, whatever a client calls it, so any location will do.
-    pub(super) async fn create_bucket(
-        &self,
-        request: S3Request<CreateBucketInput>,
-    ) -> S3Result<CreateBucketOutput> {
-        let CreateBucketInput { bucket, acl, create_bucket_configuration, .. } = request.input;
-        if !s3s::path::check_bucket_name(&bucket) {
-            return Err(s3_error!(InvalidBucketName, "The specified bucket is not valid."));
-        }
-        if create_bucket_configuration
-            .is_some_and(|it| it.bucket.is_some() || it.location.is_some())
-        {
-            return Err(s3_error!(NotImplemented, "Directory buckets are not supported."));
-        }
-        let options = BucketOptions { key: self.key.clone(), feed: false };
-        self.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
-        if acl.is_some_and(|it| it.as_str() == PUBLIC_READ) {
-            self.set_document::<()>(&bucket, ACL, PUBLIC_READ.into()).await?;
-        }
-        Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
+/// A cluster is one place, whatever a client calls it, so any location will do.
+pub(super) async fn create_bucket(
+    caller: &Caller,
+    request: S3Request<CreateBucketInput>,
+) -> S3Result<CreateBucketOutput> {
+    let CreateBucketInput { bucket, acl, create_bucket_configuration, .. } = request.input;
+    if !s3s::path::check_bucket_name(&bucket) {
+        return Err(s3_error!(InvalidBucketName, "The specified bucket is not valid."));
     }
-
-    pub(super) async fn delete_bucket(
-        &self,
-        request: S3Request<DeleteBucketInput>,
-    ) -> S3Result<DeleteBucketOutput> {
-        self.client
-            .delete_bucket_with(&request.input.bucket, self.key.clone())
-            .await
-            .map_err(to_s3)?;
-        Ok(DeleteBucketOutput::default())
+    if create_bucket_configuration.is_some_and(|it| it.bucket.is_some() || it.location.is_some()) {
+        return Err(s3_error!(NotImplemented, "Directory buckets are not supported."));
     }
-
-    pub(super) async fn head_bucket(
-        &self,
-        request: S3Request<HeadBucketInput>,
-    ) -> S3Result<HeadBucketOutput> {
-        self.find_bucket(&request.input.bucket).await?;
-        Ok(HeadBucketOutput { bucket_region: Some(REGION.into()), ..HeadBucketOutput::default() })
+    let options = BucketOptions { key: caller.key.clone(), feed: false };
+    caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
+    if acl.is_some_and(|it| it.as_str() == PUBLIC_READ) {
+        set_document::<()>(caller, &bucket, ACL, PUBLIC_READ.into()).await?;
     }
+    Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
+}
 
-    pub(super) async fn list_buckets(
-        &self,
-        request: S3Request<ListBucketsInput>,
-    ) -> S3Result<ListBucketsOutput> {
-        let ListBucketsInput { continuation_token, max_buckets, prefix, .. } = request.input;
-        let limit = match max_buckets {
-            None => usize::MAX,
-            Some(limit @ 1..=10_000) => limit as usize,
-            Some(_) => return Err(s3_error!(InvalidArgument, "max-buckets is from 1 to 10000.")),
-        };
-        let (after, start) = (continuation_token.unwrap_or_default(), prefix.as_deref());
-        let mut found = self.client.list_buckets().await.map_err(to_s3)?;
-        found.retain(|it| it.name > after && it.name.starts_with(start.unwrap_or_default()));
-        let continuation_token = found.get(limit).map(|_| found[limit - 1].name.clone());
-        let buckets = found.into_iter().take(limit).map(|bucket| Bucket {
-            bucket_region: Some(REGION.into()),
-            creation_date: Some(timestamp(bucket.created_ms)),
-            name: Some(bucket.name),
-        });
-        let (buckets, owner) = (Some(buckets.collect()), Some(self.owner()));
-        Ok(ListBucketsOutput { buckets, continuation_token, owner, prefix })
-    }
+pub(super) async fn delete_bucket(
+    caller: &Caller,
+    request: S3Request<DeleteBucketInput>,
+) -> S3Result<DeleteBucketOutput> {
+    caller
+        .client
+        .delete_bucket_with(&request.input.bucket, caller.key.clone())
+        .await
+        .map_err(to_s3)?;
+    Ok(DeleteBucketOutput::default())
+}
 
-    /// Succeeds if the bucket exists, and the caller has some right in it.
-    pub(super) async fn find_bucket(&self, bucket: &str) -> S3Result<()> {
-        let first = ListOptions { limit: 1, ..ListOptions::default() };
-        match self.client.list_page(bucket, &first).await {
-            Err(error) if error.kind() == ErrorKind::Forbidden => {
-                let visible = self.client.list_buckets().await.map_err(to_s3)?;
-                visible.iter().any(|it| it.name == bucket).then_some(()).ok_or_else(|| to_s3(error))
-            }
-            result => result.map(drop).map_err(to_s3),
+pub(super) async fn head_bucket(
+    caller: &Caller,
+    request: S3Request<HeadBucketInput>,
+) -> S3Result<HeadBucketOutput> {
+    find_bucket(caller, &request.input.bucket).await?;
+    Ok(HeadBucketOutput { bucket_region: Some(REGION.into()), ..HeadBucketOutput::default() })
+}
+
+pub(super) async fn list_buckets(
+    caller: &Caller,
+    request: S3Request<ListBucketsInput>,
+) -> S3Result<ListBucketsOutput> {
+    let ListBucketsInput { continuation_token, max_buckets, prefix, .. } = request.input;
+    let limit = match max_buckets {
+        None => usize::MAX,
+        Some(limit @ 1..=10_000) => limit as usize,
+        Some(_) => return Err(s3_error!(InvalidArgument, "max-buckets is from 1 to 10000.")),
+    };
+    let (after, start) = (continuation_token.unwrap_or_default(), prefix.as_deref());
+    let mut found = caller.client.list_buckets().await.map_err(to_s3)?;
+    found.retain(|it| it.name > after && it.name.starts_with(start.unwrap_or_default()));
+    let continuation_token = found.get(limit).map(|_| found[limit - 1].name.clone());
+    let buckets = found.into_iter().take(limit).map(|bucket| Bucket {
+        bucket_region: Some(REGION.into()),
+        creation_date: Some(timestamp(bucket.created_ms)),
+        name: Some(bucket.name),
+    });
+    let (buckets, owner) = (Some(buckets.collect()), Some(caller.owner()));
+    Ok(ListBucketsOutput { buckets, continuation_token, owner, prefix })
+}
+
+/// Succeeds if the bucket exists, and the caller has some right in it.
+pub(super) async fn find_bucket(caller: &Caller, bucket: &str) -> S3Result<()> {
+    let first = ListOptions { limit: 1, ..ListOptions::default() };
+    match caller.client.list_page(bucket, &first).await {
+        Err(error) if error.kind() == ErrorKind::Forbidden => {
+            let visible = caller.client.list_buckets().await.map_err(to_s3)?;
+            visible.iter().any(|it| it.name == bucket).then_some(()).ok_or_else(|| to_s3(error))
         }
+        result => result.map(drop).map_err(to_s3),
     }
 }

@@ -9,6 +9,10 @@ use s3s::dto::{
 };
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
+use super::acl::check_acl;
+use super::multipart::{prepare_part, store_part, upload};
+use super::read::head;
+use super::write::explain;
 use super::{Caller, unversioned};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, with_checksum};
@@ -63,119 +67,120 @@ impl Original {
     }
 }
 
-impl Caller {
-    pub(super) async fn copy_object(
-        &self,
-        request: S3Request<CopyObjectInput>,
-    ) -> S3Result<CopyObjectOutput> {
-        let input = &request.input;
-        let metadata = match replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))? {
-            true => Some(metadata_in!(request)?),
-            false => None,
-        };
-        let tags = match replaces(input.tagging_directive.as_ref().map(|it| it.as_str()))? {
-            true => Some(Tags::from_header(input.tagging.as_deref())?),
-            false => None,
-        };
-        self.check_acl((&input.bucket, &input.key), input.acl.as_ref()).await?;
-        let (condition, input) = (conditions::for_write_from(&request.headers)?, request.input);
-        let (from, to) = (original!(input, &request.headers)?, (&*input.bucket, &*input.key));
-        let algorithm =
-            input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
-        if from.is(to) && metadata.is_none() && tags.is_none() && algorithm.is_none() {
-            return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
+pub(super) async fn copy_object(
+    caller: &Caller,
+    request: S3Request<CopyObjectInput>,
+) -> S3Result<CopyObjectOutput> {
+    let input = &request.input;
+    let metadata = match replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))? {
+        true => Some(metadata_in!(request)?),
+        false => None,
+    };
+    let tags = match replaces(input.tagging_directive.as_ref().map(|it| it.as_str()))? {
+        true => Some(Tags::from_header(input.tagging.as_deref())?),
+        false => None,
+    };
+    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref()).await?;
+    let (condition, input) = (conditions::for_write_from(&request.headers)?, request.input);
+    let (from, to) = (original!(input, &request.headers)?, (&*input.bucket, &*input.key));
+    let algorithm = input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
+    if from.is(to) && metadata.is_none() && tags.is_none() && algorithm.is_none() {
+        return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
+    }
+
+    let mut options =
+        CopyOptions { key: caller.key.clone(), condition, metadata, ..CopyOptions::default() };
+    let (source, refusal) = match examine(caller, &from, algorithm).await {
+        Ok(source) => {
+            // The gateway reads the source again, and must find the one that was examined.
+            let keeps_some = combine(&mut options.metadata, tags, &source);
+            let is_examined = keeps_some || from.conditions.are_given() || algorithm.is_some();
+            options.based_on = is_examined.then_some(source.version);
+            options.tag = algorithm.and(source.tag.clone());
+            (Some(source), None)
         }
-
-        let mut options =
-            CopyOptions { key: self.key.clone(), condition, metadata, ..CopyOptions::default() };
-        let (source, refusal) = match self.examine(&from, algorithm).await {
-            Ok(source) => {
-                // The gateway reads the source again, and must find the one that was examined.
-                let keeps_some = combine(&mut options.metadata, tags, &source);
-                let is_examined = keeps_some || from.conditions.are_given() || algorithm.is_some();
-                options.based_on = is_examined.then_some(source.version);
-                options.tag = algorithm.and(source.tag.clone());
-                (Some(source), None)
-            }
-            // A replay gets its result, whatever has become of the source since (O-70).
-            Err(error) if self.key.is_some() && is_about_the_source(&error) => {
-                options.based_on = Some(0);
-                (None, Some(error))
-            }
-            Err(error) => return Err(error),
-        };
-        let written = match self.client.copy(&from.bucket, &from.name, to.0, to.1, options).await {
-            Ok(written) => written,
-            Err(error) => {
-                let refusal = refusal.filter(|_| error.kind() == ErrorKind::SourceChanged);
-                let error = refusal.unwrap_or_else(|| to_s3(error));
-                return Err(self.explain(to, condition, error).await);
-            }
-        };
-        // The copy has its source's tag. That is known already, unless the source has changed.
-        let is_same = |it: &ObjectInfo| (it.size, it.checksum) == (written.size, written.checksum);
-        let copy = match source.filter(is_same) {
-            Some(source) => Some(source),
-            None => self.client.head(to.0, to.1, None).await.ok().filter(is_same),
-        };
-        let (size, checksum) = (written.size, written.checksum);
-        let copy = copy.unwrap_or(ObjectInfo { size, checksum, ..ObjectInfo::default() });
-        Ok(copied(etag::of(&copy), Some(checksum_of(&copy)), written.modified_ms))
-    }
-
-    /// Describes the source, if it meets its conditions, with the tag that its copy is to have.
-    async fn examine(&self, from: &Original, wanted: Option<Algorithm>) -> S3Result<ObjectInfo> {
-        let source = self.head(&from.bucket, &from.name).await?;
-        from.check(&source)?;
-        if wanted.is_none_or(|algorithm| algorithm == checksum_of(&source).algorithm()) {
-            return Ok(source);
+        // A replay gets its result, whatever has become of the source since (O-70).
+        Err(error) if caller.key.is_some() && is_about_the_source(&error) => {
+            options.based_on = Some(0);
+            (None, Some(error))
         }
-        let download = self.open(from, None).await?;
-        let source = download.info().clone();
-        let tag = Body::copied(download, Claims::none(wanted)).into_tag().await?;
-        Ok(ObjectInfo { tag: Some(tag), ..source })
-    }
-
-    pub(super) async fn upload_part_copy(
-        &self,
-        request: S3Request<UploadPartCopyInput>,
-    ) -> S3Result<UploadPartCopyOutput> {
-        let input = request.input;
-        let range = match input.copy_source_range.as_deref().map(dto::Range::parse) {
-            None => None,
-            Some(Ok(dto::Range::Int { first, last: Some(last) })) => Some(first..last + 1),
-            Some(_) => {
-                return Err(s3_error!(InvalidArgument, "The range must be bytes=first-last."));
-            }
-        };
-        let upload = self.upload(&input.bucket, &input.key, &input.upload_id)?;
-        let mut claims = Claims::none(None);
-        self.prepare_part(&upload, input.part_number, &mut claims).await?;
-        let from = original!(input, &request.headers)?;
-        let download = self.open(&from, range.clone().map(Range::Bounded)).await?;
-        if range.is_some_and(|range| range != download.range()) {
-            let mut error = s3_error!(InvalidRange, "The range runs past the end of the source.");
-            error.set_status_code(http::StatusCode::BAD_REQUEST);
-            return Err(error);
+        Err(error) => return Err(error),
+    };
+    let written = match caller.client.copy(&from.bucket, &from.name, to.0, to.1, options).await {
+        Ok(written) => written,
+        Err(error) => {
+            let refusal = refusal.filter(|_| error.kind() == ErrorKind::SourceChanged);
+            let error = refusal.unwrap_or_else(|| to_s3(error));
+            return Err(explain(caller, to, condition, error).await);
         }
-        let based_on = from.is((&input.bucket, &input.key)).then_some(download.info().version);
-        let mut body = Body::copied(download, claims).based_on(based_on);
-        let part = self.store_part(&upload, input.part_number, &mut body).await?;
-        let result = CopyPartResult {
-            e_tag: Some(ETag::Strong(body.etag())),
-            last_modified: Some(timestamp(part.modified_ms)),
-            ..CopyPartResult::default()
-        };
-        let copy_part_result = Some(with_checksum!(result, body.checksum()));
-        Ok(UploadPartCopyOutput { copy_part_result, ..UploadPartCopyOutput::default() })
-    }
+    };
+    // The copy has its source's tag. That is known already, unless the source has changed.
+    let is_same = |it: &ObjectInfo| (it.size, it.checksum) == (written.size, written.checksum);
+    let copy = match source.filter(is_same) {
+        Some(source) => Some(source),
+        None => caller.client.head(to.0, to.1, None).await.ok().filter(is_same),
+    };
+    let (size, checksum) = (written.size, written.checksum);
+    let copy = copy.unwrap_or(ObjectInfo { size, checksum, ..ObjectInfo::default() });
+    Ok(copied(etag::of(&copy), Some(checksum_of(&copy)), written.modified_ms))
+}
 
-    async fn open(&self, from: &Original, range: Option<Range>) -> S3Result<Download> {
-        let options = GetOptions { range, ..GetOptions::default() };
-        let download = self.client.get(&from.bucket, &from.name, options).await.map_err(to_s3)?;
-        from.check(download.info())?;
-        Ok(download)
+/// Describes the source, if it meets its conditions, with the tag that its copy is to have.
+async fn examine(
+    caller: &Caller,
+    from: &Original,
+    wanted: Option<Algorithm>,
+) -> S3Result<ObjectInfo> {
+    let source = head(caller, &from.bucket, &from.name).await?;
+    from.check(&source)?;
+    if wanted.is_none_or(|algorithm| algorithm == checksum_of(&source).algorithm()) {
+        return Ok(source);
     }
+    let download = open(caller, from, None).await?;
+    let source = download.info().clone();
+    let tag = Body::copied(download, Claims::none(wanted)).into_tag().await?;
+    Ok(ObjectInfo { tag: Some(tag), ..source })
+}
+
+pub(super) async fn upload_part_copy(
+    caller: &Caller,
+    request: S3Request<UploadPartCopyInput>,
+) -> S3Result<UploadPartCopyOutput> {
+    let input = request.input;
+    let range = match input.copy_source_range.as_deref().map(dto::Range::parse) {
+        None => None,
+        Some(Ok(dto::Range::Int { first, last: Some(last) })) => Some(first..last + 1),
+        Some(_) => {
+            return Err(s3_error!(InvalidArgument, "The range must be bytes=first-last."));
+        }
+    };
+    let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
+    let mut claims = Claims::none(None);
+    prepare_part(caller, &upload, input.part_number, &mut claims).await?;
+    let from = original!(input, &request.headers)?;
+    let download = open(caller, &from, range.clone().map(Range::Bounded)).await?;
+    if range.is_some_and(|range| range != download.range()) {
+        let mut error = s3_error!(InvalidRange, "The range runs past the end of the source.");
+        error.set_status_code(http::StatusCode::BAD_REQUEST);
+        return Err(error);
+    }
+    let based_on = from.is((&input.bucket, &input.key)).then_some(download.info().version);
+    let mut body = Body::copied(download, claims).based_on(based_on);
+    let part = store_part(caller, &upload, input.part_number, &mut body).await?;
+    let result = CopyPartResult {
+        e_tag: Some(ETag::Strong(body.etag())),
+        last_modified: Some(timestamp(part.modified_ms)),
+        ..CopyPartResult::default()
+    };
+    let copy_part_result = Some(with_checksum!(result, body.checksum()));
+    Ok(UploadPartCopyOutput { copy_part_result, ..UploadPartCopyOutput::default() })
+}
+
+async fn open(caller: &Caller, from: &Original, range: Option<Range>) -> S3Result<Download> {
+    let options = GetOptions { range, ..GetOptions::default() };
+    let download = caller.client.get(&from.bucket, &from.name, options).await.map_err(to_s3)?;
+    from.check(download.info())?;
+    Ok(download)
 }
 
 fn replaces(directive: Option<&str>) -> S3Result<bool> {

@@ -18,43 +18,41 @@ use crate::error::to_s3;
 const DAY_MS: u64 = 86_400_000;
 const MAX_ID_BYTES: usize = 255;
 
-impl Caller {
-    pub(super) async fn get_bucket_lifecycle_configuration(
-        &self,
-        request: S3Request<GetBucketLifecycleConfigurationInput>,
-    ) -> S3Result<GetBucketLifecycleConfigurationOutput> {
-        let settings = self.client.bucket_settings(&request.input.bucket).await.map_err(to_s3)?;
-        if settings.lifecycle.is_empty() {
-            return Err(not_set(S3ErrorCode::NoSuchLifecycleConfiguration));
-        }
-        let rules = Some(settings.lifecycle.into_iter().map(to_s3_rule).collect());
-        Ok(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() })
+pub(super) async fn get_bucket_lifecycle_configuration(
+    caller: &Caller,
+    request: S3Request<GetBucketLifecycleConfigurationInput>,
+) -> S3Result<GetBucketLifecycleConfigurationOutput> {
+    let settings = caller.client.bucket_settings(&request.input.bucket).await.map_err(to_s3)?;
+    if settings.lifecycle.is_empty() {
+        return Err(not_set(S3ErrorCode::NoSuchLifecycleConfiguration));
     }
+    let rules = Some(settings.lifecycle.into_iter().map(to_s3_rule).collect());
+    Ok(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() })
+}
 
-    pub(super) async fn put_bucket_lifecycle_configuration(
-        &self,
-        request: S3Request<PutBucketLifecycleConfigurationInput>,
-    ) -> S3Result<PutBucketLifecycleConfigurationOutput> {
-        let input = request.input;
-        let given = input.lifecycle_configuration.into_iter().flat_map(|it| it.rules);
-        let rules: Vec<_> = given.map(from_s3_rule).collect::<S3Result<_>>()?;
-        if rules.is_empty() {
-            return Err(s3_error!(MalformedXML, "There are no rules."));
-        }
-        if rules.iter().map(|rule| &rule.id).collect::<HashSet<_>>().len() < rules.len() {
-            return Err(s3_error!(InvalidArgument, "Two rules have the same ID."));
-        }
-        self.client.set_lifecycle(&input.bucket, rules).await.map_err(to_s3)?;
-        Ok(Default::default())
+pub(super) async fn put_bucket_lifecycle_configuration(
+    caller: &Caller,
+    request: S3Request<PutBucketLifecycleConfigurationInput>,
+) -> S3Result<PutBucketLifecycleConfigurationOutput> {
+    let input = request.input;
+    let given = input.lifecycle_configuration.into_iter().flat_map(|it| it.rules);
+    let rules: Vec<_> = given.map(from_s3_rule).collect::<S3Result<_>>()?;
+    if rules.is_empty() {
+        return Err(s3_error!(MalformedXML, "There are no rules."));
     }
+    if rules.iter().map(|rule| &rule.id).collect::<HashSet<_>>().len() < rules.len() {
+        return Err(s3_error!(InvalidArgument, "Two rules have the same ID."));
+    }
+    caller.client.set_lifecycle(&input.bucket, rules).await.map_err(to_s3)?;
+    Ok(Default::default())
+}
 
-    pub(super) async fn delete_bucket_lifecycle(
-        &self,
-        request: S3Request<DeleteBucketLifecycleInput>,
-    ) -> S3Result<DeleteBucketLifecycleOutput> {
-        self.client.set_lifecycle(&request.input.bucket, Vec::new()).await.map_err(to_s3)?;
-        Ok(Default::default())
-    }
+pub(super) async fn delete_bucket_lifecycle(
+    caller: &Caller,
+    request: S3Request<DeleteBucketLifecycleInput>,
+) -> S3Result<DeleteBucketLifecycleOutput> {
+    caller.client.set_lifecycle(&request.input.bucket, Vec::new()).await.map_err(to_s3)?;
+    Ok(Default::default())
 }
 
 /// A filter that is not understood must be refused: without it, the rule would delete more.

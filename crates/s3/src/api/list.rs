@@ -85,212 +85,209 @@ struct Page {
     next: Option<String>,
 }
 
-impl Caller {
-    pub(super) async fn list_objects(
-        &self,
-        request: S3Request<ListObjectsInput>,
-    ) -> S3Result<ListObjectsOutput> {
-        let input = request.input;
-        let (query, marker) = (query!(input, max_keys)?, input.marker.unwrap_or_default());
-        let page = self.page(&query, &marker, true).await?;
-        Ok(ListObjectsOutput {
-            marker: Some(query.show(&marker)),
-            max_keys: Some(query.limit as i32),
-            is_truncated: Some(page.next.is_some()),
-            next_marker: page.next.map(|name| query.show(&name)),
-            contents: Some(page.objects),
-            common_prefixes: Some(page.folders),
-            delimiter: query.show_delimiter(),
-            // In this one list, boto3 does not decode it.
-            prefix: Some(query.prefix),
-            name: Some(query.bucket),
-            encoding_type: query.encoding,
-            ..ListObjectsOutput::default()
-        })
-    }
+pub(super) async fn list_objects(
+    caller: &Caller,
+    request: S3Request<ListObjectsInput>,
+) -> S3Result<ListObjectsOutput> {
+    let input = request.input;
+    let (query, marker) = (query!(input, max_keys)?, input.marker.unwrap_or_default());
+    let page = page(caller, &query, &marker, true).await?;
+    Ok(ListObjectsOutput {
+        marker: Some(query.show(&marker)),
+        max_keys: Some(query.limit as i32),
+        is_truncated: Some(page.next.is_some()),
+        next_marker: page.next.map(|name| query.show(&name)),
+        contents: Some(page.objects),
+        common_prefixes: Some(page.folders),
+        delimiter: query.show_delimiter(),
+        // In this one list, boto3 does not decode it.
+        prefix: Some(query.prefix),
+        name: Some(query.bucket),
+        encoding_type: query.encoding,
+        ..ListObjectsOutput::default()
+    })
+}
 
-    pub(super) async fn list_objects_v2(
-        &self,
-        request: S3Request<ListObjectsV2Input>,
-    ) -> S3Result<ListObjectsV2Output> {
-        let input = request.input;
-        let query = query!(input, max_keys)?;
-        let after = match input.continuation_token.as_deref().filter(|token| !token.is_empty()) {
-            None => input.start_after.clone().unwrap_or_default(),
-            Some(token) => {
-                let name = hex_simd::decode_to_vec(token).ok().and_then(|it| it.try_into().ok());
-                name.ok_or_else(|| s3_error!(InvalidArgument, "The continuation token is wrong."))?
-            }
+pub(super) async fn list_objects_v2(
+    caller: &Caller,
+    request: S3Request<ListObjectsV2Input>,
+) -> S3Result<ListObjectsV2Output> {
+    let input = request.input;
+    let query = query!(input, max_keys)?;
+    let after = match input.continuation_token.as_deref().filter(|token| !token.is_empty()) {
+        None => input.start_after.clone().unwrap_or_default(),
+        Some(token) => {
+            let name = hex_simd::decode_to_vec(token).ok().and_then(|it| it.try_into().ok());
+            name.ok_or_else(|| s3_error!(InvalidArgument, "The continuation token is wrong."))?
+        }
+    };
+    let page = page(caller, &query, &after, input.fetch_owner == Some(true)).await?;
+    Ok(ListObjectsV2Output {
+        prefix: Some(query.show(&query.prefix)),
+        max_keys: Some(query.limit as i32),
+        key_count: Some((page.objects.len() + page.folders.len()) as i32),
+        continuation_token: input.continuation_token,
+        is_truncated: Some(page.next.is_some()),
+        next_continuation_token: page.next.map(|name| hex(name.as_bytes())),
+        contents: Some(page.objects),
+        common_prefixes: Some(page.folders),
+        delimiter: query.show_delimiter(),
+        start_after: input.start_after.map(|name| query.show(&name)),
+        name: Some(query.bucket),
+        encoding_type: query.encoding,
+        ..ListObjectsV2Output::default()
+    })
+}
+
+/// As for a bucket that has never had versioning: each object has one version, called `null`.
+pub(super) async fn list_object_versions(
+    caller: &Caller,
+    request: S3Request<ListObjectVersionsInput>,
+) -> S3Result<ListObjectVersionsOutput> {
+    let input = request.input;
+    unversioned(input.version_id_marker.as_deref())?;
+    let (query, marker) = (query!(input, max_keys)?, input.key_marker.unwrap_or_default());
+    let page = page(caller, &query, &marker, true).await?;
+    let versions = page.objects.into_iter().map(|object| ObjectVersion {
+        checksum_algorithm: object.checksum_algorithm,
+        checksum_type: object.checksum_type,
+        e_tag: object.e_tag,
+        is_latest: Some(true),
+        key: object.key,
+        last_modified: object.last_modified,
+        owner: object.owner,
+        restore_status: None,
+        size: object.size,
+        storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
+        version_id: Some("null".into()),
+    });
+    Ok(ListObjectVersionsOutput {
+        versions: Some(versions.collect()),
+        common_prefixes: Some(page.folders),
+        is_truncated: Some(page.next.is_some()),
+        next_version_id_marker: page.next.as_ref().map(|_| "null".into()),
+        next_key_marker: page.next.map(|name| query.show(&name)),
+        key_marker: Some(query.show(&marker)),
+        version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
+        max_keys: Some(query.limit as i32),
+        prefix: Some(query.show(&query.prefix)),
+        delimiter: query.show_delimiter(),
+        name: Some(query.bucket),
+        encoding_type: query.encoding,
+        ..ListObjectVersionsOutput::default()
+    })
+}
+
+async fn page(caller: &Caller, query: &Query, after: &str, with_owner: bool) -> S3Result<Page> {
+    let mut options = ListOptions {
+        prefix: query.prefix.clone(),
+        delimiter: query.delimiter.clone().unwrap_or_default(),
+        start_after: after.to_owned(),
+        ..ListOptions::default()
+    };
+    // One more than is wanted shows whether this page is the last.
+    let mut entries = Vec::new();
+    while entries.len() <= query.limit {
+        options.limit = (query.limit + 1 - entries.len()) as u32;
+        let page = caller.client.list_page(&query.bucket, &options).await.map_err(to_s3)?;
+        entries.extend(page.entries);
+        options.cursor = page.next.into();
+        if options.cursor.is_empty() {
+            break;
+        }
+    }
+    let more = entries.len() > query.limit;
+    entries.truncate(query.limit);
+    let next = entries.last().filter(|_| more).map(|entry| entry.name.clone());
+    let mut page = Page { objects: Vec::new(), folders: Vec::new(), next };
+    for Entry { name, object } in entries {
+        let name = Some(query.show(&name));
+        let Some(object) = object else {
+            page.folders.push(CommonPrefix { prefix: name });
+            continue;
         };
-        let page = self.page(&query, &after, input.fetch_owner == Some(true)).await?;
-        Ok(ListObjectsV2Output {
-            prefix: Some(query.show(&query.prefix)),
-            max_keys: Some(query.limit as i32),
-            key_count: Some((page.objects.len() + page.folders.len()) as i32),
-            continuation_token: input.continuation_token,
-            is_truncated: Some(page.next.is_some()),
-            next_continuation_token: page.next.map(|name| hex(name.as_bytes())),
-            contents: Some(page.objects),
-            common_prefixes: Some(page.folders),
-            delimiter: query.show_delimiter(),
-            start_after: input.start_after.map(|name| query.show(&name)),
-            name: Some(query.bucket),
-            encoding_type: query.encoding,
-            ..ListObjectsV2Output::default()
-        })
-    }
-
-    /// As for a bucket that has never had versioning: each object has one version, called `null`.
-    pub(super) async fn list_object_versions(
-        &self,
-        request: S3Request<ListObjectVersionsInput>,
-    ) -> S3Result<ListObjectVersionsOutput> {
-        let input = request.input;
-        unversioned(input.version_id_marker.as_deref())?;
-        let (query, marker) = (query!(input, max_keys)?, input.key_marker.unwrap_or_default());
-        let page = self.page(&query, &marker, true).await?;
-        let versions = page.objects.into_iter().map(|object| ObjectVersion {
-            checksum_algorithm: object.checksum_algorithm,
-            checksum_type: object.checksum_type,
-            e_tag: object.e_tag,
-            is_latest: Some(true),
-            key: object.key,
-            last_modified: object.last_modified,
-            owner: object.owner,
+        let checksum = checksum_of(&object);
+        page.objects.push(Object {
+            checksum_algorithm: Some(vec![algorithm_name(&checksum)]),
+            checksum_type: Some(checksum.kind()),
+            e_tag: Some(etag::of(&object)),
+            key: name,
+            last_modified: Some(timestamp(object.modified_ms)),
+            owner: with_owner.then(|| caller.owner()),
             restore_status: None,
-            size: object.size,
-            storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
-            version_id: Some("null".into()),
+            size: Some(object.size as i64),
+            storage_class: Some(ObjectStorageClass::from_static(StorageClass::STANDARD)),
         });
-        Ok(ListObjectVersionsOutput {
-            versions: Some(versions.collect()),
-            common_prefixes: Some(page.folders),
-            is_truncated: Some(page.next.is_some()),
-            next_version_id_marker: page.next.as_ref().map(|_| "null".into()),
-            next_key_marker: page.next.map(|name| query.show(&name)),
-            key_marker: Some(query.show(&marker)),
-            version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
-            max_keys: Some(query.limit as i32),
-            prefix: Some(query.show(&query.prefix)),
-            delimiter: query.show_delimiter(),
-            name: Some(query.bucket),
-            encoding_type: query.encoding,
-            ..ListObjectVersionsOutput::default()
-        })
     }
+    Ok(page)
+}
 
-    async fn page(&self, query: &Query, after: &str, with_owner: bool) -> S3Result<Page> {
-        let mut options = ListOptions {
-            prefix: query.prefix.clone(),
-            delimiter: query.delimiter.clone().unwrap_or_default(),
-            start_after: after.to_owned(),
-            ..ListOptions::default()
-        };
-        // One more than is wanted shows whether this page is the last.
-        let mut entries = Vec::new();
-        while entries.len() <= query.limit {
-            options.limit = (query.limit + 1 - entries.len()) as u32;
-            let page = self.client.list_page(&query.bucket, &options).await.map_err(to_s3)?;
-            entries.extend(page.entries);
-            options.cursor = page.next.into();
-            if options.cursor.is_empty() {
-                break;
-            }
+pub(super) async fn list_multipart_uploads(
+    caller: &Caller,
+    request: S3Request<ListMultipartUploadsInput>,
+) -> S3Result<ListMultipartUploadsOutput> {
+    let input = request.input;
+    let (query, marker) = (query!(input, max_uploads)?, input.key_marker.unwrap_or_default());
+    let id_marker = input.upload_id_marker.unwrap_or_default();
+    let mut found = uploads(caller, &query, (marker.clone(), id_marker.parse().ok())).await?;
+    let more = found.len() > query.limit && query.limit > 0;
+    found.truncate(query.limit);
+    let id = |it: &MultipartInfo| MultipartId::from_bytes(&it.id).map(|id| id.to_string());
+    let (folders, uploads): (Vec<_>, Vec<_>) = found.iter().partition(|it| it.id.is_empty());
+    let uploads = uploads.into_iter().map(|upload| {
+        let plan = Detail::of(upload.tag.as_ref()).checksum;
+        MultipartUpload {
+            checksum_algorithm: plan.as_ref().map(algorithm_name),
+            checksum_type: plan.as_ref().map(Checksum::kind),
+            initiated: Some(timestamp(upload.created_ms)),
+            initiator: Some(caller.initiator()),
+            key: Some(query.show(&upload.name)),
+            owner: Some(caller.owner()),
+            storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
+            upload_id: id(upload),
         }
-        let more = entries.len() > query.limit;
-        entries.truncate(query.limit);
-        let next = entries.last().filter(|_| more).map(|entry| entry.name.clone());
-        let mut page = Page { objects: Vec::new(), folders: Vec::new(), next };
-        for Entry { name, object } in entries {
-            let name = Some(query.show(&name));
-            let Some(object) = object else {
-                page.folders.push(CommonPrefix { prefix: name });
-                continue;
-            };
-            let checksum = checksum_of(&object);
-            page.objects.push(Object {
-                checksum_algorithm: Some(vec![algorithm_name(&checksum)]),
-                checksum_type: Some(checksum.kind()),
-                e_tag: Some(etag::of(&object)),
-                key: name,
-                last_modified: Some(timestamp(object.modified_ms)),
-                owner: with_owner.then(|| self.owner()),
-                restore_status: None,
-                size: Some(object.size as i64),
-                storage_class: Some(ObjectStorageClass::from_static(StorageClass::STANDARD)),
-            });
-        }
-        Ok(page)
-    }
+    });
+    let folders = folders.iter().map(|it| CommonPrefix { prefix: Some(query.show(&it.name)) });
+    Ok(ListMultipartUploadsOutput {
+        uploads: Some(uploads.collect()),
+        common_prefixes: Some(folders.collect()),
+        is_truncated: Some(more),
+        key_marker: Some(query.show(&marker)),
+        upload_id_marker: Some(id_marker),
+        next_key_marker: found.last().map(|last| query.show(&last.name)),
+        next_upload_id_marker: found.last().and_then(id),
+        max_uploads: Some(query.limit as i32),
+        prefix: Some(query.show(&query.prefix)),
+        delimiter: query.show_delimiter(),
+        bucket: Some(query.bucket),
+        encoding_type: query.encoding,
+        ..ListMultipartUploadsOutput::default()
+    })
+}
 
-    pub(super) async fn list_multipart_uploads(
-        &self,
-        request: S3Request<ListMultipartUploadsInput>,
-    ) -> S3Result<ListMultipartUploadsOutput> {
-        let input = request.input;
-        let (query, marker) = (query!(input, max_uploads)?, input.key_marker.unwrap_or_default());
-        let id_marker = input.upload_id_marker.unwrap_or_default();
-        let mut found = self.uploads(&query, (marker.clone(), id_marker.parse().ok())).await?;
-        let more = found.len() > query.limit && query.limit > 0;
-        found.truncate(query.limit);
-        let id = |it: &MultipartInfo| MultipartId::from_bytes(&it.id).map(|id| id.to_string());
-        let (folders, uploads): (Vec<_>, Vec<_>) = found.iter().partition(|it| it.id.is_empty());
-        let uploads = uploads.into_iter().map(|upload| {
-            let plan = Detail::of(upload.tag.as_ref()).checksum;
-            MultipartUpload {
-                checksum_algorithm: plan.as_ref().map(algorithm_name),
-                checksum_type: plan.as_ref().map(Checksum::kind),
-                initiated: Some(timestamp(upload.created_ms)),
-                initiator: Some(self.initiator()),
-                key: Some(query.show(&upload.name)),
-                owner: Some(self.owner()),
-                storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
-                upload_id: id(upload),
-            }
-        });
-        let folders = folders.iter().map(|it| CommonPrefix { prefix: Some(query.show(&it.name)) });
-        Ok(ListMultipartUploadsOutput {
-            uploads: Some(uploads.collect()),
-            common_prefixes: Some(folders.collect()),
-            is_truncated: Some(more),
-            key_marker: Some(query.show(&marker)),
-            upload_id_marker: Some(id_marker),
-            next_key_marker: found.last().map(|last| query.show(&last.name)),
-            next_upload_id_marker: found.last().and_then(id),
-            max_uploads: Some(query.limit as i32),
-            prefix: Some(query.show(&query.prefix)),
-            delimiter: query.show_delimiter(),
-            bucket: Some(query.bucket),
-            encoding_type: query.encoding,
-            ..ListMultipartUploadsOutput::default()
-        })
-    }
-
-    /// More uploads than the limit, if there are so many. A common prefix is one with no id.
-    async fn uploads(
-        &self,
-        query: &Query,
-        mut after: (String, Option<MultipartId>),
-    ) -> S3Result<Vec<MultipartInfo>> {
-        let mut last_folder = query.folder_of(&after.0).map(str::to_owned);
-        let mut found = Vec::new();
-        while found.len() <= query.limit {
-            let page =
-                self.client.list_multiparts(&query.bucket, &query.prefix, (&after.0, after.1));
-            let page = page.await.map_err(to_s3)?;
-            for upload in page.uploads {
-                match query.folder_of(&upload.name).map(str::to_owned) {
-                    None => found.push(upload),
-                    folder if folder == last_folder => {}
-                    Some(name) => {
-                        last_folder = Some(name.clone());
-                        found.push(MultipartInfo { name, ..MultipartInfo::default() });
-                    }
+/// More uploads than the limit, if there are so many. A common prefix is one with no id.
+async fn uploads(
+    caller: &Caller,
+    query: &Query,
+    mut after: (String, Option<MultipartId>),
+) -> S3Result<Vec<MultipartInfo>> {
+    let mut last_folder = query.folder_of(&after.0).map(str::to_owned);
+    let mut found = Vec::new();
+    while found.len() <= query.limit {
+        let page = caller.client.list_multiparts(&query.bucket, &query.prefix, (&after.0, after.1));
+        let page = page.await.map_err(to_s3)?;
+        for upload in page.uploads {
+            match query.folder_of(&upload.name).map(str::to_owned) {
+                None => found.push(upload),
+                folder if folder == last_folder => {}
+                Some(name) => {
+                    last_folder = Some(name.clone());
+                    found.push(MultipartInfo { name, ..MultipartInfo::default() });
                 }
             }
-            let Some(next) = page.next else { break };
-            after = (next.name, MultipartId::from_bytes(&next.id));
         }
-        Ok(found)
+        let Some(next) = page.next else { break };
+        after = (next.name, MultipartId::from_bytes(&next.id));
     }
+    Ok(found)
 }

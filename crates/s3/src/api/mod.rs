@@ -26,10 +26,11 @@ const MAX_PAGE: usize = 1000;
 
 pub(crate) struct Api;
 
-/// Who has sent a request. Each operation is a method of this.
+/// Who has sent a request.
 struct Caller {
     account: Arc<Account>,
-    client: ClientLease,
+    /// A download keeps it until its body has ended.
+    client: Arc<ClientLease>,
     /// From the `Idempotency-Key` header.
     key: Option<Key>,
 }
@@ -40,7 +41,7 @@ impl Caller {
         let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
         let key =
             request.headers.get("idempotency-key").map(|key| Key::new(key.as_bytes().to_vec()));
-        Ok(Self { client: account.lease()?, account, key })
+        Ok(Self { client: Arc::new(account.lease()?), account, key })
     }
 
     /// Buckets belong to tenants, which S3 has no word for. To each caller, all it sees is its own.
@@ -55,11 +56,11 @@ impl Caller {
     }
 }
 
-/// Hands each operation to the [`Caller`]'s method of that name. Those that are `unset` read a
+/// Hands each operation to the function of that name. Those that are `unset` read a
 /// setting that no bucket has.
 macro_rules! operations {
     (
-        served { $($served:ident: $input:ident => $output:ident,)* }
+        served { $($module:ident::$served:ident: $input:ident => $output:ident,)* }
         unset { $($unset:ident: $question:ident => $answer:ident, $code:ident;)* }
     ) => {
         #[async_trait::async_trait]
@@ -68,14 +69,15 @@ macro_rules! operations {
                 &self,
                 request: S3Request<dto::$input>,
             ) -> S3Result<S3Response<dto::$output>> {
-                Caller::of(&request)?.$served(request).await.map(S3Response::new)
+                $module::$served(&Caller::of(&request)?, request).await.map(S3Response::new)
             })*
 
             $(async fn $unset(
                 &self,
                 request: S3Request<dto::$question>,
             ) -> S3Result<S3Response<dto::$answer>> {
-                Caller::of(&request)?.unset(&request.input.bucket, S3ErrorCode::$code).await
+                let caller = Caller::of(&request)?;
+                settings::unset(&caller, &request.input.bucket, S3ErrorCode::$code).await
             })*
         }
     };
@@ -83,54 +85,58 @@ macro_rules! operations {
 
 operations! {
     served {
-        create_bucket: CreateBucketInput => CreateBucketOutput,
-        delete_bucket: DeleteBucketInput => DeleteBucketOutput,
-        head_bucket: HeadBucketInput => HeadBucketOutput,
-        list_buckets: ListBucketsInput => ListBucketsOutput,
-        get_object: GetObjectInput => GetObjectOutput,
-        head_object: HeadObjectInput => HeadObjectOutput,
-        get_object_attributes: GetObjectAttributesInput => GetObjectAttributesOutput,
-        put_object: PutObjectInput => PutObjectOutput,
-        delete_object: DeleteObjectInput => DeleteObjectOutput,
-        delete_objects: DeleteObjectsInput => DeleteObjectsOutput,
-        copy_object: CopyObjectInput => CopyObjectOutput,
-        list_objects: ListObjectsInput => ListObjectsOutput,
-        list_objects_v2: ListObjectsV2Input => ListObjectsV2Output,
-        list_object_versions: ListObjectVersionsInput => ListObjectVersionsOutput,
-        create_multipart_upload: CreateMultipartUploadInput => CreateMultipartUploadOutput,
-        upload_part: UploadPartInput => UploadPartOutput,
-        upload_part_copy: UploadPartCopyInput => UploadPartCopyOutput,
-        complete_multipart_upload: CompleteMultipartUploadInput
-            => CompleteMultipartUploadOutput,
-        abort_multipart_upload: AbortMultipartUploadInput => AbortMultipartUploadOutput,
-        list_parts: ListPartsInput => ListPartsOutput,
-        list_multipart_uploads: ListMultipartUploadsInput => ListMultipartUploadsOutput,
-        get_bucket_acl: GetBucketAclInput => GetBucketAclOutput,
-        get_bucket_location: GetBucketLocationInput => GetBucketLocationOutput,
-        get_bucket_versioning: GetBucketVersioningInput => GetBucketVersioningOutput,
-        get_object_acl: GetObjectAclInput => GetObjectAclOutput,
-        get_object_tagging: GetObjectTaggingInput => GetObjectTaggingOutput,
-        put_bucket_acl: PutBucketAclInput => PutBucketAclOutput,
-        put_object_acl: PutObjectAclInput => PutObjectAclOutput,
-        get_bucket_policy: GetBucketPolicyInput => GetBucketPolicyOutput,
-        put_bucket_policy: PutBucketPolicyInput => PutBucketPolicyOutput,
-        delete_bucket_policy: DeleteBucketPolicyInput => DeleteBucketPolicyOutput,
-        get_bucket_policy_status: GetBucketPolicyStatusInput => GetBucketPolicyStatusOutput,
-        put_public_access_block: PutPublicAccessBlockInput => PutPublicAccessBlockOutput,
-        delete_public_access_block: DeletePublicAccessBlockInput => DeletePublicAccessBlockOutput,
-        get_bucket_cors: GetBucketCorsInput => GetBucketCorsOutput,
-        put_bucket_cors: PutBucketCorsInput => PutBucketCorsOutput,
-        delete_bucket_cors: DeleteBucketCorsInput => DeleteBucketCorsOutput,
-        get_bucket_lifecycle_configuration: GetBucketLifecycleConfigurationInput
+        acl::get_bucket_acl: GetBucketAclInput => GetBucketAclOutput,
+        acl::get_object_acl: GetObjectAclInput => GetObjectAclOutput,
+        acl::put_bucket_acl: PutBucketAclInput => PutBucketAclOutput,
+        acl::put_object_acl: PutObjectAclInput => PutObjectAclOutput,
+        buckets::create_bucket: CreateBucketInput => CreateBucketOutput,
+        buckets::delete_bucket: DeleteBucketInput => DeleteBucketOutput,
+        buckets::head_bucket: HeadBucketInput => HeadBucketOutput,
+        buckets::list_buckets: ListBucketsInput => ListBucketsOutput,
+        copy::copy_object: CopyObjectInput => CopyObjectOutput,
+        copy::upload_part_copy: UploadPartCopyInput => UploadPartCopyOutput,
+        lifecycle::get_bucket_lifecycle_configuration: GetBucketLifecycleConfigurationInput
             => GetBucketLifecycleConfigurationOutput,
-        put_bucket_lifecycle_configuration: PutBucketLifecycleConfigurationInput
+        lifecycle::put_bucket_lifecycle_configuration: PutBucketLifecycleConfigurationInput
             => PutBucketLifecycleConfigurationOutput,
-        delete_bucket_lifecycle: DeleteBucketLifecycleInput => DeleteBucketLifecycleOutput,
-        get_bucket_tagging: GetBucketTaggingInput => GetBucketTaggingOutput,
-        put_bucket_tagging: PutBucketTaggingInput => PutBucketTaggingOutput,
-        delete_bucket_tagging: DeleteBucketTaggingInput => DeleteBucketTaggingOutput,
-        put_object_tagging: PutObjectTaggingInput => PutObjectTaggingOutput,
-        delete_object_tagging: DeleteObjectTaggingInput => DeleteObjectTaggingOutput,
+        lifecycle::delete_bucket_lifecycle: DeleteBucketLifecycleInput
+            => DeleteBucketLifecycleOutput,
+        list::list_objects: ListObjectsInput => ListObjectsOutput,
+        list::list_objects_v2: ListObjectsV2Input => ListObjectsV2Output,
+        list::list_object_versions: ListObjectVersionsInput => ListObjectVersionsOutput,
+        list::list_multipart_uploads: ListMultipartUploadsInput => ListMultipartUploadsOutput,
+        multipart::create_multipart_upload: CreateMultipartUploadInput
+            => CreateMultipartUploadOutput,
+        multipart::upload_part: UploadPartInput => UploadPartOutput,
+        multipart::complete_multipart_upload: CompleteMultipartUploadInput
+            => CompleteMultipartUploadOutput,
+        multipart::abort_multipart_upload: AbortMultipartUploadInput => AbortMultipartUploadOutput,
+        multipart::list_parts: ListPartsInput => ListPartsOutput,
+        read::get_object: GetObjectInput => GetObjectOutput,
+        read::head_object: HeadObjectInput => HeadObjectOutput,
+        read::get_object_attributes: GetObjectAttributesInput => GetObjectAttributesOutput,
+        settings::get_bucket_location: GetBucketLocationInput => GetBucketLocationOutput,
+        settings::get_bucket_versioning: GetBucketVersioningInput => GetBucketVersioningOutput,
+        settings::get_bucket_policy: GetBucketPolicyInput => GetBucketPolicyOutput,
+        settings::put_bucket_policy: PutBucketPolicyInput => PutBucketPolicyOutput,
+        settings::delete_bucket_policy: DeleteBucketPolicyInput => DeleteBucketPolicyOutput,
+        settings::get_bucket_policy_status: GetBucketPolicyStatusInput
+            => GetBucketPolicyStatusOutput,
+        settings::put_public_access_block: PutPublicAccessBlockInput => PutPublicAccessBlockOutput,
+        settings::delete_public_access_block: DeletePublicAccessBlockInput
+            => DeletePublicAccessBlockOutput,
+        settings::get_bucket_cors: GetBucketCorsInput => GetBucketCorsOutput,
+        settings::put_bucket_cors: PutBucketCorsInput => PutBucketCorsOutput,
+        settings::delete_bucket_cors: DeleteBucketCorsInput => DeleteBucketCorsOutput,
+        tagging::get_object_tagging: GetObjectTaggingInput => GetObjectTaggingOutput,
+        tagging::get_bucket_tagging: GetBucketTaggingInput => GetBucketTaggingOutput,
+        tagging::put_bucket_tagging: PutBucketTaggingInput => PutBucketTaggingOutput,
+        tagging::delete_bucket_tagging: DeleteBucketTaggingInput => DeleteBucketTaggingOutput,
+        tagging::put_object_tagging: PutObjectTaggingInput => PutObjectTaggingOutput,
+        tagging::delete_object_tagging: DeleteObjectTaggingInput => DeleteObjectTaggingOutput,
+        write::put_object: PutObjectInput => PutObjectOutput,
+        write::delete_object: DeleteObjectInput => DeleteObjectOutput,
+        write::delete_objects: DeleteObjectsInput => DeleteObjectsOutput,
     }
     unset {
         get_bucket_encryption: GetBucketEncryptionInput

@@ -16,6 +16,8 @@ use s3s::dto::{
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 use tokio::task::spawn_blocking;
 
+use super::acl::check_acl;
+use super::write::explain;
 use super::{Caller, page_size};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
@@ -28,182 +30,178 @@ use crate::{conditions, etag};
 /// S3's least size for every part but the last. Clients test for it.
 const MIN_PART_BYTES: u64 = 5 << 20;
 
-impl Caller {
-    pub(super) async fn create_multipart_upload(
-        &self,
-        request: S3Request<CreateMultipartUploadInput>,
-    ) -> S3Result<CreateMultipartUploadOutput> {
-        let (metadata, input) = (metadata_in!(request)?, request.input);
-        self.check_acl((&input.bucket, &input.key), input.acl.as_ref()).await?;
-        let plan = plan_checksum(&input)?;
-        let tag = Some(Detail::new(plan.clone(), &[]).into_tag(String::new()));
-        let options = MultipartOptions { key: self.key.clone(), metadata, tag };
-        let upload = self.client.create_multipart(&input.bucket, &input.key, options).await;
-        Ok(CreateMultipartUploadOutput {
-            upload_id: Some(upload.map_err(to_s3)?.id().to_string()),
-            bucket: Some(input.bucket),
-            key: Some(input.key),
-            checksum_algorithm: plan.as_ref().map(algorithm_name),
-            checksum_type: plan.as_ref().map(Checksum::kind),
-            ..CreateMultipartUploadOutput::default()
-        })
-    }
+pub(super) async fn create_multipart_upload(
+    caller: &Caller,
+    request: S3Request<CreateMultipartUploadInput>,
+) -> S3Result<CreateMultipartUploadOutput> {
+    let (metadata, input) = (metadata_in!(request)?, request.input);
+    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref()).await?;
+    let plan = plan_checksum(&input)?;
+    let tag = Some(Detail::new(plan.clone(), &[]).into_tag(String::new()));
+    let options = MultipartOptions { key: caller.key.clone(), metadata, tag };
+    let upload = caller.client.create_multipart(&input.bucket, &input.key, options).await;
+    Ok(CreateMultipartUploadOutput {
+        upload_id: Some(upload.map_err(to_s3)?.id().to_string()),
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        checksum_algorithm: plan.as_ref().map(algorithm_name),
+        checksum_type: plan.as_ref().map(Checksum::kind),
+        ..CreateMultipartUploadOutput::default()
+    })
+}
 
-    pub(super) async fn upload_part(
-        &self,
-        mut request: S3Request<UploadPartInput>,
-    ) -> S3Result<UploadPartOutput> {
-        let content = (request.input.body.take(), request.input.content_length);
-        let input = &request.input;
-        let upload = self.upload(&input.bucket, &input.key, &input.upload_id)?;
-        let (number, mut claims) =
-            (input.part_number, Claims::new(&request, checksum_in!(input)?)?);
-        self.prepare_part(&upload, number, &mut claims).await?;
-        let mut body = Body::received(&request, content, claims)?;
-        self.store_part(&upload, number, &mut body).await?;
-        let e_tag = Some(ETag::Strong(body.etag()));
-        Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, body.checksum()))
-    }
+pub(super) async fn upload_part(
+    caller: &Caller,
+    mut request: S3Request<UploadPartInput>,
+) -> S3Result<UploadPartOutput> {
+    let content = (request.input.body.take(), request.input.content_length);
+    let input = &request.input;
+    let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
+    let (number, mut claims) = (input.part_number, Claims::new(&request, checksum_in!(input)?)?);
+    prepare_part(caller, &upload, number, &mut claims).await?;
+    let mut body = Body::received(&request, content, claims)?;
+    store_part(caller, &upload, number, &mut body).await?;
+    let e_tag = Some(ETag::Strong(body.etag()));
+    Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, body.checksum()))
+}
 
-    /// Finds out, before any bytes move, whether the upload is open and what checksum it needs.
-    pub(super) async fn prepare_part(
-        &self,
-        upload: &Multipart,
-        number: i32,
-        claims: &mut Claims,
-    ) -> S3Result<()> {
-        if !(1..=MAX_PARTS as i32).contains(&number) {
-            return Err(s3_error!(InvalidArgument, "Part numbers go from 1 to 10000."));
+/// Finds out, before any bytes move, whether the upload is open and what checksum it needs.
+pub(super) async fn prepare_part(
+    caller: &Caller,
+    upload: &Multipart,
+    number: i32,
+    claims: &mut Claims,
+) -> S3Result<()> {
+    if !(1..=MAX_PARTS as i32).contains(&number) {
+        return Err(s3_error!(InvalidArgument, "Part numbers go from 1 to 10000."));
+    }
+    match upload.parts_page(0, 0).await {
+        Ok(page) => planned(&page).map_or(Ok(()), |plan| claims.require(plan.algorithm())),
+        // A replay gets its result even after the upload has ended.
+        Err(error) if error.kind() == ErrorKind::UploadNotFound && caller.key.is_some() => Ok(()),
+        Err(error) => Err(to_s3(error)),
+    }
+}
+
+pub(super) async fn store_part(
+    caller: &Caller,
+    upload: &Multipart,
+    number: i32,
+    body: &mut Body,
+) -> S3Result<PartInfo> {
+    let part = upload.put_part(number as u32, &mut *body, caller.key.clone()).await;
+    part.map_err(|error| body.blame(error))
+}
+
+pub(super) async fn complete_multipart_upload(
+    caller: &Caller,
+    request: S3Request<CompleteMultipartUploadInput>,
+) -> S3Result<CompleteMultipartUploadOutput> {
+    let mut input = request.input;
+    let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
+    let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
+    let condition = conditions::for_write(input.if_match.take(), input.if_none_match.take())?;
+    let etag = joint_etag(&named)?;
+    // An upload completes once, so the request is its own idempotency key. Any front can then
+    // answer a retry, as S3 does, though the parts can no longer be listed.
+    let request_digest = Md5::digest(format!("{} {etag} {condition:?}", upload.id()));
+    let key = Some(Key::new(request_digest.to_vec()));
+    let mut options = CompleteOptions { key, condition, ..CompleteOptions::default() };
+
+    let place = (&*input.bucket, &*input.key);
+    let (written, checksum) = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
+        Ok((page, saved)) => {
+            let parts = choose(&named, &saved)?;
+            let checksum = joint_checksum(planned(&page), &parts).await?;
+            check_whole(&input, &parts, checksum.as_ref())?;
+            options.tag = Some(Detail::new(checksum.clone(), &parts).into_tag(etag.clone()));
+            // If the parts are of several versions, the oldest is no longer current.
+            let versions = parts.iter().filter_map(|it| Detail::of(it.tag.as_ref()).based_on);
+            options.based_on = versions.min();
+            (upload.complete(&parts, options).await, checksum)
         }
-        match upload.parts_page(0, 0).await {
-            Ok(page) => planned(&page).map_or(Ok(()), |plan| claims.require(plan.algorithm())),
-            // A replay gets its result even after the upload has ended.
-            Err(error) if error.kind() == ErrorKind::UploadNotFound && self.key.is_some() => Ok(()),
-            Err(error) => Err(to_s3(error)),
+        Err(error) if error.kind() == ErrorKind::UploadNotFound => {
+            let object = caller.client.head(place.0, place.1, None).await.ok();
+            let checksum = object.filter(|it| it.etag() == etag).as_ref().map(checksum_of);
+            (upload.earlier_result(options).await, checksum)
         }
-    }
+        Err(error) => return Err(to_s3(error)),
+    };
+    let checksum = match written {
+        Ok(new) => checksum.unwrap_or(Checksum::from_crc(Algorithm::Crc64Nvme, new.checksum)),
+        Err(error) if error.kind() == ErrorKind::SourceChanged => {
+            let message = "The object has changed since parts were copied from it.".into();
+            return Err(custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message));
+        }
+        Err(error) => return Err(explain(caller, place, condition, to_s3(error)).await),
+    };
+    let output = CompleteMultipartUploadOutput {
+        location: Some(request.uri.path().to_owned()),
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        e_tag: Some(ETag::Strong(etag)),
+        checksum_type: Some(checksum.kind()),
+        ..CompleteMultipartUploadOutput::default()
+    };
+    Ok(with_checksum!(output, Some(checksum)))
+}
 
-    pub(super) async fn store_part(
-        &self,
-        upload: &Multipart,
-        number: i32,
-        body: &mut Body,
-    ) -> S3Result<PartInfo> {
-        let part = upload.put_part(number as u32, &mut *body, self.key.clone()).await;
-        part.map_err(|error| body.blame(error))
-    }
+pub(super) async fn abort_multipart_upload(
+    caller: &Caller,
+    request: S3Request<AbortMultipartUploadInput>,
+) -> S3Result<AbortMultipartUploadOutput> {
+    let AbortMultipartUploadInput { bucket, key, upload_id, .. } = request.input;
+    upload(caller, &bucket, &key, &upload_id)?.abort(caller.key.clone()).await.map_err(to_s3)?;
+    Ok(AbortMultipartUploadOutput::default())
+}
 
-    pub(super) async fn complete_multipart_upload(
-        &self,
-        request: S3Request<CompleteMultipartUploadInput>,
-    ) -> S3Result<CompleteMultipartUploadOutput> {
-        let mut input = request.input;
-        let named =
-            input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
-        let upload = self.upload(&input.bucket, &input.key, &input.upload_id)?;
-        let condition = conditions::for_write(input.if_match.take(), input.if_none_match.take())?;
-        let etag = joint_etag(&named)?;
-        // An upload completes once, so the request is its own idempotency key. Any front can then
-        // answer a retry, as S3 does, though the parts can no longer be listed.
-        let request_digest = Md5::digest(format!("{} {etag} {condition:?}", upload.id()));
-        let key = Some(Key::new(request_digest.to_vec()));
-        let mut options = CompleteOptions { key, condition, ..CompleteOptions::default() };
-
-        let place = (&*input.bucket, &*input.key);
-        let (written, checksum) = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
-            Ok((page, saved)) => {
-                let parts = choose(&named, &saved)?;
-                let checksum = joint_checksum(planned(&page), &parts).await?;
-                check_whole(&input, &parts, checksum.as_ref())?;
-                options.tag = Some(Detail::new(checksum.clone(), &parts).into_tag(etag.clone()));
-                // If the parts are of several versions, the oldest is no longer current.
-                let versions = parts.iter().filter_map(|it| Detail::of(it.tag.as_ref()).based_on);
-                options.based_on = versions.min();
-                (upload.complete(&parts, options).await, checksum)
-            }
-            Err(error) if error.kind() == ErrorKind::UploadNotFound => {
-                let object = self.client.head(place.0, place.1, None).await.ok();
-                let checksum = object.filter(|it| it.etag() == etag).as_ref().map(checksum_of);
-                (upload.earlier_result(options).await, checksum)
-            }
-            Err(error) => return Err(to_s3(error)),
+pub(super) async fn list_parts(
+    caller: &Caller,
+    request: S3Request<ListPartsInput>,
+) -> S3Result<ListPartsOutput> {
+    let ListPartsInput { bucket, key, upload_id, max_parts, part_number_marker, .. } =
+        request.input;
+    let (upload, limit) = (upload(caller, &bucket, &key, &upload_id)?, page_size(max_parts)?);
+    let (after, mut parts) = (part_number_marker.unwrap_or(0).max(0), Vec::<PartInfo>::new());
+    let page = loop {
+        let from = parts.last().map_or(after as u32, |part| part.number);
+        let page = upload.parts_page(from, (limit - parts.len()) as u32).await;
+        let mut page = page.map_err(to_s3)?;
+        parts.append(&mut page.parts);
+        if !page.more || parts.len() >= limit {
+            break page;
+        }
+    };
+    let describe = |part: &PartInfo| {
+        let fields = Part {
+            e_tag: Some(ETag::Strong(part_etag(part))),
+            last_modified: Some(timestamp(part.modified_ms)),
+            part_number: Some(part.number as i32),
+            size: Some(part.size as i64),
+            ..Part::default()
         };
-        let checksum = match written {
-            Ok(new) => checksum.unwrap_or(Checksum::from_crc(Algorithm::Crc64Nvme, new.checksum)),
-            Err(error) if error.kind() == ErrorKind::SourceChanged => {
-                let message = "The object has changed since parts were copied from it.".into();
-                return Err(custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message));
-            }
-            Err(error) => return Err(self.explain(place, condition, to_s3(error)).await),
-        };
-        let output = CompleteMultipartUploadOutput {
-            location: Some(request.uri.path().to_owned()),
-            bucket: Some(input.bucket),
-            key: Some(input.key),
-            e_tag: Some(ETag::Strong(etag)),
-            checksum_type: Some(checksum.kind()),
-            ..CompleteMultipartUploadOutput::default()
-        };
-        Ok(with_checksum!(output, Some(checksum)))
-    }
+        with_checksum!(fields, Detail::of(part.tag.as_ref()).checksum)
+    };
+    Ok(ListPartsOutput {
+        bucket: Some(bucket),
+        key: Some(key),
+        upload_id: Some(upload_id),
+        checksum_algorithm: planned(&page).as_ref().map(algorithm_name),
+        checksum_type: planned(&page).as_ref().map(Checksum::kind),
+        initiator: Some(caller.initiator()),
+        owner: Some(caller.owner()),
+        storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
+        is_truncated: Some(page.more),
+        max_parts: Some(limit as i32),
+        part_number_marker: Some(after),
+        next_part_number_marker: Some(parts.last().map_or(0, |part| part.number as i32)),
+        parts: Some(parts.iter().map(describe).collect()),
+        ..ListPartsOutput::default()
+    })
+}
 
-    pub(super) async fn abort_multipart_upload(
-        &self,
-        request: S3Request<AbortMultipartUploadInput>,
-    ) -> S3Result<AbortMultipartUploadOutput> {
-        let AbortMultipartUploadInput { bucket, key, upload_id, .. } = request.input;
-        self.upload(&bucket, &key, &upload_id)?.abort(self.key.clone()).await.map_err(to_s3)?;
-        Ok(AbortMultipartUploadOutput::default())
-    }
-
-    pub(super) async fn list_parts(
-        &self,
-        request: S3Request<ListPartsInput>,
-    ) -> S3Result<ListPartsOutput> {
-        let ListPartsInput { bucket, key, upload_id, max_parts, part_number_marker, .. } =
-            request.input;
-        let (upload, limit) = (self.upload(&bucket, &key, &upload_id)?, page_size(max_parts)?);
-        let (after, mut parts) = (part_number_marker.unwrap_or(0).max(0), Vec::<PartInfo>::new());
-        let page = loop {
-            let from = parts.last().map_or(after as u32, |part| part.number);
-            let page = upload.parts_page(from, (limit - parts.len()) as u32).await;
-            let mut page = page.map_err(to_s3)?;
-            parts.append(&mut page.parts);
-            if !page.more || parts.len() >= limit {
-                break page;
-            }
-        };
-        let describe = |part: &PartInfo| {
-            let fields = Part {
-                e_tag: Some(ETag::Strong(part_etag(part))),
-                last_modified: Some(timestamp(part.modified_ms)),
-                part_number: Some(part.number as i32),
-                size: Some(part.size as i64),
-                ..Part::default()
-            };
-            with_checksum!(fields, Detail::of(part.tag.as_ref()).checksum)
-        };
-        Ok(ListPartsOutput {
-            bucket: Some(bucket),
-            key: Some(key),
-            upload_id: Some(upload_id),
-            checksum_algorithm: planned(&page).as_ref().map(algorithm_name),
-            checksum_type: planned(&page).as_ref().map(Checksum::kind),
-            initiator: Some(self.initiator()),
-            owner: Some(self.owner()),
-            storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
-            is_truncated: Some(page.more),
-            max_parts: Some(limit as i32),
-            part_number_marker: Some(after),
-            next_part_number_marker: Some(parts.last().map_or(0, |part| part.number as i32)),
-            parts: Some(parts.iter().map(describe).collect()),
-            ..ListPartsOutput::default()
-        })
-    }
-
-    pub(super) fn upload(&self, bucket: &str, name: &str, id: &str) -> S3Result<Multipart> {
-        Ok(self.client.multipart(bucket, name, id.parse().map_err(to_s3)?))
-    }
+pub(super) fn upload(caller: &Caller, bucket: &str, name: &str, id: &str) -> S3Result<Multipart> {
+    Ok(caller.client.multipart(bucket, name, id.parse().map_err(to_s3)?))
 }
 
 /// The kind of checksum that an upload's object is to have. It has no digest yet.

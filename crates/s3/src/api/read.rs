@@ -1,6 +1,7 @@
 //! Reading an object, or what is known about it.
 
 use std::ops;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use http::header::{CONTENT_RANGE, IF_RANGE};
@@ -49,115 +50,113 @@ macro_rules! reading {
     }};
 }
 
-impl Caller {
-    pub(super) async fn get_object(
-        self,
-        request: S3Request<GetObjectInput>,
-    ) -> S3Result<GetObjectOutput> {
-        let input = request.input;
-        let (mut reading, bucket, name) = (reading!(input), &input.bucket, &input.key);
-        let if_range = request.headers.get(IF_RANGE).filter(|_| reading.range.is_some());
-        let mut options = GetOptions { range: reading.range.map(native), ..GetOptions::default() };
-        if reading.part.is_some() || if_range.is_some() {
-            let object = self.head(bucket, name).await?;
-            // A date never matches: in whole seconds, two versions can have the same (P4.e).
-            if if_range.is_some_and(|it| *it != format!("\"{}\"", etag::of(&object).value())) {
-                reading.range = None;
-            }
-            options.range = reading.select(&object)?.map(Range::Bounded);
-            options.version = Some(object.version);
+pub(super) async fn get_object(
+    caller: &Caller,
+    request: S3Request<GetObjectInput>,
+) -> S3Result<GetObjectOutput> {
+    let input = request.input;
+    let (mut reading, bucket, name) = (reading!(input), &input.bucket, &input.key);
+    let if_range = request.headers.get(IF_RANGE).filter(|_| reading.range.is_some());
+    let mut options = GetOptions { range: reading.range.map(native), ..GetOptions::default() };
+    if reading.part.is_some() || if_range.is_some() {
+        let object = head(caller, bucket, name).await?;
+        // A date never matches: in whole seconds, two versions can have the same (P4.e).
+        if if_range.is_some_and(|it| *it != format!("\"{}\"", etag::of(&object).value())) {
+            reading.range = None;
         }
-        let download = match self.client.get(bucket, name, options).await {
-            Err(error) if error.kind() == ErrorKind::BadRange => {
-                // A condition outranks a range, and a bad range's answer gives the size.
-                reading.select(&self.head(bucket, name).await?)?;
-                return Err(to_s3(error));
-            }
-            download => download.map_err(to_s3)?,
-        };
-        let output = reading.answer(download.info())?;
-        // An error in mid-body closes the connection short of its Content-Length (P4.g).
-        let lease = self.client;
-        let pieces = download.into_pieces(PIECE_BYTES).inspect(move |_| _ = &lease);
-        let body = StreamingBlob::wrap(SyncStream::new(pieces));
-        Ok(GetObjectOutput { body: Some(body), ..output })
+        options.range = reading.select(&object)?.map(Range::Bounded);
+        options.version = Some(object.version);
     }
+    let download = match caller.client.get(bucket, name, options).await {
+        Err(error) if error.kind() == ErrorKind::BadRange => {
+            // A condition outranks a range, and a bad range's answer gives the size.
+            reading.select(&head(caller, bucket, name).await?)?;
+            return Err(to_s3(error));
+        }
+        download => download.map_err(to_s3)?,
+    };
+    let output = reading.answer(download.info())?;
+    // An error in mid-body closes the connection short of its Content-Length (P4.g).
+    let lease = Arc::clone(&caller.client);
+    let pieces = download.into_pieces(PIECE_BYTES).inspect(move |_| _ = &lease);
+    let body = StreamingBlob::wrap(SyncStream::new(pieces));
+    Ok(GetObjectOutput { body: Some(body), ..output })
+}
 
-    pub(super) async fn head_object(
-        &self,
-        request: S3Request<HeadObjectInput>,
-    ) -> S3Result<HeadObjectOutput> {
-        let input = request.input;
-        let get = reading!(input).answer(&self.head(&input.bucket, &input.key).await?)?;
-        Ok(HeadObjectOutput {
-            accept_ranges: get.accept_ranges,
-            cache_control: input.response_cache_control.or(get.cache_control),
-            checksum_crc32: get.checksum_crc32,
-            checksum_crc32c: get.checksum_crc32c,
-            checksum_crc64nvme: get.checksum_crc64nvme,
-            checksum_sha1: get.checksum_sha1,
-            checksum_sha256: get.checksum_sha256,
-            checksum_type: get.checksum_type,
-            content_disposition: input.response_content_disposition.or(get.content_disposition),
-            content_encoding: input.response_content_encoding.or(get.content_encoding),
-            content_language: input.response_content_language.or(get.content_language),
-            content_length: get.content_length,
-            content_range: get.content_range,
-            content_type: input.response_content_type.or(get.content_type),
-            e_tag: get.e_tag,
-            expires: input.response_expires.or(get.expires),
-            last_modified: get.last_modified,
-            metadata: get.metadata,
-            missing_meta: get.missing_meta,
-            parts_count: get.parts_count,
-            ..HeadObjectOutput::default()
-        })
-    }
+pub(super) async fn head_object(
+    caller: &Caller,
+    request: S3Request<HeadObjectInput>,
+) -> S3Result<HeadObjectOutput> {
+    let input = request.input;
+    let get = reading!(input).answer(&head(caller, &input.bucket, &input.key).await?)?;
+    Ok(HeadObjectOutput {
+        accept_ranges: get.accept_ranges,
+        cache_control: input.response_cache_control.or(get.cache_control),
+        checksum_crc32: get.checksum_crc32,
+        checksum_crc32c: get.checksum_crc32c,
+        checksum_crc64nvme: get.checksum_crc64nvme,
+        checksum_sha1: get.checksum_sha1,
+        checksum_sha256: get.checksum_sha256,
+        checksum_type: get.checksum_type,
+        content_disposition: input.response_content_disposition.or(get.content_disposition),
+        content_encoding: input.response_content_encoding.or(get.content_encoding),
+        content_language: input.response_content_language.or(get.content_language),
+        content_length: get.content_length,
+        content_range: get.content_range,
+        content_type: input.response_content_type.or(get.content_type),
+        e_tag: get.e_tag,
+        expires: input.response_expires.or(get.expires),
+        last_modified: get.last_modified,
+        metadata: get.metadata,
+        missing_meta: get.missing_meta,
+        parts_count: get.parts_count,
+        ..HeadObjectOutput::default()
+    })
+}
 
-    pub(super) async fn get_object_attributes(
-        &self,
-        request: S3Request<GetObjectAttributesInput>,
-    ) -> S3Result<GetObjectAttributesOutput> {
-        let input = request.input;
-        unversioned(input.version_id.as_deref())?;
-        let object = self.head(&input.bucket, &input.key).await?;
-        let names = || input.object_attributes.iter().flat_map(|names| names.as_str().split(','));
-        let wants = |attribute| names().any(|name| name.trim() == attribute);
-        let checksum = checksum_of(&object);
-        let fields = dto::Checksum { checksum_type: Some(checksum.kind()), ..Default::default() };
-        let checksum = crate::checksum::Checksum { parts: 0, ..checksum };
+pub(super) async fn get_object_attributes(
+    caller: &Caller,
+    request: S3Request<GetObjectAttributesInput>,
+) -> S3Result<GetObjectAttributesOutput> {
+    let input = request.input;
+    unversioned(input.version_id.as_deref())?;
+    let object = head(caller, &input.bucket, &input.key).await?;
+    let names = || input.object_attributes.iter().flat_map(|names| names.as_str().split(','));
+    let wants = |attribute| names().any(|name| name.trim() == attribute);
+    let checksum = checksum_of(&object);
+    let fields = dto::Checksum { checksum_type: Some(checksum.kind()), ..Default::default() };
+    let checksum = crate::checksum::Checksum { parts: 0, ..checksum };
 
-        let detail = Detail::of(object.tag.as_ref());
-        let (after, limit) = (input.part_number_marker.unwrap_or(0), page_size(input.max_parts)?);
-        let parts = detail.part_sizes().zip(1..).filter(|(_, number)| *number > after);
-        let mut parts = parts.map(|(size, number)| ObjectPart {
-            part_number: Some(number),
-            size: Some(size as i64),
-            ..ObjectPart::default()
-        });
-        let page: Vec<_> = parts.by_ref().take(limit).collect();
-        let parts = GetObjectAttributesParts {
-            is_truncated: Some(parts.next().is_some()),
-            max_parts: Some(limit as i32),
-            next_part_number_marker: page.last().and_then(|part| part.part_number),
-            part_number_marker: Some(after),
-            parts: Some(page),
-            total_parts_count: Some(detail.parts as i32),
-        };
-        Ok(GetObjectAttributesOutput {
-            checksum: wants("Checksum").then(|| with_checksum!(fields, Some(checksum))),
-            e_tag: wants("ETag").then(|| etag::of(&object)),
-            last_modified: Some(metadata::timestamp(object.modified_ms)),
-            object_parts: (wants("ObjectParts") && detail.parts > 0).then_some(parts),
-            object_size: wants("ObjectSize").then_some(object.size as i64),
-            storage_class: wants("StorageClass").then(|| StorageClass::from_static("STANDARD")),
-            ..GetObjectAttributesOutput::default()
-        })
-    }
+    let detail = Detail::of(object.tag.as_ref());
+    let (after, limit) = (input.part_number_marker.unwrap_or(0), page_size(input.max_parts)?);
+    let parts = detail.part_sizes().zip(1..).filter(|(_, number)| *number > after);
+    let mut parts = parts.map(|(size, number)| ObjectPart {
+        part_number: Some(number),
+        size: Some(size as i64),
+        ..ObjectPart::default()
+    });
+    let page: Vec<_> = parts.by_ref().take(limit).collect();
+    let parts = GetObjectAttributesParts {
+        is_truncated: Some(parts.next().is_some()),
+        max_parts: Some(limit as i32),
+        next_part_number_marker: page.last().and_then(|part| part.part_number),
+        part_number_marker: Some(after),
+        parts: Some(page),
+        total_parts_count: Some(detail.parts as i32),
+    };
+    Ok(GetObjectAttributesOutput {
+        checksum: wants("Checksum").then(|| with_checksum!(fields, Some(checksum))),
+        e_tag: wants("ETag").then(|| etag::of(&object)),
+        last_modified: Some(metadata::timestamp(object.modified_ms)),
+        object_parts: (wants("ObjectParts") && detail.parts > 0).then_some(parts),
+        object_size: wants("ObjectSize").then_some(object.size as i64),
+        storage_class: wants("StorageClass").then(|| StorageClass::from_static("STANDARD")),
+        ..GetObjectAttributesOutput::default()
+    })
+}
 
-    pub(super) async fn head(&self, bucket: &str, name: &str) -> S3Result<ObjectInfo> {
-        self.client.head(bucket, name, None).await.map_err(to_s3)
-    }
+pub(super) async fn head(caller: &Caller, bucket: &str, name: &str) -> S3Result<ObjectInfo> {
+    caller.client.head(bucket, name, None).await.map_err(to_s3)
 }
 
 impl Reading {

@@ -11,6 +11,7 @@ use s3s::dto::{
 };
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
+use super::acl::check_acl;
 use super::{Caller, form, unversioned};
 use crate::access::ByPrefixUrl;
 use crate::body::{Body, Claims, Order};
@@ -22,163 +23,153 @@ use crate::{conditions, content_type_of, etag};
 const MAX_DELETES: usize = 1000;
 const PARALLEL_DELETES: usize = 32;
 
-impl Caller {
-    pub(super) async fn put_object(
-        &self,
-        mut request: S3Request<PutObjectInput>,
-    ) -> S3Result<PutObjectOutput> {
-        if request.method == Method::POST {
-            form::admit(&mut request)?;
-        }
-        let (input, mut metadata) = (&request.input, metadata_in!(request)?);
-        self.check_acl((&input.bucket, &input.key), input.acl.as_ref()).await?;
-        // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
-        let is_untyped =
-            ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
-        let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
-        if is_untyped && by_prefix_url.is_some() {
-            metadata.content_type = content_type_of(&input.key).unwrap_or_default().into();
-        }
-        let claims = Claims::new(&request, checksum_in!(request.input)?)?;
-        let content = (request.input.body.take(), request.input.content_length);
-        let mut body = Body::received(&request, content, claims)?;
-        let PutObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
-        let condition = conditions::for_write(if_match, if_none_match)?;
-        body.url = by_prefix_url.map(Box::new);
-        // A condition must be tested, and a key must get its receipt, so such a put is never skipped.
-        if let Some(overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take())
-            && condition.is_none()
-            && self.key.is_none()
-        {
-            body.order = Order::Waiting(overwrite);
-        }
-        let written = self.store((&bucket, &key), &mut body, metadata, condition).await?;
-
-        let own = written.map(|it| Checksum::from_crc(Algorithm::Crc64Nvme, it.checksum));
-        let checksum = body.checksum().or(own);
-        let output = PutObjectOutput {
-            e_tag: Some(ETag::Strong(body.etag())),
-            checksum_type: checksum.as_ref().map(Checksum::kind),
-            ..PutObjectOutput::default()
-        };
-        Ok(with_checksum!(output, checksum))
+pub(super) async fn put_object(
+    caller: &Caller,
+    mut request: S3Request<PutObjectInput>,
+) -> S3Result<PutObjectOutput> {
+    if request.method == Method::POST {
+        form::admit(&mut request)?;
     }
+    let (input, mut metadata) = (&request.input, metadata_in!(request)?);
+    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref()).await?;
+    // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
+    let is_untyped = ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
+    let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
+    if is_untyped && by_prefix_url.is_some() {
+        metadata.content_type = content_type_of(&input.key).unwrap_or_default().into();
+    }
+    let claims = Claims::new(&request, checksum_in!(request.input)?)?;
+    let content = (request.input.body.take(), request.input.content_length);
+    let mut body = Body::received(&request, content, claims)?;
+    let PutObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
+    let condition = conditions::for_write(if_match, if_none_match)?;
+    body.url = by_prefix_url.map(Box::new);
+    // A condition must be tested, and a key must get its receipt, so such a put is never skipped.
+    if let Some(overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take())
+        && condition.is_none()
+        && caller.key.is_none()
+    {
+        body.order = Order::Waiting(overwrite);
+    }
+    let written = store(caller, (&bucket, &key), &mut body, metadata, condition).await?;
 
-    /// Gives `None` if a later put of the name has overtaken this one.
-    async fn store(
-        &self,
-        (bucket, name): (&str, &str),
-        body: &mut Body,
-        metadata: Metadata,
-        condition: Option<Condition>,
-    ) -> S3Result<Option<Written>> {
-        let options =
-            PutOptions { key: self.key.clone(), condition, metadata, ..Default::default() };
-        let result = self.client.put(bucket, name, &mut *body, options).await;
-        match mem::replace(&mut body.order, Order::Any) {
-            Order::Overtaken => return Ok(None),
-            Order::Next(permit) if result.is_ok() => permit.committed(),
-            _ => {}
-        }
+    let own = written.map(|it| Checksum::from_crc(Algorithm::Crc64Nvme, it.checksum));
+    let checksum = body.checksum().or(own);
+    let output = PutObjectOutput {
+        e_tag: Some(ETag::Strong(body.etag())),
+        checksum_type: checksum.as_ref().map(Checksum::kind),
+        ..PutObjectOutput::default()
+    };
+    Ok(with_checksum!(output, checksum))
+}
+
+/// Gives `None` if a later put of the name has overtaken this one.
+async fn store(
+    caller: &Caller,
+    (bucket, name): (&str, &str),
+    body: &mut Body,
+    metadata: Metadata,
+    condition: Option<Condition>,
+) -> S3Result<Option<Written>> {
+    let options = PutOptions { key: caller.key.clone(), condition, metadata, ..Default::default() };
+    let result = caller.client.put(bucket, name, &mut *body, options).await;
+    match mem::replace(&mut body.order, Order::Any) {
+        Order::Overtaken => return Ok(None),
+        Order::Next(permit) if result.is_ok() => permit.committed(),
+        _ => {}
+    }
+    match result {
+        Ok(written) => Ok(Some(written)),
+        Err(error) => Err(explain(caller, (bucket, name), condition, body.blame(error)).await),
+    }
+}
+
+/// S3 answers an If-Match that finds no object with a 404.
+pub(super) async fn explain(
+    caller: &Caller,
+    (bucket, name): (&str, &str),
+    condition: Option<Condition>,
+    error: S3Error,
+) -> S3Error {
+    if *error.code() != S3ErrorCode::PreconditionFailed {
+        return error;
+    }
+    if condition.is_some_and(|condition| condition != Condition::Absent)
+        && let Err(missing) = caller.client.head(bucket, name, None).await
+        && missing.kind() == ErrorKind::NotFound
+    {
+        return to_s3(missing);
+    }
+    conditions::failed()
+}
+
+pub(super) async fn delete_object(
+    caller: &Caller,
+    request: S3Request<DeleteObjectInput>,
+) -> S3Result<DeleteObjectOutput> {
+    let input = request.input;
+    let object = ObjectIdentifier {
+        e_tag: input.if_match.map(|it| match it {
+            ETagCondition::ETag(etag) => etag,
+            ETagCondition::Any => ETag::Strong("*".into()),
+        }),
+        key: input.key,
+        last_modified_time: input.if_match_last_modified_time,
+        size: input.if_match_size,
+        version_id: input.version_id,
+    };
+    delete_one(caller, &input.bucket, &object).await?;
+    Ok(DeleteObjectOutput::default())
+}
+
+pub(super) async fn delete_objects(
+    caller: &Caller,
+    request: S3Request<DeleteObjectsInput>,
+) -> S3Result<DeleteObjectsOutput> {
+    let DeleteObjectsInput { bucket, delete, .. } = request.input;
+    if !(1..=MAX_DELETES).contains(&delete.objects.len()) {
+        return Err(s3_error!(MalformedXML, "A request deletes from 1 to 1000 objects."));
+    }
+    let bucket = &bucket;
+    let deletes = stream::iter(delete.objects)
+        .map(|object| async move { (delete_one(caller, bucket, &object).await, object) });
+    let mut results = deletes.buffered(PARALLEL_DELETES);
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
+        let key = Some(key);
         match result {
-            Ok(written) => Ok(Some(written)),
-            Err(error) => Err(self.explain((bucket, name), condition, body.blame(error)).await),
-        }
-    }
-
-    /// S3 answers an If-Match that finds no object with a 404.
-    pub(super) async fn explain(
-        &self,
-        (bucket, name): (&str, &str),
-        condition: Option<Condition>,
-        error: S3Error,
-    ) -> S3Error {
-        if *error.code() != S3ErrorCode::PreconditionFailed {
-            return error;
-        }
-        if condition.is_some_and(|condition| condition != Condition::Absent)
-            && let Err(missing) = self.client.head(bucket, name, None).await
-            && missing.kind() == ErrorKind::NotFound
-        {
-            return to_s3(missing);
-        }
-        conditions::failed()
-    }
-
-    pub(super) async fn delete_object(
-        &self,
-        request: S3Request<DeleteObjectInput>,
-    ) -> S3Result<DeleteObjectOutput> {
-        let input = request.input;
-        let object = ObjectIdentifier {
-            e_tag: input.if_match.map(|it| match it {
-                ETagCondition::ETag(etag) => etag,
-                ETagCondition::Any => ETag::Strong("*".into()),
-            }),
-            key: input.key,
-            last_modified_time: input.if_match_last_modified_time,
-            size: input.if_match_size,
-            version_id: input.version_id,
-        };
-        self.delete(&input.bucket, &object).await?;
-        Ok(DeleteObjectOutput::default())
-    }
-
-    pub(super) async fn delete_objects(
-        &self,
-        request: S3Request<DeleteObjectsInput>,
-    ) -> S3Result<DeleteObjectsOutput> {
-        let DeleteObjectsInput { bucket, delete, .. } = request.input;
-        if !(1..=MAX_DELETES).contains(&delete.objects.len()) {
-            return Err(s3_error!(MalformedXML, "A request deletes from 1 to 1000 objects."));
-        }
-        let bucket = &bucket;
-        let deletes = stream::iter(delete.objects)
-            .map(|object| async move { (self.delete(bucket, &object).await, object) });
-        let mut results = deletes.buffered(PARALLEL_DELETES);
-        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-        while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
-            let key = Some(key);
-            match result {
-                Ok(()) if delete.quiet == Some(true) => {}
-                Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
-                Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => return Err(error),
-                Err(error) => {
-                    let (code, message) = (error.code().as_str(), error.message().map(Into::into));
-                    errors.push(dto::Error { code: Some(code.into()), message, key, version_id });
-                }
+            Ok(()) if delete.quiet == Some(true) => {}
+            Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
+            Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => return Err(error),
+            Err(error) => {
+                let (code, message) = (error.code().as_str(), error.message().map(Into::into));
+                errors.push(dto::Error { code: Some(code.into()), message, key, version_id });
             }
         }
-        Ok(DeleteObjectsOutput {
-            deleted: Some(deleted),
-            errors: Some(errors),
-            ..Default::default()
-        })
     }
+    Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
+}
 
-    /// Deleting what is not there succeeds, whatever the conditions.
-    async fn delete(&self, bucket: &str, object: &ObjectIdentifier) -> S3Result<()> {
-        let ObjectIdentifier { key: name, e_tag, last_modified_time, size, version_id } = object;
-        unversioned(version_id.as_deref())?;
-        let etag = e_tag.as_ref().map(ETag::value).filter(|etag| *etag != "*");
-        let mut condition = etag.map(etag::condition);
-        let attempt = async {
-            if size.is_some() || last_modified_time.is_some() {
-                let found = self.client.head(bucket, name, condition).await.map_err(to_s3)?;
-                if size.is_some_and(|size| size != found.size as i64)
-                    || last_modified_time
-                        .as_ref()
-                        .is_some_and(|it| *it != timestamp(found.modified_ms))
-                {
-                    return Err(conditions::failed());
-                }
-                condition = Some(Condition::Version(found.version));
+/// Deleting what is not there succeeds, whatever the conditions.
+async fn delete_one(caller: &Caller, bucket: &str, object: &ObjectIdentifier) -> S3Result<()> {
+    let ObjectIdentifier { key: name, e_tag, last_modified_time, size, version_id } = object;
+    unversioned(version_id.as_deref())?;
+    let etag = e_tag.as_ref().map(ETag::value).filter(|etag| *etag != "*");
+    let mut condition = etag.map(etag::condition);
+    let attempt = async {
+        if size.is_some() || last_modified_time.is_some() {
+            let found = caller.client.head(bucket, name, condition).await.map_err(to_s3)?;
+            if size.is_some_and(|size| size != found.size as i64)
+                || last_modified_time.as_ref().is_some_and(|it| *it != timestamp(found.modified_ms))
+            {
+                return Err(conditions::failed());
             }
-            let options = DeleteOptions { key: self.key.clone(), condition };
-            self.client.delete(bucket, name, options).await.map_err(to_s3)
-        };
-        let Err(error) = attempt.await else { return Ok(()) };
-        let error = self.explain((bucket, name), condition, error).await;
-        if *error.code() == S3ErrorCode::NoSuchKey { Ok(()) } else { Err(error) }
-    }
+            condition = Some(Condition::Version(found.version));
+        }
+        let options = DeleteOptions { key: caller.key.clone(), condition };
+        caller.client.delete(bucket, name, options).await.map_err(to_s3)
+    };
+    let Err(error) = attempt.await else { return Ok(()) };
+    let error = explain(caller, (bucket, name), condition, error).await;
+    if *error.code() == S3ErrorCode::NoSuchKey { Ok(()) } else { Err(error) }
 }
