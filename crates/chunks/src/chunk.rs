@@ -12,7 +12,9 @@ use futures::future::join_all;
 use keelhaul_coding::{CodedChunk, stripe_blocks};
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Piece, Scheme, Seal};
+use keelhaul_model::chunk::{
+    Abandon, Append, Chunk, ChunkId, Owner, Piece, Scheme, Seal, UploadId,
+};
 use keelhaul_model::cluster::Group;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
@@ -21,12 +23,13 @@ use keelhaul_mux::{Block, Lease};
 use keelhaul_queue::overloaded;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::client::StorageClient;
 use crate::coded::Pieces;
 use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
 use crate::quorum::SealRule;
+use crate::scope::RequestScope;
 use crate::timers::{DEAD_AFTER, POLL, STALL};
-use crate::{RequestScope, StorageClient, Upload};
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
@@ -39,6 +42,17 @@ const WORTH_AN_APPEND: usize = 32;
 
 /// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
+
+/// One attempt to write a body.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    /// Names its chunks. It must never be used again.
+    pub id: UploadId,
+    /// The object that the chunks are for.
+    pub owner: Owner,
+    /// What the blocks' checksums are bound to, with their offsets in the body.
+    pub salt: u64,
+}
 
 /// Where an upload's chunks go, and what names them.
 pub(crate) struct Destination {

@@ -18,8 +18,9 @@ use keelhaul_model::{Error, NodeId};
 use keelhaul_mux::Block;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::client::StorageClient;
 use crate::node::{Node, Preference};
-use crate::{RequestScope, StorageClient};
+use crate::scope::RequestScope;
 
 /// A replica may lag by this many of the majority's usual writes, if that is more than the setting.
 const LAG_IN_WRITES: u32 = 8;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use keelhaul_model::Error;
 use keelhaul_model::chunk::{Extent, Layout};
 
-use crate::chunk::Destination;
+use crate::chunk::{Destination, Upload};
+use crate::client::{StorageClient, for_client};
 use crate::layout::{MAX_EXTENTS, write_manifest};
-use crate::{StorageClient, Upload, for_client};
 
 /// Makes one layout of many. Whatever their number, it holds a few hundred extents at a time.
 ///

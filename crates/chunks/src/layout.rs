@@ -15,8 +15,8 @@ use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Account;
 use prost::Message;
 
-use crate::StorageClient;
 use crate::chunk::{Destination, OpenChunk};
+use crate::client::StorageClient;
 
 /// An extent takes under 100 bytes, so a manifest always fits in one block.
 pub(crate) const MAX_EXTENTS: usize = 64;

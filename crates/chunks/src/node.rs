@@ -15,8 +15,8 @@ use keelhaul_queue::FairQueue;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::RequestScope;
 use crate::link::{Link, Linker};
+use crate::scope::RequestScope;
 use crate::timers::{RECHECK, REQUEST_TIMEOUT, STALL};
 
 /// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes

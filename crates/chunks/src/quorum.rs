@@ -9,7 +9,7 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::SmallUnordered;
 use tokio::time::{Instant, timeout_at};
 
-use crate::StorageClient;
+use crate::client::StorageClient;
 use crate::node::{Node, Timer, recent_latency};
 use crate::timers::REQUEST_TIMEOUT;
 

@@ -15,9 +15,11 @@ use keelhaul_mux::{Account, Block, Credit, Lease, Open, SmallUnordered};
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::client::{StorageClient, for_client};
+use crate::coded::Rows;
 use crate::node::{Node, Timer};
+use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
-use crate::{RequestScope, Rows, StorageClient, for_client};
 
 /// Which blocks are wanted: as many as there is memory for, from `first_block` on.
 #[derive(Clone, Copy)]

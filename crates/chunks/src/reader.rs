@@ -16,7 +16,7 @@ use keelhaul_model::{BLOCK_SIZE, Error};
 use keelhaul_mux::{Account, Block, Lease};
 use keelhaul_queue::{FairQueue, Permit, overloaded};
 
-use crate::StorageClient;
+use crate::client::StorageClient;
 use crate::layout::{MAX_EXTENTS, Seeker};
 use crate::read::Wanted;
 

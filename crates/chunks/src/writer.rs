@@ -6,25 +6,15 @@ use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use keelhaul_model::checksum::{BlockPosition, BodySum};
-use keelhaul_model::chunk::{Chunk, Layout, Owner, UploadId};
+use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block};
 
-use crate::chunk::{Destination, OpenChunk};
+use crate::chunk::{Destination, OpenChunk, Upload};
+use crate::client::{StorageClient, for_client};
 use crate::coded::{Batch, Stripe, Striper};
-use crate::{StorageClient, for_client, layout};
-
-/// One attempt to write a body.
-#[derive(Clone, Debug)]
-pub struct Upload {
-    /// Names its chunks. It must never be used again.
-    pub id: UploadId,
-    /// The object that the chunks are for.
-    pub owner: Owner,
-    /// What the blocks' checksums are bound to, with their offsets in the body.
-    pub salt: u64,
-}
+use crate::layout;
 
 /// A prefix of a body that is durable.
 #[derive(Clone, Debug, Default)]

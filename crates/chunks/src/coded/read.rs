@@ -12,10 +12,11 @@ use keelhaul_mux::{Account, Block, Lease};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Recovery;
+use crate::client::StorageClient;
 use crate::node::{Node, Preference};
 use crate::read::Wanted;
+use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
-use crate::{RequestScope, StorageClient};
 
 /// Some blocks of one cell.
 #[derive(Clone, Copy)]

@@ -26,7 +26,7 @@ use keelhaul_mux::{Account, Block, Charge};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::Stripe;
-use crate::StorageClient;
+use crate::client::StorageClient;
 use crate::timers::STALL;
 
 /// A burst is so many blocks within so long. A longer time codes slower uploads, whose stripes then

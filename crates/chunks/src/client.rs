@@ -1,0 +1,217 @@
+//! What all of a process's reads and writes of chunks share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_coding::stripe_blocks;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
+use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
+use keelhaul_queue::RequestContext;
+use parking_lot::RwLock;
+use prometheus_client::registry::Registry;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::timeout;
+
+use crate::coded::StripePool;
+use crate::hedge::Hedging;
+use crate::link::{Linker, mux_config};
+use crate::link_limit::LinkLimit;
+use crate::metrics::Metrics;
+use crate::node::recent_latency;
+use crate::scope::RequestScope;
+use crate::timers::REQUEST_TIMEOUT;
+use crate::topology::Topology;
+use crate::waits::Waits;
+
+/// The most requests that may outlive their callers. Their streams and blocks stay charged to the
+/// budget meanwhile (P5.f).
+const MAX_BACKGROUND_REQUESTS: usize = 4096;
+
+/// How long to wait for a newer map, when a storage node has said that there is one. It outlasts an
+/// election in the root shard; longer would delay the error when there is no map to be had.
+const MAP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The least time that a node gets for a small read before another is asked too. Shorter cuts the
+/// tail of latency, and spends the budget for hedges on noise.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
+/// A bulk read moves more, and is in less of a hurry.
+const BULK_HEDGE_FACTOR: u32 = 6;
+
+/// When every write fails, rewrites add a tenth to the load at most. The burst is enough for the
+/// writes that are in flight to a group when it fails.
+const WRITES_PER_REWRITE: u32 = 10;
+const REWRITE_BURST: u32 = 256;
+
+/// When to give up on a replica, a chunk or a link.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How far a replica may fall behind the write quorum before an upload goes on without it.
+    /// The upload stands still for this long when a node is paused.
+    pub replica_lag: Duration,
+    /// A chunk is sealed when it has been open for this long, however little it holds. This must
+    /// be well below the time for which storage nodes keep open chunks.
+    pub max_chunk_age: Duration,
+    /// A link that has not been used for this long is closed.
+    pub link_idle: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            replica_lag: Duration::from_millis(500),
+            max_chunk_age: Duration::from_secs(60),
+            link_idle: Duration::from_secs(60),
+        }
+    }
+}
+
+/// One process's view of the storage nodes, and its links to them. Cheap to clone.
+#[derive(Clone)]
+pub struct StorageClient {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) scope: RequestScope,
+}
+
+pub(crate) struct Shared {
+    pub(crate) config: Config,
+    pub(crate) linker: Arc<Linker>,
+    pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
+    topology: RwLock<Arc<Topology>>,
+    pub(crate) map_doubted: Notify,
+    small_hedging: Hedging,
+    bulk_hedging: Hedging,
+    /// For writing a chunk again, to another group.
+    pub(crate) rewrites: RetryBudget,
+    background_requests: Arc<Semaphore>,
+    pub(crate) stripes: Arc<StripePool>,
+    pub(crate) metrics: Metrics,
+}
+
+impl StorageClient {
+    /// Follows `maps`, and dials storage nodes when they are first needed. `tls` must show this
+    /// node's certificate.
+    pub fn new(
+        tls: Arc<rustls::ClientConfig>,
+        budget: Budget,
+        maps: watch::Receiver<Arc<ClusterMap>>,
+        config: Config,
+    ) -> Self {
+        let (link_limit, stripes) = (LinkLimit::new(&budget), StripePool::new(&budget));
+        let dialer = Dialer { tls, budget, config: mux_config() };
+        let linker = Arc::new(Linker { dialer, link_limit, close_after: config.link_idle });
+        let topology = Topology::new(maps.borrow().clone(), None, &linker);
+        let shared = Arc::new(Shared {
+            config,
+            linker,
+            maps,
+            topology: RwLock::new(Arc::new(topology)),
+            map_doubted: Notify::new(),
+            small_hedging: Hedging::new(MIN_HEDGE_DELAY),
+            bulk_hedging: Hedging::new(BULK_HEDGE_FACTOR * MIN_HEDGE_DELAY),
+            rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
+            background_requests: Arc::new(Semaphore::new(MAX_BACKGROUND_REQUESTS)),
+            stripes,
+            metrics: Metrics::default(),
+        });
+        Self { shared, scope: RequestScope::default() }
+    }
+
+    /// A handle whose reads and writes belong to one request. It notes in `waits` which nodes that
+    /// request is waiting for.
+    #[must_use]
+    pub fn for_request(&self, context: RequestContext, waits: Waits) -> Self {
+        Self { shared: self.shared.clone(), scope: RequestScope { context, waits } }
+    }
+
+    /// Opens a stream to the storage node with this id.
+    pub async fn open(
+        &self,
+        node: NodeId,
+        priority: Priority,
+        open: Open,
+    ) -> Result<ClientStream, Error> {
+        let node = self.topology().node(node)?;
+        timeout(REQUEST_TIMEOUT, node.open(priority, open)).await.map_err(|_| node.timed_out())?
+    }
+
+    /// How long the node with this id has lately taken over a read, and over a seal. Appends
+    /// do not wait for the disk, so they would only hide a slow one.
+    pub fn latencies(&self, node: NodeId) -> [Option<Duration>; 2] {
+        let Ok(node) = self.topology().node(node) else { return [None; 2] };
+        [&node.reads, &node.seals].map(recent_latency)
+    }
+
+    /// False if the links to more than half of the storage nodes in use are down, and to two at
+    /// least. Nodes that the keeper cannot reach either do not count: that is not our trouble.
+    pub fn reaches_most_nodes(&self) -> bool {
+        self.topology().reaches_most_nodes()
+    }
+
+    /// How much of an upload fills a stripe; 0 if the cluster codes nothing.
+    pub fn stripe_bytes(&self) -> u32 {
+        let scheme = self.shared.maps.borrow().scheme();
+        if scheme.is_coded() { stripe_blocks(scheme) * BLOCK_SIZE as u32 } else { 0 }
+    }
+
+    /// Resolves when a storage node's answer suggests that the map is out of date. Whoever feeds
+    /// the map can then fetch it at once, rather than at the next poll.
+    pub async fn map_doubted(&self) {
+        self.shared.map_doubted.notified().await;
+    }
+
+    /// Exports the counters of what went wrong with replicas.
+    pub fn register(&self, registry: &mut Registry) {
+        self.shared.metrics.register(registry);
+    }
+
+    /// The latest map, joined with what is known of each node.
+    pub(crate) fn topology(&self) -> Arc<Topology> {
+        let map = self.shared.maps.borrow();
+        let known = self.shared.topology.read().clone();
+        if Arc::ptr_eq(&known.map, &map) {
+            return known;
+        }
+        let mut known = self.shared.topology.write();
+        if !Arc::ptr_eq(&known.map, &map) {
+            *known = Arc::new(Topology::new(map.clone(), Some(&known), &self.shared.linker));
+        }
+        known.clone()
+    }
+
+    pub(crate) fn hedging(&self, priority: Priority) -> &Hedging {
+        if priority.is_small() { &self.shared.small_hedging } else { &self.shared.bulk_hedging }
+    }
+
+    /// Waits for a map that is newer than `epoch`, but not for long.
+    pub(crate) async fn await_map_after(&self, epoch: Epoch) {
+        let mut maps = self.shared.maps.clone();
+        let _ = timeout(MAP_TIMEOUT, maps.wait_for(|map| map.epoch > epoch)).await;
+    }
+
+    /// Runs work that nobody waits for, and that the keeper would make up for: so when there is
+    /// no room or no more time for it, it is dropped.
+    pub(crate) fn run_background_request(
+        &self,
+        limit: Duration,
+        background_request: impl Future<Output = ()> + Send + 'static,
+    ) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && let Ok(permit) = self.shared.background_requests.clone().try_acquire_owned()
+        {
+            runtime.spawn(async move {
+                let _ = timeout(limit, background_request).await;
+                drop(permit);
+            });
+        }
+    }
+}
+
+/// What a client may be told of a storage node's failure. Its kinds describe one copy, and would
+/// mislead if they were taken to describe the object (O-13).
+pub(crate) fn for_client(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Busy | ErrorKind::StorageFull | ErrorKind::Unavailable => error,
+        _ => Error::new(ErrorKind::Unavailable, error.to_string()),
+    }
+}
