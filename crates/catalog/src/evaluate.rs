@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 
+pub use crate::format::clock::Clock;
 use crate::format::replies::Reply;
 use crate::rules;
 
@@ -14,27 +15,6 @@ pub trait Keys {
     /// The value of `key`. If the disk fails, this returns `None` and the shard discards the
     /// evaluation.
     fn get(&mut self, key: &[u8]) -> Option<Bytes>;
-}
-
-/// A shard's logical clock.
-///
-/// The leader adds one period to it, through the log, after it has waited for that long on its
-/// monotonic clock. So it never runs faster than real time, whatever any wall clock says, and it
-/// stands still while the shard has no leader.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Clock {
-    /// The present reading.
-    pub now_ms: u64,
-    /// What the next tick will add.
-    pub period_ms: u64,
-}
-
-impl Clock {
-    /// The time to store in a record that is being written. It is the next reading, since the
-    /// record will be committed before that tick is.
-    pub fn stamp_ms(self) -> u64 {
-        self.now_ms.saturating_add(self.period_ms)
-    }
 }
 
 /// What the rules may know beside the keys.

@@ -10,11 +10,11 @@ use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::time::{Instant, timeout};
 
-use crate::budget::{Account, Block, Budget, Lease, Purpose};
+use crate::budget::{Account, Budget, Purpose};
 use crate::driver::Driver;
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::{Shared, Signals};
-use crate::{ClientStream, Config, Error, Loss, task};
+use crate::{ClientStream, Config, Error, Loss, Open, Repeatable, task};
 
 /// What the dialling side is charged for an open stream's state.
 const STREAM_BYTES: u64 = 1024;
@@ -78,51 +78,6 @@ impl Dialer {
         let reply = socket.read_one().await?;
         Ok((socket, reply.content))
     }
-}
-
-/// A request, and all that should leave with it.
-#[derive(Debug)]
-pub struct Open {
-    /// Up to [`MAX_MESSAGE`] bytes.
-    pub request: Bytes,
-    /// The start of the body. With `end`, it is the whole body, and leaves at once if the opening
-    /// allowance covers it.
-    pub body: Vec<Block>,
-    /// The end mark.
-    pub end: Option<Bytes>,
-    /// The server's credit for its body.
-    pub credit: Credit,
-}
-
-impl Open {
-    /// A request with nothing else, so far.
-    pub fn new(request: impl Into<Bytes>) -> Self {
-        Self { request: request.into(), body: Vec::new(), end: None, credit: Credit::None }
-    }
-}
-
-/// The credit that a request carries.
-#[derive(Debug)]
-pub enum Credit {
-    /// No body is expected. A server that has one must ask.
-    None,
-    /// A first window, which then follows demand.
-    Window,
-    /// The same, but never of more than so many blocks. With 0, a block is asked for only when the
-    /// reader is waiting for it, so a slow reader costs no page at all.
-    Within(u32),
-    /// These pages and no more. What arrives stays charged to the lease's account, so a gateway's
-    /// reads count against the client that they are for.
-    Exactly(Lease),
-}
-
-/// What it costs to cancel a stream and repeat its request on another connection. Cheaper is less.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Repeatable {
-    /// One round trip.
-    Small,
-    /// That, and whatever has been read ahead.
-    Download,
 }
 
 /// A connection to a server. It closes when its last clone and its last stream have gone.

@@ -10,8 +10,8 @@ use std::time::Duration;
 use keelhaul_model::{Epoch, Stamp, Version};
 use prost::Message;
 
+use super::clock::Clock;
 use super::records::Receipt;
-use crate::evaluate::Clock;
 
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]

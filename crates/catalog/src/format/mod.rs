@@ -2,6 +2,7 @@
 //!
 //! A record, a command or a reply is one byte that gives its format, and then protobuf.
 
+pub(crate) mod clock;
 pub(crate) mod commands;
 pub(crate) mod guard;
 pub(crate) mod keys;
