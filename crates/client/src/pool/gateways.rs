@@ -23,7 +23,7 @@ pub(super) type Address = Arc<str>;
 pub(super) struct Gateways {
     /// In order of address, so that all clients assign from the same list.
     known: Vec<Gateway>,
-    subchannels: Vec<Subchannel>,
+    subchannels: Vec<Assignment>,
     /// Where this client starts to assign for itself, until a gateway has.
     first: usize,
     was_assigned: bool,
@@ -42,7 +42,7 @@ struct Gateway {
 }
 
 #[derive(Clone, Default)]
-struct Subchannel {
+struct Assignment {
     assigned: Option<Address>,
     /// Where it is connected, or dialling.
     at: Option<Address>,
@@ -50,7 +50,7 @@ struct Subchannel {
 
 impl Gateways {
     pub(super) fn new(subchannels: usize, first: usize) -> Self {
-        let subchannels = vec![Subchannel::default(); subchannels];
+        let subchannels = vec![Assignment::default(); subchannels];
         Self { known: Vec::new(), subchannels, first, was_assigned: false, has_learned: false }
     }
 
