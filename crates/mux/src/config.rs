@@ -23,15 +23,20 @@ pub struct Config {
     pub max_window: u32,
     /// The most that a server's opening allowance grows to, on a connection that keeps using it.
     pub opening_allowance: u32,
-    /// While streams are open, how long the peer may be quiet before it is pinged.
+    /// While streams are open, how long the peer may be quiet before it is pinged. Shorter notices a
+    /// dead peer sooner, and wakes both ends of a connection whose streams are all stalled more often.
     pub ping_after: Duration,
-    /// While streams are open, how often the peer is pinged even though it is not quiet.
+    /// While streams are open, how often the peer is pinged even though it is not quiet. Shorter
+    /// keeps the measure of the round trip fresher, and costs a frame each way each time.
     pub ping_every: Duration,
     /// How long a ping may go unanswered, with nothing else heard, before the connection is dead.
+    /// Shorter frees a dead peer's credit and slots sooner, and ends connections that have only paused.
     pub dead_after: Duration,
-    /// How long the TCP, TLS and Keelhaul handshakes may take together.
+    /// How long the TCP, TLS and Keelhaul handshakes may take together. Shorter frees the memory of
+    /// one that has stopped sooner, and fails honest peers that are queued in a reconnect storm.
     pub handshake_timeout: Duration,
-    /// How long a server that is shutting down lets open streams run.
+    /// How long a server that is shutting down lets open streams run. Longer lets more of them end
+    /// where they are, and makes each step of a rolling restart take longer.
     pub drain_timeout: Duration,
 }
 

@@ -144,7 +144,7 @@ impl Cluster {
         };
         if !self.spawn(unit)? {
             // It may have been told to stop a moment ago. Then it is draining, or about to.
-            sleep(Duration::from_millis(200));
+            sleep(8 * POLL);
             wait(PROCESS_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
             self.spawn(unit)?;
         }

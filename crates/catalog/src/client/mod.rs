@@ -53,9 +53,11 @@ pub struct Catalog {
 /// How a [`Catalog`] behaves.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// How long a call goes on retrying before it gives up.
+    /// How long a call goes on retrying before it gives up. The default outlasts several elections.
+    /// Shorter sends a client to another gateway sooner, and turns more pauses into errors.
     pub timeout: Duration,
-    /// How often the cluster map is checked for changes.
+    /// How often the cluster map is checked for changes. Each time costs the root shard a read for
+    /// each node; longer leaves nodes with an old map for longer.
     pub map_poll: Duration,
 }
 

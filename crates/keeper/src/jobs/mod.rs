@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_catalog::{Cursor, Page};
 
-use crate::timers::RETRY_AFTER;
+use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Error, Keeper};
 
 /// A job may be dropped at any await, and its successor may be in another process.
@@ -99,7 +99,7 @@ async fn pause_point(name: &str) {
 
 /// How long to rest, so that what falls due after `time` is done soon after.
 fn rest_for(time: Duration) -> Duration {
-    (time / 8).clamp(Duration::from_millis(250), Duration::from_secs(3600))
+    (time / 8).clamp(ROUND / 4, 3600 * ROUND)
 }
 
 /// How long to rest after a pass that read `waiting` records which fall due within `time`.

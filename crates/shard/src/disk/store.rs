@@ -22,6 +22,7 @@ use rocksdb::{
 use super::{Folder, transfer};
 use crate::engine::{Database, Figures, ReadError, Tier};
 use crate::member::{Applied, DiskError, Store};
+use crate::timers::RETRY_AFTER;
 
 /// It sorts after the catalog's keys, all of which begin with an ASCII character.
 const APPLIED_KEY: &[u8] = b"\xffapplied";
@@ -280,7 +281,7 @@ impl Database for RocksStore {
     fn delete(self) {
         let (path, mut db) = (self.path(), self.db);
         while let Err(shared) = Arc::try_unwrap(db) {
-            std::thread::sleep(std::time::Duration::from_millis(100));
+            std::thread::sleep(RETRY_AFTER / 2);
             db = shared;
         }
         // The next start removes whatever is left.

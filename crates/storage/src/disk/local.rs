@@ -15,6 +15,10 @@ use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Disk, File, Mode, Reach};
 
+/// How often the data folder is looked for. Shorter stops a node whose disk was taken away sooner,
+/// and wakes an idle one more often.
+const GONE_POLL: Duration = Duration::from_secs(1);
+
 /// The kernel caches in folios, and drops only those that a range covers whole.
 const EVICTION_GRAIN: u64 = 64 << 10;
 
@@ -54,7 +58,7 @@ impl FolderLock {
         let (inode, landmark, path) = (self.inode, path.join(landmark), path.to_owned());
         async move {
             loop {
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                tokio::time::sleep(GONE_POLL).await;
                 let is_replaced = tokio::fs::metadata(&path).await.is_ok_and(|f| f.ino() != inode);
                 if is_replaced || matches!(tokio::fs::try_exists(&landmark).await, Ok(false)) {
                     return;

@@ -39,6 +39,8 @@ pub(crate) fn link_config() -> keelhaul_mux::Config {
         first_window: MAX_TRANSFER_BLOCKS,
         max_window: MAX_TRANSFER_BLOCKS,
         opening_allowance: 256,
+        // Its peers are near, and no request of theirs waits for a client. So both are shorter than a
+        // gateway's, at the price of cutting off a peer or a disk that is very slow.
         handshake_timeout: Duration::from_secs(5),
         drain_timeout: Duration::from_secs(3),
         ..keelhaul_mux::Config::default()

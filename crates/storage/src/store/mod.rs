@@ -82,7 +82,11 @@ use self::superblock::Superblock;
 use self::upkeep::Upkeep;
 use crate::disk::Disk;
 
+/// For small chunks that arrive whole, and wait in memory for their sync. Beyond it they go through
+/// the heap, so more saves those a second write when very many come at once.
 const STAGING_BYTES: u32 = 32 << 20;
+/// For small chunks that are copied out of the heap at their seal. Beyond it such seals wait, so more
+/// lets more of them share a sync.
 const GATHERING_BYTES: u32 = 8 << 20;
 
 /// How many of the keeper's requests and background steps may have a thread at once.

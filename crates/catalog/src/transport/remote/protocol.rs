@@ -15,6 +15,7 @@ use keelhaul_mux::{
 };
 use prost::Message;
 
+use crate::timers::{SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
 
 /// Several times the largest file or batch that is ever sent.
@@ -26,10 +27,12 @@ pub fn transport() -> keelhaul_mux::Config {
     // leave one to TCP's long pauses after a partition has healed.
     let timeout = Duration::from_millis(2500);
     keelhaul_mux::Config {
-        ping_after: Duration::from_millis(500),
+        // Shorter notices a silent member sooner, and pings more of the links that are merely idle.
+        ping_after: SILENT_AFTER / 2,
         dead_after: timeout,
         handshake_timeout: timeout,
-        drain_timeout: Duration::from_millis(200),
+        // Longer would answer a few more calls, which their senders retry at another member anyway.
+        drain_timeout: 2 * SUSPECT_AFTER,
         ..keelhaul_mux::Config::default()
     }
 }
