@@ -95,6 +95,7 @@ impl Authority {
     }
 
     /// What nodes and clients trust.
+    #[doc(hidden)] // For tests.
     pub fn certificate_pem(&self) -> &str {
         &self.certificate
     }
@@ -124,6 +125,7 @@ impl Authority {
     }
 
     /// Issues a certificate, saves it in `dir`, and gives the least config that uses it.
+    #[doc(hidden)] // For tests.
     pub fn provision(
         &self,
         dir: &Path,

@@ -89,6 +89,7 @@ impl Config {
     }
 
     /// The only member of a root shard, with every default. It does not survive losing its disk.
+    #[doc(hidden)] // For tests.
     pub fn alone(node: keelhaul_node::Config, data_dir: impl Into<ConfigPath>) -> Self {
         let member = MemberConfig { name: node.name.clone(), address: node.listen.to_string() };
         Self::new(node, ShardId(0), data_dir, vec![member])

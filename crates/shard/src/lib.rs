@@ -60,6 +60,7 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
 ///
 /// Its last tasks end on other threads. RocksDB aborts the process if one of them closes the store
 /// while C's `exit` runs, so a program that returns from `main` must wait for this first.
+#[doc(hidden)] // For tests.
 pub fn wait_until_closed(config: &Config, limit: Duration) -> bool {
     let began = Instant::now();
     while let Err(Error::InUse) = open_folder(config) {

@@ -136,6 +136,7 @@ impl<B: AsRef<[u8]>> Frame<B> {
     }
 
     /// Appends the whole frame to `out`.
+    #[doc(hidden)] // For tests.
     pub fn encode_whole(self, out: &mut Vec<u8>) {
         if let Some(block) = self.encode(out) {
             out.extend_from_slice(block.as_ref());
