@@ -98,7 +98,7 @@ It also never sets a keeper's clock ahead while `retry_window` is short, because
 
 ## What it catches
 
-All ten planted defects are caught, each within the first 30 seeds. Three were not at first. `no-fence` lost chunks of names that were soon overwritten, so now some objects
+The ten defects that had been planted by then were all caught, each within the first 30 seeds. Three were not at first. `no-fence` lost chunks of names that were soon overwritten, so now some objects
 stay until the end. `no-spare-piece` needs a disk to be lost during the faults, and not just after a healthy report. `any-position` needs two long outages, one after the other.
 We had guessed that random faults would come upon these. They did not in the runs that we gave them, and rounds with an outage were added for the purpose.
 
