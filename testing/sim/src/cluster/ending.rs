@@ -163,6 +163,9 @@ impl Ending<'_> {
         let is_alone = victims.len() == 1;
         victims.retain(|_| is_alone || kernel::chance(0.7));
         let kind = kernel::pick(&[Kind::LostDisk, Kind::OldDisk, Kind::Damage]);
+        let kind = if is_alone && kernel::chance(0.7) { Kind::Damage } else { kind };
+        // By then a slow audit has made its pass, and will not be what finds the damage.
+        sleep(kernel::pick(&[0, 10, 10]) * POLL).await;
         faults::destroy(kind, &victims);
         if kind == Kind::Damage {
             // No report can know of it until a read or the scrub has met it.

@@ -157,7 +157,7 @@ impl Settings {
             abandon_after: dice.millis(&[1000, 4000, 8000]),
             retry_window: dice.millis(&[5000, 900_000]),
             scrub_pause: dice.millis(&[3000, 6000]),
-            audit_rate: dice.pick(&[1, 2000, 2000]),
+            audit_rate: dice.pick(&[1, 2000]),
             tuning: Tuning {
                 heap_file_slots: dice.pick(&[64, 1024]),
                 first_segment_bytes: 64 << 10,

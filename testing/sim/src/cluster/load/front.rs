@@ -28,8 +28,12 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>
 
 /// Serves at `address`, and runs one script after another while there are faults.
 pub(super) async fn run(client: Client, config: Config, address: SocketAddr, load: Load) {
+    // The usual key is derived from the token, which differs from run to run, and it shows in traces.
+    let key =
+        AccessKey { access_key: "simulated".into(), secret_key: "secret".into(), token: None };
     let config = keelhaul_s3::Config::new(address.to_string(), config);
-    let front = Front { address, key: config.keys[0].clone() };
+    let (config, front) =
+        (keelhaul_s3::Config { keys: vec![key.clone()], ..config }, Front { address, key });
     let server = Server::bind(config).await.expect("the address is free");
     let scripts = async {
         while is_in(Phase::Faults) || is_in(Phase::Lull) {
