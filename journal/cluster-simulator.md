@@ -80,20 +80,27 @@ Each report has a hash of the time and the thread of every step, so the test of 
 
 ## What it found
 
-Each has a mutant in `testing/sim/mutants.toml`. Those of 1393 and 1115 need about a thousand seeds, and have not been run. The seeds are those of the day, and have had other histories since.
+Each has a mutant in `testing/sim/mutants.toml`. The seeds are those of the day, and have had other histories since.
 
 | Seeds | Check | Bug | Fix |
 |---|---|---|---|
 | 1393 | `Recovery` | A storage node whose syncs failed while it started took the error for a bad sector. It left every such segment out of its index until its next start, and the report said to replace its disk, which was sound. With one other disk lost, an object could not be read, and following that advice would have destroyed it | The start fails instead |
 | 19, 50, 88 | `Recovery` | A client dates its keys by the time in its connection's welcome. One that had met a gateway's wrong clock had its writes refused for as long as the connection lasted, long after the clock was put right. A test of ours had avoided this by making a new client for each put | The gateway notices that its clock was set, and sends GOAWAY. That serves all three client libraries, which a fix in one would not |
-| 1115 | `Recovery` | A lone copy of garbage, damaged where it names its owner, could be neither repaired nor collected, and kept the cluster unhealthy for ever | The report leaves it to the audit, which knows whether the catalog names it |
+| 1115 | `Recovery` | A lone copy of garbage, damaged where it names its owner, could be neither repaired nor collected, and kept the cluster unhealthy for ever | [The sweep removes it](true-health-report.md#garbage-with-no-name). Our first fix was itself a bug |
 | 50, 115 | `Recovery` | A node whose disk had failed for `dead_after` got no groups until it was restarted. A drain that needed it waited for ever, and the report gave no reason | The report has a warning, which the simulated operator acts on |
 
-**Still open:** that nameless garbage is never removed, and a move of its group cannot finish while it is there. Dropping it would be easy, but a read error can pass, and it may be a
-last copy. The checker also calls a history unlinearizable if a condition names a version that only a write in doubt has made, and that nobody has seen. No load of ours guesses versions.
+Two failures were the simulator's own. Its log did not keep its engine open, as the real one does. And it kept the stacks of killed threads, and ran out of mappings.
 
-Four failures were the simulator's own. Its log did not keep its engine open, as the real one does. It kept the stacks of killed threads, and ran out of mappings. It required that
-the audit never calls a chunk lost, though with one disk destroyed and two nodes silent it does until they return. And its operator did not replace a disk with bad sectors.
+**We wrongly took others for its own too,** and made allowances that a second reader then examined. Each hid a real fault.
+
+| Allowance | What it hid | Now |
+|---|---|---|
+| A report could call chunks lost after a disk was destroyed. That turned the check off for 1,576 of 2,787 reports | [Unreachable chunks were called lost](true-health-report.md#lost-or-only-unreachable) | Never allowed before a disaster |
+| The operator replaced a disk with bad sectors before any wait for health | Garbage with no name blocked a move for ever, with no warning | The cluster must settle with the disk in place |
+| No condition named a version that nobody had seen | The checker rejected such a history, though a write in doubt may have made that version | A condition that held now names the version, and the load guesses some |
+
+The operator's restarts followed the report's advice, but came after 6 s: 28 in 100 histories, of which 2 needed one. They now come after a minute. The new ending with damaged garbage showed that a damaged record's blocks are freed only at the next start. That was deliberate, and is now in the runbook.
+
 It also never sets a keeper's clock ahead while `retry_window` is short, because of [a stated limit](logical-clock.md#what-is-left).
 
 ## What it catches

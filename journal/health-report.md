@@ -5,7 +5,8 @@ lose data. The keeper therefore never caches its report: leader and standby alik
 they are asked. *Healthy* means that every chunk has all its copies, and not that nothing is moving.
 
 **Status:** decided in the first version, and still in force. [A continuous
-audit](audit-of-the-disks.md) has replaced the rule about the ids of disks.
+audit](audit-of-the-disks.md) has replaced the rule about the ids of disks, and [a later
+entry](true-health-report.md) mends what it got wrong.
 
 ## What it costs
 

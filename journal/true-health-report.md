@@ -44,7 +44,22 @@ something else is wrong. From then on the verdict is known, and estimates will d
 a report takes five seconds while a node is being refilled and all else is well, where it used to
 answer at once. Only the chosen options here were built.
 
+## A full shard, and a narrower code
+
+A full shard refuses new objects, so it makes the cluster unhealthy, as a full storage node does.
+The price is that `admin restart`, which waits for health, cannot be used to raise its quota.
+
+Going from ten failure domains to nine narrows new uploads from 6+3 to 4+2. `apply` now says so
+first, and asks at a terminal. We did not make it refuse without a flag, since the usual cause is
+the removal of a dead node by a script, and the change undoes itself when a node is added. Warnings
+gained a `kind` and a `node`, because even our own simulator had been parsing their English.
+
 ## Garbage with no name
+
+Our first fix was to leave out of the report a lone damaged copy that named no owner. But the report
+lists chunks without their owners, so that left out every lone damaged copy. A second reader showed
+`keelhaul serve` calling itself healthy with an object that could not be read. The exception is
+gone, and the garbage is removed instead.
 
 The proof that a chunk may go begins with its owner's name, which is in the copy's own record. If
 that was damaged the copy stayed for ever, and its group could not finish a move. We had hesitated
