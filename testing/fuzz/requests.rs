@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use keelhaul_model::ErrorKind;
-use keelhaul_model::checksum::{BodySum, BlockPosition};
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Hello, PutEnd, Request};
 use keelhaul_mux::tls::{self, Trust};
@@ -37,7 +37,8 @@ async fn send(connection: &Connection, request: Bytes) -> Result<(), Error> {
         let (body, mut sum) = (b"some bytes", BodySum::default());
         page.extend(body);
         sum.update(body);
-        open.body = vec![page.into_block(BlockPosition { salt: put.salt, offset: 0 }.checksum(body))];
+        open.body =
+            vec![page.into_block(BlockPosition { salt: put.salt, offset: 0 }.checksum(body))];
         let end = PutEnd { size: sum.size, checksum: sum.checksum, ..PutEnd::default() };
         open.end = Some(end.encode_to_vec().into());
     }
