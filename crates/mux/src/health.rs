@@ -5,6 +5,8 @@
 //! It only steers requests, so no promise depends on it. It does no I/O and reads no clock.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -52,18 +54,31 @@ impl<const SAMPLES: u32> Latency<SAMPLES> {
 
 /// A time for which a peer is avoided. It doubles while the trouble keeps coming back.
 #[derive(Debug, Default)]
-pub struct Cooldown(Mutex<Option<(Instant, Duration)>>);
+pub struct Cooldown {
+    /// When the last one began, and its length.
+    last: Mutex<Option<(Instant, Duration)>>,
+    /// False once that has been seen to be over. Every request asks about several peers, and while
+    /// they are healthy it then writes to no memory that other threads use.
+    may_be_active: AtomicBool,
+}
 
 impl Cooldown {
     /// Whether the peer is being avoided.
     pub fn is_active(&self, now: Instant) -> bool {
-        self.0.lock().is_some_and(|(began, length)| now < began + length)
+        if !self.may_be_active.load(Relaxed) {
+            return false;
+        }
+        let last = self.last.lock();
+        let is_active = last.is_some_and(|(began, length)| now < began + length);
+        self.may_be_active.store(is_active, Relaxed);
+        is_active
     }
 
     /// Begins one of the shortest of `lengths`, or of twice the last one's length if that ended
     /// less than its own length ago. One that is still active starts again, without doubling.
     pub fn begin(&self, lengths: RangeInclusive<Duration>, now: Instant) {
-        let (mut last, (shortest, longest)) = (self.0.lock(), lengths.into_inner());
+        let (mut last, (shortest, longest)) = (self.last.lock(), lengths.into_inner());
+        self.may_be_active.store(true, Relaxed);
         *last = Some(match *last {
             Some((began, length)) if now < began + length => (now, length.max(shortest)),
             Some((began, length)) if now < began + 2 * length => {
