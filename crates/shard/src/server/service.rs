@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::{
-    self, Found, Operation, Read, Request, Response,
+    self, Found, Operation, Query, Read, Request, Response,
 };
 use keelhaul_mux::{Admitted, Code, Hello, ServerStream, Service};
 use keelhaul_node::{Peer, Role};
@@ -20,6 +21,10 @@ use super::{Event, Run, blocking};
 use crate::MemberConfig;
 use crate::engine::{Database, Engine, ReadError, Tier};
 use crate::member::{Call, CallError, MemberId, Prefetched, Status};
+
+/// The most threads that read the disk for one batch of queries. More shorten the wait for a cold
+/// store, and each costs a wake-up.
+const THREADS_PER_BATCH: usize = 4;
 
 /// Who is at the other end of a connection, by its certificate.
 pub(super) enum Session {
@@ -76,7 +81,7 @@ impl<E: Engine> Service for Run<E> {
                 }
                 return;
             }
-            (Some(Operation::Read(read)), Session::Reader) if !has_span(read) => {
+            (Some(Operation::Read(read)), Session::Reader) if !has_span(&read.queries) => {
                 self.carry_out(request).await
             }
             (
@@ -175,14 +180,29 @@ impl<E: Engine> Run<E> {
         if !status.is_serving {
             return Err(CallError::NotLeader.into());
         }
-        let tier = if has_span(&read) { Tier::Disk } else { Tier::Memory };
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
-        let find = move |store: &E::Database, tier| store.query(tier, &read.queries);
-        let found = self.look_up(tier, deadline, find).await?;
+        let found = self.find(&read.queries, deadline).await?;
         let found = Vec::from_iter(found.into_iter().map(|it| Found { clock_ms, period_ms, ..it }));
         self.server.metrics.queries.inc_by(found.len() as u64);
         Ok(Response { found, ..self.response(&status) })
+    }
+
+    /// Answers `queries` together if they need no disk. Otherwise they are divided among several
+    /// threads, so that their waits for the disk overlap.
+    async fn find(&self, queries: &[Query], deadline: Instant) -> Result<Vec<Found>, Fault> {
+        let first = if has_span(queries) { Tier::Disk } else { Tier::Memory };
+        if first == Tier::Memory
+            && let Ok(found) = self.store().query(first, queries)
+        {
+            return Ok(found);
+        }
+        let parts = queries.chunks(queries.len().div_ceil(THREADS_PER_BATCH).max(1)).map(|part| {
+            let part = part.to_vec();
+            self.look_up(first, deadline, move |store, tier| store.query(tier, &part))
+        });
+        let parts = join_all(parts).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        Ok(parts.into_iter().flatten().collect())
     }
 
     /// Runs `read` here if all that it needs is in memory, and otherwise on a thread that may block.
@@ -217,8 +237,8 @@ impl<E: Engine> Run<E> {
     }
 }
 
-fn has_span(read: &Read) -> bool {
-    read.queries.iter().any(|query| query.span.is_some())
+fn has_span(queries: &[Query]) -> bool {
+    queries.iter().any(|query| query.span.is_some())
 }
 
 impl From<CallError> for Fault {
