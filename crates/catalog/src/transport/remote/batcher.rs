@@ -61,10 +61,12 @@ struct Operation<K: Kind> {
     id: u64,
     input: K::Input,
     deadline: Instant,
-    reply: oneshot::Sender<Result<K::Output, Fault>>,
+    reply: Reply<K::Output>,
     /// Lasts until the shard has answered, even if the caller has gone.
     permit: Permit,
 }
+
+type Reply<T> = oneshot::Sender<Result<T, Fault>>;
 
 impl<K: Kind> Batcher<K> {
     pub(super) fn new(kind: K, members: Arc<Members>, limits: Limits) -> Arc<Self> {
@@ -119,12 +121,9 @@ impl<K: Kind> Batcher<K> {
                 Ok(route) => self.send(route, inputs, deadline).await,
                 Err(fault) => Err(fault),
             };
-            let mut outputs = outputs.map(Vec::into_iter);
-            for (reply, _permit) in replies {
-                let missing = || Fault::Unknown("a member's response is too short".into());
-                let output = outputs.as_mut().map_err(|fault| fault.clone());
-                let _ = reply.send(output.and_then(|outputs| outputs.next().ok_or_else(missing)));
-            }
+            // The callers go on only after the next batch has left. Otherwise the shard would be
+            // idle for as long as they all take.
+            task::spawn(async move { answer(replies, outputs) });
         }
     }
 
@@ -152,5 +151,15 @@ impl<K: Kind> Batcher<K> {
         }
         state.senders -= usize::from(batch.is_empty());
         batch
+    }
+}
+
+/// Gives each operation of a batch its output, or else the fault of the whole batch.
+fn answer<T>(replies: Vec<(Reply<T>, Permit)>, outputs: Result<Vec<T>, Fault>) {
+    let mut outputs = outputs.map(Vec::into_iter);
+    for (reply, _permit) in replies {
+        let missing = || Fault::Unknown("a member's response is too short".into());
+        let output = outputs.as_mut().map_err(|fault| fault.clone());
+        let _ = reply.send(output.and_then(|outputs| outputs.next().ok_or_else(missing)));
     }
 }

@@ -139,6 +139,16 @@ pub struct Read {
     pub through_log: bool,
 }
 
+impl Read {
+    /// Whether the answers may well not fit in the stream's closing message. Without credit they
+    /// would then cost a second round trip, during which the next batch would grow as long.
+    fn expects_long_response(&self) -> bool {
+        const USUAL_ANSWER_BYTES: usize = 512;
+        self.queries.len() > MAX_MESSAGE / USUAL_ANSWER_BYTES
+            || self.queries.iter().any(|query| query.span.is_some())
+    }
+}
+
 /// A batch of commands.
 #[derive(Clone, PartialEq, Message)]
 pub struct Execute {
@@ -305,10 +315,9 @@ impl From<Failure> for Fault {
 impl Request {
     /// Sends this request, and waits for its response.
     pub async fn send(&self, connection: &Connection) -> Result<Response, Fault> {
-        let is_span = |query: &Query| query.span.is_some();
         // Credit is memory, so it is given beforehand only where a long response is usual.
         let credit = match &self.operation {
-            Some(Operation::Read(read)) if read.queries.iter().any(is_span) => Credit::Window,
+            Some(Operation::Read(read)) if read.expects_long_response() => Credit::Window,
             _ => Credit::None,
         };
         let exchange = async {
