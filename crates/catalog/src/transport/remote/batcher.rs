@@ -38,6 +38,9 @@ pub(super) struct Limits {
     pub(super) batches: usize,
     /// In one batch.
     pub(super) operations: usize,
+    /// If so, a batch leaves only when it is full, or as large as all those in flight together. It
+    /// is for operations whose batches cost the shard much and cannot overtake one another.
+    pub(super) must_grow: bool,
 }
 
 pub(super) struct Batcher<K: Kind> {
@@ -54,6 +57,8 @@ struct State<K: Kind> {
     queue: VecDeque<Operation<K>>,
     /// How many tasks are sending batches.
     senders: usize,
+    /// How many operations are in their batches.
+    in_flight: usize,
     last_id: u64,
 }
 
@@ -71,7 +76,8 @@ type Reply<T> = oneshot::Sender<Result<T, Fault>>;
 impl<K: Kind> Batcher<K> {
     pub(super) fn new(kind: K, members: Arc<Members>, limits: Limits) -> Arc<Self> {
         let admission = FairQueue::new([((limits.batches + 1) * limits.operations) as u32]);
-        let state = Mutex::new(State { queue: VecDeque::new(), senders: 0, last_id: 0 });
+        let state =
+            Mutex::new(State { queue: VecDeque::new(), senders: 0, in_flight: 0, last_id: 0 });
         Arc::new(Self { kind, members, limits, admission, state })
     }
 
@@ -90,7 +96,7 @@ impl<K: Kind> Batcher<K> {
             state.last_id += 1;
             let id = state.last_id;
             state.queue.push_back(Operation { id, input, deadline, reply, permit });
-            if state.senders < self.limits.batches {
+            if state.senders < self.limits.batches && self.is_batch_due(&state) {
                 state.senders += 1;
                 task::spawn(self.clone().send_batches());
             }
@@ -121,6 +127,7 @@ impl<K: Kind> Batcher<K> {
                 Ok(route) => self.send(route, inputs, deadline).await,
                 Err(fault) => Err(fault),
             };
+            self.state.lock().in_flight -= replies.len();
             // The callers go on only after the next batch has left. Otherwise the shard would be
             // idle for as long as they all take.
             task::spawn(async move { answer(replies, outputs) });
@@ -142,7 +149,8 @@ impl<K: Kind> Batcher<K> {
     /// If it is empty, the task that asked must end.
     fn next_batch(&self) -> Vec<Operation<K>> {
         let (mut state, mut batch, mut bytes) = (self.state.lock(), Vec::new(), 0);
-        while batch.len() < self.limits.operations && bytes < BATCH_BYTES {
+        let is_due = self.is_batch_due(&state);
+        while is_due && batch.len() < self.limits.operations && bytes < BATCH_BYTES {
             let Some(operation) = state.queue.pop_front() else { break };
             if !operation.reply.is_closed() {
                 bytes += prost::Message::encoded_len(&operation.input);
@@ -150,7 +158,13 @@ impl<K: Kind> Batcher<K> {
             }
         }
         state.senders -= usize::from(batch.is_empty());
+        state.in_flight += batch.len();
         batch
+    }
+
+    /// It is false only while a batch is in flight, whose task asks again when that has ended.
+    fn is_batch_due(&self, state: &State<K>) -> bool {
+        !self.limits.must_grow || state.queue.len() >= state.in_flight.min(self.limits.operations)
     }
 }
 

@@ -36,10 +36,11 @@ use crate::timers::{POLL, SILENT_AFTER};
 /// The root shard's number.
 const ROOT: ShardId = ShardId(0);
 
-const READS: Limits = Limits { batches: 2, operations: 256 };
+const READS: Limits = Limits { batches: 2, operations: 256, must_grow: false };
 /// Spans are apart from single keys, which should not wait for a list.
-const SCANS: Limits = Limits { batches: 8, operations: 8 };
-const COMMANDS: Limits = Limits { batches: 4, operations: 128 };
+const SCANS: Limits = Limits { batches: 8, operations: 8, must_grow: false };
+/// A batch that finds the leader idle becomes a log entry, which costs every member a sync.
+const COMMANDS: Limits = Limits { batches: 4, operations: 128, must_grow: true };
 
 /// The most that a process's connections to the catalog may hold. It is apart from the budget for
 /// streams, so that streams which have used up theirs can still commit, and so free it.
