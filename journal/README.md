@@ -146,6 +146,7 @@ than the times.
 | [A client leaves a silent gateway only when another answers](client-recovery.md) | Leaving for silence alone dropped every connection at each short pause. |
 | [Each connection is assigned a gateway, and returns to it](assigning-gateways.md) | Random choice left the fullest gateway at 1.3 times the mean. |
 | [Clients and gateways judge their peers with one measure of health](peer-health.md) | Work leaves a slow peer at once, and a connection only when the trouble lasts. |
+| [Small operations go to the connections that answer quickly](choosing-a-connection.md) | Ejection missed noisy machines, and let slow downloads fill the other connections. |
 | [A gateway that is cut off from the cluster tells its clients, and goes on serving](cut-off-gateways.md) | It cannot tell its own trouble from an outage that all gateways share. |
 | [A write's outcome is unknown only if an attempt sent its whole body](unknown-outcomes.md) | Otherwise the application can rely on its having failed. |
 | [A resumed upload is verified with one running checksum](resuming-uploads.md) | Reading the saved bytes again is the cost that resuming is meant to save. |

@@ -5,7 +5,8 @@ A client now takes small operations off a lagging gateway within half a second, 
 its reads by the time that it spends waiting for each storage node.
 
 **Status:** decided in the second version, and still in force. It replaces [the first rule for a
-slow gateway](leaving-a-slow-gateway.md), and gives the Go client the same policy. A *drill* is a
+slow gateway](leaving-a-slow-gateway.md), and gives the Go client the same policy. New small
+operations now also [go by each connection's latency](choosing-a-connection.md). A *drill* is a
 benchmark that stages one fault.
 
 ## The problems
