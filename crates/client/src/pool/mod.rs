@@ -251,6 +251,10 @@ impl Pool {
         let route = Route { avoid: subchannel.and(route.avoid), ..route };
         loop {
             let changed = self.changed.notified();
+            // Time spent with no connection does not count, or after an outage the transfers of all
+            // subchannels would race for the slots of each.
+            let own = subchannel.and_then(|subchannel| self.link(subchannel));
+            let began = own.map_or(began, |own| began.max(own.welcomed_at));
             // Stalled streams may hold one connection's slots for ever, so wait on them all.
             // Only the future that completes has sent anything.
             let mut opens = FuturesUnordered::new();
