@@ -24,7 +24,7 @@ async fn rights(connection: Option<Connection>) -> String {
         let queries = vec![Query { keys: vec!["Mmap".into()], span }];
         Some(Operation::Read(protocol::Read { queries, through_log: false }))
     };
-    let span = Span { start: "A".into(), end: "z".into(), limit: Some(1) };
+    let span = Span { start: "A".into(), end: "z".into(), limit: Some(1), max_bytes: None };
     let write = Operation::Execute(Execute { commands: vec![Swap::set("x", None).command()] });
     let mut allowed = Vec::new();
     for (name, operation) in

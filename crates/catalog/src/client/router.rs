@@ -194,7 +194,12 @@ impl Router {
                     .map(|id| keys::bucket_state(&range.start, id))
                     .into_iter()
                     .collect(),
-                span: Some(Span { start: space.key(from), end, limit: Some(limit as u32) }),
+                span: Some(Span {
+                    start: space.key(from),
+                    end,
+                    limit: Some(limit as u32),
+                    max_bytes: None,
+                }),
             }
         };
         let place = if Space::BY_POSITION.contains(&space) {

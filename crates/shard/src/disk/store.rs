@@ -132,14 +132,14 @@ impl RocksStore {
     }
 
     fn scan(&self, span: &Span, mut options: ReadOptions) -> Result<Found, ReadError> {
-        let (Span { start, end, limit }, mut found) = (span, Found::default());
+        let (Span { start, end, limit, max_bytes }, mut found) = (span, Found::default());
         options.set_iterate_upper_bound(APPLIED_KEY.min(end));
         // The keeper's scans pass over everything, and would push out what clients read.
         options.fill_cache(limit.is_some_and(|limit| limit < 256));
         let mut rows = self.db.raw_iterator_opt(options);
         rows.seek(start);
         match limit {
-            Some(limit) => found.rows = take_rows(&mut rows, *limit as usize),
+            Some(limit) => found.rows = take_rows(&mut rows, *limit as usize, *max_bytes),
             None => found.file = self.take_file(&mut rows).map_err(ReadError::Disk)?,
         }
         rows.status()?;
@@ -349,9 +349,10 @@ impl Tier {
     }
 }
 
-fn take_rows(rows: &mut DBRawIterator<'_>, limit: usize) -> Vec<Row> {
+fn take_rows(rows: &mut DBRawIterator<'_>, limit: usize, max_bytes: Option<u32>) -> Vec<Row> {
+    let max_bytes = max_bytes.map_or(ROWS_BYTES, |it| ROWS_BYTES.min(it as usize));
     let (mut taken, mut bytes) = (Vec::new(), 0);
-    while let Some((key, value)) = rows.item().filter(|_| taken.len() < limit && bytes < ROWS_BYTES)
+    while let Some((key, value)) = rows.item().filter(|_| taken.len() < limit && bytes < max_bytes)
     {
         bytes += key.len() + value.len();
         taken.push(Row { key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) });

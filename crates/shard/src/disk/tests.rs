@@ -47,7 +47,7 @@ fn at(index: u64) -> Applied {
 }
 
 fn read_all(store: &RocksStore, limit: Option<u32>) -> Result<(usize, Bytes), DiskError> {
-    let span = Some(Span { start: "o".into(), end: "p".into(), limit });
+    let span = Some(Span { start: "o".into(), end: "p".into(), limit, max_bytes: None });
     match store.query(Tier::Disk, &[Query { keys: Vec::new(), span }]) {
         Ok(found) => Ok((found[0].rows.len(), found[0].file.clone())),
         Err(ReadError::Disk(error)) => Err(error),

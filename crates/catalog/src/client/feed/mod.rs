@@ -59,7 +59,7 @@ impl Feeds<'_> {
         reader.follow_map(retry).await?;
         if !matches!(from, Some(From::Cursor(_))) {
             let is_from_start = from == Some(&From::Start(true));
-            for Fetched { index, state, .. } in reader.fetch(0, retry).await? {
+            for Fetched { index, state, .. } in reader.fetch(0, 0, retry).await? {
                 reader.cursor.numbers[index] =
                     if is_from_start { state.feed_start } else { state.feed_end };
             }
@@ -116,7 +116,8 @@ impl FeedReader {
     /// The next changes, which may be none, in a page that takes at most `max_bytes` when encoded.
     pub async fn read(&mut self, max_bytes: usize) -> Result<ChangePage> {
         assert!(max_bytes >= LAST_CHANGE_BYTES, "a page has room for any one change");
-        let mut fetched = self.fetch(PAGE_ENTRIES, &mut self.catalog.router.retry()).await?;
+        let mut fetched =
+            self.fetch(PAGE_ENTRIES, max_bytes, &mut self.catalog.router.retry()).await?;
         let is_kept = |Fetched { index, state, .. }: &Fetched| {
             (state.feed_start..=state.feed_end).contains(&self.cursor.numbers[*index])
         };
@@ -186,14 +187,19 @@ impl FeedReader {
         Err(Error::CursorExpired)
     }
 
-    /// Reads about `entries` in all, from the logs that may have more.
-    async fn fetch(&mut self, entries: usize, retry: &mut Retry) -> Result<Vec<Fetched>> {
+    /// Reads about `entries` in all, or fewer that take `bytes`, from the logs that may have more.
+    async fn fetch(
+        &mut self,
+        entries: usize,
+        bytes: usize,
+        retry: &mut Retry,
+    ) -> Result<Vec<Fetched>> {
         let fetched = loop {
             let due =
                 Vec::from_iter((0..self.logs.len()).filter(|&it| self.logs[it].may_have_more));
-            let limit = entries.div_ceil(due.len().max(1)) as u32;
+            let limits = [entries, bytes].map(|it| it.div_ceil(due.len().max(1)) as u32);
             let reads =
-                due.into_iter().map(|it| self.fetch_log(it, limit, Retry::new(retry.attempt())));
+                due.into_iter().map(|it| self.fetch_log(it, limits, Retry::new(retry.attempt())));
             match try_join_all(reads).await?.into_iter().collect::<Option<Vec<_>>>() {
                 Some(fetched) => break fetched,
                 None => self.follow_map(retry).await?,
@@ -218,7 +224,7 @@ impl FeedReader {
     async fn fetch_log(
         &self,
         index: usize,
-        limit: u32,
+        [limit, max_bytes]: [u32; 2],
         mut retry: Retry,
     ) -> Result<Option<Fetched>> {
         let (known, id) = (&self.logs[index].range, self.bucket.id);
@@ -228,6 +234,7 @@ impl FeedReader {
                 start: keys::feed_entry(start, id, self.cursor.numbers[index]),
                 end: keys::feed_entry(start, id, u64::MAX),
                 limit: Some(limit),
+                max_bytes: Some(max_bytes),
             }),
         };
         let (range, guard, answer) =

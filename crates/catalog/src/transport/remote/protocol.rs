@@ -176,7 +176,7 @@ impl Query {
 
     /// A query for a span only.
     pub fn span(start: Bytes, end: Bytes, limit: Option<u32>) -> Self {
-        Self { keys: Vec::new(), span: Some(Span { start, end, limit }) }
+        Self { keys: Vec::new(), span: Some(Span { start, end, limit, max_bytes: None }) }
     }
 }
 
@@ -192,6 +192,9 @@ pub struct Span {
     /// The most rows to return. With none, they are returned as a file.
     #[prost(uint32, optional, tag = "3")]
     pub limit: Option<u32>,
+    /// The rows end with the one that takes them to this size, if the shard's own limit is not less.
+    #[prost(uint32, optional, tag = "4")]
+    pub max_bytes: Option<u32>,
 }
 
 /// A member's answer to a [`Request`].

@@ -182,7 +182,8 @@ impl Contents {
     fn answer(&self, query: &Query) -> Found {
         let values = query.keys.iter().map(|key| Value { bytes: self.keys.get(key).cloned() });
         let mut found = Found { values: values.collect(), ..Found::default() };
-        if let Some(Span { start, end, limit }) = query.span.as_ref().filter(|it| it.start < it.end)
+        if let Some(Span { start, end, limit, .. }) =
+            query.span.as_ref().filter(|it| it.start < it.end)
         {
             let mut rest = self.keys.range::<Bytes, _>(start..end).map(row);
             let rows =
