@@ -78,11 +78,11 @@ waiting on a slow gateway, and leads to a new connection.
 
 ## Figures
 
-These are release builds of `8161ede` and `9f43737`, with 7 storage nodes and everything on eight
-cores of one machine, and the disks in memory. Other work kept its other 24 cores busy, at a load
-average of 27 to 32. The load is `farm-cluster.toml` with 9 or 16 clients and fewer, smaller objects. Each
-figure is one run's p99 of small gets in ms, from 2 s after the fault began until its end, and with
-no fault it was 4 to 5. No call failed.
+These are release builds of `8161ede`, and of that with the change in `9f43737`, with 7 storage
+nodes and everything on eight cores of one machine, and the disks in memory. Other work kept its
+other 24 cores busy, at a load average of 27 to 32. The load is `farm-cluster.toml` with 9 or 16
+clients and fewer, smaller objects. Each figure is one run's p99 of small gets in ms, from 2 s after
+the fault began until its end, and with no fault it was 4 to 5. No call failed.
 
 | Fault | Before | After |
 |---|---|---|
@@ -112,6 +112,15 @@ of 41 to 63, so they are rough.
 | `small-get` on four gateways, thousands a second | 37.0, 36.2, 36.8 | 33.2, 35.8, 39.6 |
 | `bulk-get` on four gateways, MB/s | 2,359, 2,522, 2,629 | 2,505, 2,433, 2,565 |
 | `farm-mix` on one, small get p99, ms | 3.1, 3.8 | 3.2, 4.3 |
+
+## A wrong guess
+
+At first the half second ran from the start of an attempt. After all servers had been down for 2 s,
+it had long passed for every transfer, so all raced for the slots of each new connection. Half of
+the 144 connections ended up full, and small gets' p99 was over 50 ms until 11 s after the fault. It
+now runs from the welcome of the transfer's own connection, if that is later. None was then full,
+and the time was 7 s in two runs, against 6 and 9 s before this work. For about 4 s of that, no
+server answers.
 
 ## What is left
 
