@@ -116,6 +116,7 @@ than the times.
 | [A read asks the leader for the keys, and another member for its term](catalog-reads.md) | It is linearizable in one round trip, with no lease. The figures are from etcd. |
 | [Every wait is counted by the shard's own clock](logical-clock.md) | Wrong wall clocks could have a delete applied twice. |
 | [Late retries are refused by spans of dates](refusing-old-dates.md) | With one cut-off date, a clock that was ahead blocked every write. |
+| [Gateways skip the refused dates that are still to come](skipping-dates.md) | After clocks had been ahead, writes were refused when that time really came. |
 | [A catalog member rejoins by moving its shard to a new term](rejoin-term.md) | Its disk may be old, and it cannot tell. |
 | [A catalog leader that is slow hands over to a faster member](slow-leader.md) | Raft replaces only a leader that is silent. |
 | [A catalog member trusts RocksDB and raft-engine only for checksums and recovery](shard-libraries.md) | We guard against six traps in them. |

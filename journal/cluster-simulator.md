@@ -101,7 +101,7 @@ Two failures were the simulator's own. Its log did not keep its engine open, as 
 
 The operator's restarts followed the report's advice, but came after 6 s: 28 in 100 histories, of which 2 needed one. They now come after a minute. The new ending with damaged garbage showed that a damaged record's blocks are freed only at the next start. That was deliberate, and is now in the runbook.
 
-It also never sets a keeper's clock ahead while `retry_window` is short, because of [a stated limit](logical-clock.md#what-is-left).
+For a time it also never set a keeper's clock ahead while `retry_window` was short. That too hid a real fault, which is [now fixed](skipping-dates.md).
 
 ## What it catches
 

@@ -18,7 +18,7 @@ time came.
 
 | Option | Verdict |
 |---|---|
-| Purge only when the wall clocks of both the keeper and the shard's leader call the date old | Built. Three clocks must then be wrong together, but `keelhaul serve` has only one. |
+| Purge only when the wall clocks of both the keeper and the shard's leader call the date old | Built. Three clocks must then be wrong, though not at once, and `keelhaul serve` has only one. |
 | Let the horizon advance no faster than twice the logical clock | It needs a first value, from a clock that may be wrong. After the cluster had been stopped for long, old results would pile up for as long again. |
 | **Refuse spans of dates** | Built too. Dates from the future get a span of their own, and the true time stays in the gap below it, where writes are accepted. |
 
@@ -35,7 +35,6 @@ So it closes the gap that is smallest in proportion to how long ago it ended.
 
 ## What is left
 
-- If a gateway's, the keeper's and the leader's clocks are all ahead for longer than `retry_window`,
-  the dates of that time are refused when they really come. That lasts for about as long as the
-  clocks were wrong.
+- Dates from the future are still refused when they really come, so gateways
+  [skip them](skipping-dates.md).
 - A wall clock that is behind delays the purge, which costs room.

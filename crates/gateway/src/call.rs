@@ -4,8 +4,10 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_catalog::Catalog;
+use keelhaul_catalog::{Catalog, WriteKey};
 use keelhaul_chunks::StorageClient;
+use keelhaul_model::chunk::UploadId;
+use keelhaul_model::object::IdempotencyKey;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Charge, ServerStream};
 use keelhaul_queue::{FairQueue, Permit, RequestContext};
@@ -15,6 +17,10 @@ use crate::memory::{Footprint, WORK_BYTES, WorkingMemory};
 use crate::metrics::Activity;
 use crate::session::Session;
 use crate::state::Gateway;
+use crate::{clock, validate};
+
+/// A receipt is kept until its key's date has passed, so that date may not be far ahead (O-16).
+const MAX_KEY_LEAD_MS: u64 = 3_600_000;
 
 /// The payload of a successful CLOSE, or why there is none.
 pub(crate) type Answer = Result<Bytes, Error>;
@@ -49,6 +55,20 @@ impl Call<'_> {
     /// The storage nodes, for this request, which has `context` from here on.
     pub(crate) fn storage(self, context: RequestContext) -> StorageClient {
         self.gateway.storage.for_request(context, self.activity.waits.clone())
+    }
+
+    /// The request's idempotency key, as the catalog knows it.
+    pub(crate) fn key(self, key: Option<&IdempotencyKey>) -> Result<WriteKey, Error> {
+        let key = key.ok_or_else(|| validate::invalid("a write needs an idempotency key"))?;
+        if key.issued_ms.saturating_sub(MAX_KEY_LEAD_MS) > clock::date_ms(&self.gateway.maps) {
+            return Err(validate::invalid("the idempotency key is dated in the future"));
+        }
+        self.session.key(key)
+    }
+
+    /// For one attempt at a write.
+    pub(crate) fn new_upload_id(self) -> UploadId {
+        UploadId { started_ms: clock::date_ms(&self.gateway.maps), random: rand::random() }
     }
 
     /// Charges for `bytes` more until the request ends, as far as its slot does not cover them.

@@ -1,13 +1,17 @@
-//! Has clients connect again after the gateway's wall clock has been set (O-2).
+//! The dates that the gateway gives: its wall clock's, but for those that the cluster map skips.
 //!
 //! A client dates its idempotency keys by the time in its connection's welcome, and counts on from
-//! there. If that time was wrong, its keys would be refused for as long as the connection lasted.
+//! there. So when the gateway's dates jump, it has its clients connect again (O-2). Otherwise their
+//! keys could be refused for as long as their connections lasted.
 
+use std::sync::Arc;
 use std::time::Instant;
 
+use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::now_ms;
 use keelhaul_mux::Probe;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::timers::CHECK_EVERY;
@@ -16,22 +20,27 @@ use crate::timers::CHECK_EVERY;
 /// step that harms no key, and more would take that much from a short `retry_window`.
 const TOLERANCE_MS: u64 = 1000;
 
-/// The wall clock, as of one instant.
+/// The date for a key or an upload that is made now.
+pub(crate) fn date_ms(maps: &watch::Receiver<Arc<ClusterMap>>) -> u64 {
+    maps.borrow().date_ms(now_ms())
+}
+
+/// The date, as of one instant.
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
-    pub(crate) wall_ms: u64,
+    pub(crate) date_ms: u64,
     at: Instant,
 }
 
 impl Reading {
-    pub(crate) fn now() -> Self {
-        Self { wall_ms: now_ms(), at: Instant::now() }
+    pub(crate) fn now(maps: &watch::Receiver<Arc<ClusterMap>>) -> Self {
+        Self { date_ms: date_ms(maps), at: Instant::now() }
     }
 
     /// Whether someone who has counted on from this reading has about the time of a `later` one.
     fn leads_to(self, later: Self) -> bool {
-        let counted_ms = self.wall_ms + (later.at - self.at).as_millis() as u64;
-        counted_ms.abs_diff(later.wall_ms) <= TOLERANCE_MS
+        let counted_ms = self.date_ms + (later.at - self.at).as_millis() as u64;
+        counted_ms.abs_diff(later.date_ms) <= TOLERANCE_MS
     }
 }
 
@@ -45,12 +54,12 @@ impl Welcomes {
     }
 
     /// Never returns.
-    pub(crate) async fn watch(&self) {
+    pub(crate) async fn watch(&self, maps: &watch::Receiver<Arc<ClusterMap>>) {
         loop {
             sleep(CHECK_EVERY).await;
             let mut welcomes = self.0.lock();
             welcomes.retain(|(_, connection)| !connection.is_dead());
-            let now = Reading::now();
+            let now = Reading::now(maps);
             let misled = Vec::from_iter(welcomes.extract_if(.., |(told, _)| !told.leads_to(now)));
             misled.iter().for_each(|(_, connection)| connection.go_away());
             if let connections @ 1.. = misled.len() {

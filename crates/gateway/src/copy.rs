@@ -15,7 +15,6 @@ use keelhaul_queue::RequestContext;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
-use crate::put::new_upload_id;
 use crate::validate;
 
 pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
@@ -25,7 +24,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     let source_bucket = session.object(Verb::Read, &copy.source_bucket, &copy.source_name)?;
     let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
     let bucket = session.object(Verb::Write, &copy.bucket, &copy.name)?;
-    let (key, id) = (session.key(copy.key.as_ref())?, new_upload_id());
+    let (key, id) = (call.key(copy.key.as_ref())?, call.new_upload_id());
     // Read before the lookup, so that a source which this very key has replaced is never judged.
     let source = call.catalog().objects().get(source_bucket, name).await;
     let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);

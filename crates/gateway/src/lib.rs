@@ -142,7 +142,7 @@ pub async fn run(
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.reach.watch(&gateway.catalog, &gateway.storage) => {}
-        () = gateway.welcomes.watch() => {}
+        () = gateway.welcomes.watch(&gateway.maps) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
     Ok(())

@@ -15,7 +15,6 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call, encode};
-use crate::put::new_upload_id;
 use crate::{body, validate};
 
 /// The memory that a part may take while it is read: the longest layout, raw and decoded.
@@ -32,14 +31,14 @@ pub(crate) async fn create(call: Call<'_>, create: CreateMultipart) -> Answer {
     validate::metadata(create.metadata.as_ref())?;
     validate::tag(create.tag.as_ref())?;
     let tenant = call.session.object(Verb::Write, &create.bucket, &create.name)?.tenant;
-    let key = call.session.key(create.key.as_ref())?;
-    let id = call.catalog().multiparts().create(tenant, &create, key, new_upload_id()).await?;
+    let key = call.key(create.key.as_ref())?;
+    let id = call.catalog().multiparts().create(tenant, &create, key, call.new_upload_id()).await?;
     Ok(encode(&MultipartCreated { id: id.map(Vec::from).unwrap_or_default() }))
 }
 
 pub(crate) async fn abort(call: Call<'_>, abort: AbortMultipart) -> Answer {
     let upload = authorise(call, &abort.bucket, &abort.name, &abort.id)?;
-    call.catalog().multiparts().abort(upload, call.session.key(abort.key.as_ref())?).await?;
+    call.catalog().multiparts().abort(upload, call.key(abort.key.as_ref())?).await?;
     Ok(Bytes::new())
 }
 
@@ -79,12 +78,12 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
     validate::tag(complete.tag.as_ref())?;
     validate::at_most("the set of parts", complete.parts.len(), MAX_PARTS as usize / 8 + 1)?;
     let upload = authorise(call, &complete.bucket, &complete.name, &complete.id)?;
-    let id = new_upload_id();
+    let id = call.new_upload_id();
     // To its key, a completion is a put of the same bytes (O-66).
     let request = WriteRequest {
         bucket: upload.bucket,
         name: upload.name,
-        key: call.session.key(complete.key.as_ref())?,
+        key: call.key(complete.key.as_ref())?,
         condition: complete.condition,
         metadata: complete.metadata.as_ref(),
         source: None,

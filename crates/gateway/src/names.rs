@@ -25,7 +25,7 @@ pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
 
 pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {
     let bucket = call.session.object(Verb::Delete, &delete.bucket, &delete.name)?;
-    let key = call.session.key(delete.key.as_ref())?;
+    let key = call.key(delete.key.as_ref())?;
     Ok(encode(&call.catalog().objects().delete(bucket, &delete.name, key, delete.condition).await?))
 }
 
@@ -49,7 +49,7 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
 
 pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &create.bucket, "")?;
-    let key = call.session.key(create.key.as_ref())?;
+    let key = call.key(create.key.as_ref())?;
     let catalog = call.catalog();
     Ok(encode(&match create.feed {
         true => catalog.buckets().create_with_feed(bucket, key).await?,
@@ -59,7 +59,7 @@ pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answe
 
 pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &delete.bucket, "")?;
-    let (catalog, key) = (call.catalog(), call.session.key(delete.key.as_ref())?);
+    let (catalog, key) = (call.catalog(), call.key(delete.key.as_ref())?);
     let has_documents = match catalog.buckets().settings(bucket).await {
         // A resent delete gets its first result, whether or not the bucket is there.
         Err(keelhaul_catalog::Error::BucketNotFound) => false,

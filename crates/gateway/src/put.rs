@@ -12,7 +12,7 @@ use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, now_ms};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use prost::Message;
@@ -64,7 +64,7 @@ enum Start {
 }
 
 async fn start(call: Call<'_>, put: &Put) -> Result<(Write, Start), Error> {
-    let id = new_upload_id();
+    let id = call.new_upload_id();
     let write = begin(call, put, id).await?;
     let (mut salt, mut saved) = (put.salt, Saved::default());
     if put.start_over {
@@ -120,17 +120,13 @@ async fn driving<F: Future + Unpin>(
     }
 }
 
-pub(crate) fn new_upload_id() -> UploadId {
-    UploadId { started_ms: now_ms(), random: rand::random() }
-}
-
 async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Error> {
     validate::metadata(put.metadata.as_ref())?;
     validate::object_size(put.size.unwrap_or(0))?;
     let request = WriteRequest {
         bucket: call.session.object(Verb::Write, &put.bucket, &put.name)?,
         name: &put.name,
-        key: call.session.key(put.key.as_ref())?,
+        key: call.key(put.key.as_ref())?,
         condition: put.condition,
         metadata: put.metadata.as_ref(),
         source: None,

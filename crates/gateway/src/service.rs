@@ -20,6 +20,7 @@ use crate::cpu_queue::Step;
 use crate::memory::{Footprint, REQUEST_EXPANSION, WORK_BYTES};
 use crate::metrics::{Activity, Kind, Metrics};
 
+use crate::clock::Reading;
 use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
@@ -68,12 +69,12 @@ impl Service for Gateway {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
-        let session = Session::authenticate(&hello.payload, hello.address, &self.access).map_err(
-            |error| {
+        let now = Reading::now(&self.maps);
+        let session = Session::authenticate(&hello.payload, hello.address, &self.access, now)
+            .map_err(|error| {
                 tracing::debug!(address = %hello.address, %error, "refused a connection");
                 error.encode()
-            },
-        )?;
+            })?;
         let welcome = self.welcome(&session);
         Ok(Admitted { tenant: session.pass.claims.tenant.clone(), session, welcome })
     }
@@ -168,7 +169,7 @@ impl Gateway {
         let cut_off = self.reach.is_cut_off();
         encode(&Welcome {
             gateway,
-            time_ms: session.began.wall_ms,
+            time_ms: session.began.date_ms,
             gateways,
             stripe_bytes,
             cut_off,

@@ -35,13 +35,14 @@ impl Session {
         hello: &[u8],
         address: SocketAddr,
         access: &Access,
+        began: Reading,
     ) -> Result<Self, Error> {
         let Hello { token, label, homes: wanted_gateways, reserved_slots } =
             Hello::decode(hello).map_err(validate::undecodable)?;
         let pass = access.check(&token).map_err(unauthenticated)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
         let tenant = Tenant::named(&pass.claims.tenant);
-        let (wants_reserved_slots, began) = (reserved_slots, Reading::now());
+        let wants_reserved_slots = reserved_slots;
         Ok(Self { tenant, pass, address, label, wanted_gateways, wants_reserved_slots, began })
     }
 
@@ -82,8 +83,7 @@ impl Session {
     }
 
     /// A write's idempotency key, scoped to this identity (P3.f).
-    pub(crate) fn key(&self, key: Option<&IdempotencyKey>) -> Result<WriteKey, Error> {
-        let key = key.ok_or_else(|| validate::invalid("a write needs an idempotency key"))?;
+    pub(crate) fn key(&self, key: &IdempotencyKey) -> Result<WriteKey, Error> {
         Ok(WriteKey::new(&[&self.pass.claims.tenant, &self.pass.claims.subject, &self.label], key)?)
     }
 }

@@ -217,6 +217,10 @@ fn log_changes(old: &ClusterMap, new: &ClusterMap) {
             _ => {}
         }
     }
+    if new.skipped_dates.iter().any(|span| !old.skipped_dates.contains(span)) {
+        let spans = &new.skipped_dates;
+        tracing::warn!(?spans, "a clock is or was wrong: the catalog refuses dates yet to come");
+    }
     let moving = new.groups.iter().filter(|group| !group.leavers.is_empty()).count();
     tracing::info!(epoch = %new.epoch, moving, "the cluster map has changed");
 }

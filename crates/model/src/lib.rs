@@ -2,6 +2,7 @@
 
 pub mod checksum;
 pub mod column;
+mod dates;
 pub mod defect;
 mod error;
 mod etag;

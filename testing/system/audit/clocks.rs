@@ -1,8 +1,11 @@
 //! Wall clocks that are wrong by hours, against the waits that must not be shortened.
 
+use std::fs;
+
 use bytes::Bytes;
-use keelhaul_client::{DeleteOptions, Key};
+use keelhaul_client::{DeleteOptions, Key, PutOptions};
 use keelhaul_lab::{Lab, TIMEOUT, wait_until};
+use keelhaul_model::now_ms;
 
 use crate::cases::User;
 use crate::trial::{BUCKET, small};
@@ -54,34 +57,88 @@ fn no_wall_clock_makes_an_expiry_rule_delete_early() {
     });
 }
 
+/// Puts every clock ahead, and writes until the catalog has come to refuse dates of that time.
+fn write_with_clocks_ahead(lab: &Lab, lead_ms: i64, write: impl Fn(&User)) -> User {
+    let purged = || -> f64 {
+        let metric = "keelhaul_keeper_purged_records_total";
+        lab.names("keeper").iter().map(|keeper| lab.metric(keeper, metric)).sum()
+    };
+    skew_all(lab, &["gateway", "catalog", "keeper"], lead_ms);
+    let user = User::of(lab);
+    wait_until("keys from the future have expired", || {
+        write(&user);
+        purged() > 10.0
+    });
+    skew_all(lab, &["gateway", "catalog", "keeper"], 0);
+    user
+}
+
+/// How far ahead of the true time a key that `user` makes now is dated.
+fn key_lead_ms(user: &User) -> i64 {
+    let key = user.runtime.block_on(user.client.new_key()).unwrap().to_string();
+    key.rsplit('@').next().unwrap().parse::<i64>().unwrap() - now_ms().cast_signed()
+}
+
+fn has_logged(lab: &Lab, role: &str, text: &str) -> bool {
+    lab.names(role)
+        .iter()
+        .any(|node| fs::read_to_string(lab.node(node).log).unwrap().contains(text))
+}
+
+fn wait_for_right_dates(lab: &Lab, user: &User) {
+    wait_until("its keys are dated rightly", || key_lead_ms(user).abs() < 60_000);
+    let has_told = || has_logged(lab, "gateway", "the clock has been set");
+    wait_until("it is the gateway that had the client connect again", has_told);
+}
+
 #[test]
 fn p3_g_clocks_that_were_all_ahead_block_no_write_once_they_are_put_right() {
     Lab::run(small(1).set("keeper.retry_window=1s"), |lab| {
-        // Each is a new client, since a client dates its keys by the clock that it met on connecting.
-        let file = lab.client_config();
-        let put = || lab.run(&["cp", &file.to_string_lossy(), &format!("kh://{BUCKET}/name")]);
-        lab.run(&["mb", &format!("kh://{BUCKET}")]);
-        let purged = || -> f64 {
-            let metric = "keelhaul_keeper_purged_records_total";
-            lab.names("keeper").iter().map(|keeper| lab.metric(keeper, metric)).sum()
+        let put = |user: &User| user.put("name", &Bytes::from("body"), TIMEOUT).unwrap();
+        let user = write_with_clocks_ahead(lab, TWO_HOURS_MS, put);
+        wait_for_right_dates(lab, &user);
+        put(&user);
+    });
+}
+
+#[test]
+fn p3_g_writes_go_on_when_the_dates_of_clocks_that_were_ahead_really_come() {
+    // A purged date takes the two minutes before it along, so the true time is refused at once.
+    const LEAD_MS: i64 = 100_000;
+    Lab::run(small(1).set("keeper.retry_window=1s").set("keeper.retention=1s"), |lab| {
+        // Purging the receipt of a library's key refuses keys, and that of a chosen key, uploads.
+        let put_both = |user: &User| {
+            [None, Some(Key::new(rand::random::<u64>().to_string()))].into_iter().all(|key| {
+                let options = PutOptions { key, ..PutOptions::default() };
+                let put = user.client.put(BUCKET, "name", Bytes::from("body"), options);
+                user.runtime.block_on(put).is_ok()
+            })
         };
-        skew_all(lab, &["gateway", "catalog", "keeper"], TWO_HOURS_MS);
-        wait_until("keys from the future have expired", || {
-            put();
-            purged() > 10.0
+        let refused_until_ms = now_ms().saturating_add_signed(LEAD_MS);
+        let user = write_with_clocks_ahead(lab, LEAD_MS, |user| assert!(put_both(user)));
+
+        wait_until("the keeper knows", || has_logged(lab, "keeper", "refuses dates yet to come"));
+        wait_until("the client has left the wrong time", || {
+            has_logged(lab, "gateway", "the clock has been set")
         });
-        skew_all(lab, &["gateway", "catalog", "keeper"], 0);
-        put();
+        wait_until("writes go on", || (0..20).all(|_| put_both(&user)));
+        assert!(now_ms() < refused_until_ms, "they waited for the refused dates to pass");
     });
 }
 
 #[test]
 fn o_2_a_client_that_met_a_wrong_clock_can_write_once_it_is_put_right() {
-    Lab::run(small(1), |lab| {
-        skew_all(lab, &["gateway"], TWO_HOURS_MS);
-        let (user, body) = (User::of(lab), Bytes::from("body"));
-        user.put("name", &body, TIMEOUT).unwrap();
-        skew_all(lab, &["gateway"], 0);
-        wait_until("its keys are dated rightly", || user.put("name", &body, TIMEOUT).is_ok());
-    });
+    for error_ms in [TWO_HOURS_MS, -TWO_HOURS_MS] {
+        Lab::run(small(1), |lab| {
+            skew_all(lab, &["gateway"], error_ms);
+            let (user, body) = (User::of(lab), Bytes::from("body"));
+            user.put("name", &body, TIMEOUT).unwrap();
+            assert!((key_lead_ms(&user) - error_ms).abs() < 60_000, "it met the right time");
+            assert!(!has_logged(lab, "gateway", "the clock has been set"));
+
+            skew_all(lab, &["gateway"], 0);
+            wait_for_right_dates(lab, &user);
+            user.put("name", &body, TIMEOUT).unwrap();
+        });
+    }
 }

@@ -3,14 +3,10 @@
 use aws_lc_rs::digest::{Context, SHA256};
 use keelhaul_model::chunk::UploadId;
 use keelhaul_model::limits::MAX_KEY_BYTES;
-use keelhaul_model::now_ms;
 use keelhaul_model::object::{Condition, IdempotencyKey, Metadata};
 use prost::Message;
 
 use crate::{BucketName, Error, Result, WriteKey};
-
-/// A receipt is kept until its key's time has passed, so that time may not be far ahead.
-const MAX_KEY_LEAD_MS: u64 = 3_600_000;
 
 impl WriteKey {
     /// Scopes `key` to `identity`: the same key under another identity is another key.
@@ -18,9 +14,6 @@ impl WriteKey {
         if !(1..=MAX_KEY_BYTES).contains(&key.id.len()) {
             let reason = format!("an idempotency key must have 1 to {MAX_KEY_BYTES} bytes");
             return Err(Error::Invalid(reason));
-        }
-        if key.issued_ms > now_ms() + MAX_KEY_LEAD_MS {
-            return Err(Error::Invalid("the idempotency key is dated in the future".into()));
         }
         let issued = key.issued_ms.to_be_bytes();
         let identity = identity.iter().map(|part| part.as_bytes());

@@ -7,12 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use keelhaul_model::chunk::{Layout, Owner, UploadId};
+use keelhaul_model::cluster::DateSpan;
 use keelhaul_model::{Stamp, Version};
 
 use super::router::{Bounds, Router, Scan};
 use super::routes::Range;
 use crate::format::decode;
+use crate::format::guard::Guard;
 use crate::format::keys::{self, Space};
 use crate::format::records::{GarbageRecord, Multipart, Progress};
 use crate::{Object, Part, Result};
@@ -97,6 +100,19 @@ impl Scanner<'_> {
         let routes = self.0.maps.routes(&mut self.0.retry()).await?;
         let ranges = routes.ranges.iter();
         Ok(ranges.map(|it| Cursor { from: it.start.to_vec(), until: it.end.clone() }).collect())
+    }
+
+    /// The dates of which some range refuses keys or uploads, in no order.
+    pub async fn refused_dates(self) -> Result<Vec<DateSpan>> {
+        let (maps, retry) = (&self.0.maps, &mut self.0.retry());
+        let routes = maps.routes(retry).await?;
+        // A range that is moving has its guard in one shard or the other, and the next call finds it.
+        let read = async |range: &Range| {
+            range.shard.get::<Guard>(range.guard_key.clone(), &mut self.0.retry()).await
+        };
+        let ranges = routes.ranges.iter().chain([&maps.root]);
+        let guards = try_join_all(ranges.map(|range| read(range))).await?;
+        Ok(guards.into_iter().flatten().flat_map(Guard::refused_dates).collect())
     }
 
     /// The live objects of all buckets.

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use keelhaul_model::cluster::DateSpan;
 use keelhaul_model::{Epoch, Stamp, Version};
 use prost::Message;
 
@@ -62,6 +63,11 @@ impl Guard {
         Duration::from_millis(self.now_ms(clock).saturating_sub(stamp_ms.0))
     }
 
+    /// The dates of which it refuses keys, uploads or both.
+    pub(crate) fn refused_dates(self) -> impl Iterator<Item = DateSpan> {
+        self.expired_keys.spans.into_iter().chain(self.expired_uploads.spans)
+    }
+
     /// Whether a receipt is old enough to go, and all that it would stop is refused without it.
     pub(crate) fn covers(&self, receipt: &Receipt) -> bool {
         let before_ms = if receipt.brief { self.brief_before_ms } else { self.lasting_before_ms };
@@ -92,21 +98,14 @@ pub(crate) struct Departure {
 /// A set of dates that only ever grows, kept as a few spans.
 ///
 /// A single horizon, with every earlier date refused, would be simpler. But if the clocks were ever
-/// a year ahead, it would refuse all writes for a year after they had been put right. Here such
-/// dates get a span of their own, and the true time stays in the gap below it.
+/// a year ahead, the true time could not be used for a year after they had been put right. Here such
+/// dates get a span of their own, and the true time stays in the gap below it. When the true time
+/// reaches that span, gateways [skip it](keelhaul_model::cluster::ClusterMap::date_ms).
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Dates {
     /// In order, with gaps between them.
     #[prost(message, repeated, tag = "1")]
     spans: Vec<DateSpan>,
-}
-
-#[derive(Clone, Copy, PartialEq, Message)]
-struct DateSpan {
-    #[prost(fixed64, tag = "1")]
-    first_ms: u64,
-    #[prost(fixed64, tag = "2")]
-    last_ms: u64,
 }
 
 impl Dates {
@@ -119,7 +118,7 @@ impl Dates {
     }
 
     pub(crate) fn contains(&self, date_ms: u64) -> bool {
-        self.spans.iter().any(|span| (span.first_ms..=span.last_ms).contains(&date_ms))
+        self.spans.iter().any(|span| span.contains(date_ms))
     }
 
     /// Adds `date_ms`, and some earlier dates.
@@ -132,15 +131,8 @@ impl Dates {
             return;
         }
         let first_ms = date_ms.saturating_sub(Self::REACH_MS);
-        let index = self.spans.partition_point(|span| span.first_ms < first_ms);
-        self.spans.insert(index, DateSpan { first_ms, last_ms: date_ms });
-        self.spans.dedup_by(|next, span| {
-            let overlaps = next.first_ms <= span.last_ms;
-            if overlaps {
-                span.last_ms = span.last_ms.max(next.last_ms);
-            }
-            overlaps
-        });
+        self.spans.push(DateSpan { first_ms, last_ms: date_ms });
+        DateSpan::merge(&mut self.spans);
 
         let proportion = |&index: &usize| {
             let (start_ms, end_ms) = (self.spans[index - 1].last_ms, self.spans[index].first_ms);

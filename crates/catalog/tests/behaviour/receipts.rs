@@ -8,7 +8,7 @@ use keelhaul_model::Version;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{IdempotencyKey, Metadata};
 
-use crate::harness::{BUCKET, Counts, Gateway, World, key, new_key, now_ms, request};
+use crate::harness::{BUCKET, Counts, Gateway, World, key, new_key, request};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_object_reads_back_as_it_was_committed() {
@@ -279,9 +279,6 @@ async fn p3_g_an_expired_key_is_refused_not_applied_again() {
     gateway.put("a", new_key(), "later").await.unwrap();
     assert_eq!(gateway.remove("a", delete).await, Err(Error::KeyExpired));
     assert_eq!(gateway.put("kept", live, "bytes").await, Ok(kept));
-
-    let future = IdempotencyKey { id: "k".into(), issued_ms: now_ms() + 86_400_000 };
-    assert!(matches!(WriteKey::new(&[], &future), Err(Error::Invalid(_))));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -179,3 +179,12 @@ async fn p3_g_a_retry_does_not_wait_a_minute_of_its_own_to_reserve_the_key() {
     slow.end().await.unwrap();
     peer.expect("slow", b"at last").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_16_a_key_that_is_dated_over_an_hour_ahead_is_invalid() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    for (minutes, expected) in [(59, None), (61, Some(ErrorKind::Invalid))] {
+        let key = IdempotencyKey { id: random_bytes(16), issued_ms: now_ms() + minutes * 60_000 };
+        assert_eq!(peer.put_as(Put { key: Some(key), ..put("a") }, b"x").await.err(), expected);
+    }
+}

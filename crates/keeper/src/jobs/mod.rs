@@ -3,6 +3,7 @@
 mod audit;
 mod bloom_filter;
 mod collect;
+mod dates;
 mod expiry;
 mod group_repair;
 mod multipart;
@@ -42,6 +43,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, collect::Expire),
         run(keeper, multipart::Multiparts),
         run(keeper, collect::Purge),
+        run(keeper, dates::SkipDates),
         run(keeper, collect::TrimFeeds),
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep),

@@ -11,7 +11,6 @@ use tokio::time::{Instant, sleep};
 use super::disk::{Condition, Disk};
 use super::machine::Machine;
 use super::network::{Link, network};
-use super::operator::PATIENCE;
 use super::verdict::{FAULT, count};
 use super::world::World;
 use crate::kernel;
@@ -178,7 +177,7 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
             on_link(victim, time, |link, is_on| link.loss = if is_on { loss } else { 0.0 }).await;
         }
         Kind::ClockSkew => {
-            let ms = draw_skew_ms(world, victim);
+            let ms = kernel::pick(&SKEWS_MS) * if kernel::chance(0.5) { 1 } else { -1 };
             tracing::info!("the clock of {} moves by {ms} ms", victim.name);
             victim.skew_clock(ms);
             sleep(time).await;
@@ -201,14 +200,6 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
         }
     }
     tracing::info!("UNDONE {kind:?} of {}", victim.name);
-}
-
-/// If the keeper, a gateway and a shard's leader are all ahead while keys expire, the dates of that
-/// time are refused when they really come. That is a stated limit (`journal/logical-clock.md`).
-fn draw_skew_ms(world: &World, victim: &Machine) -> i64 {
-    let keys_expire = world.plan.settings.retry_window < PATIENCE;
-    let is_ahead = kernel::chance(0.5) && !(keys_expire && victim.role == Some(Role::Keeper));
-    kernel::pick(&SKEWS_MS) * if is_ahead { 1 } else { -1 }
 }
 
 pub(super) async fn black_out(world: &World, time: Duration) {
