@@ -59,3 +59,12 @@ func TestEachRuleOfAFeedAcceptsTheGoodHistoryAndRejectsTheBadOne(t *testing.T) {
 		t.Errorf("a reader with no page: %s", got)
 	}
 }
+
+func TestTheFailuresOfAFeedsReaderCountAgainstItsOwnRate(t *testing.T) {
+	history := withReader(put("a", 1, 2, 1), page(3, 4, change("put", 1)).with("failures", 1))
+	for flag, want := range map[string]string{"--min-success=0.5": judge.Pass, "--min-success=0.6": "P1.f"} {
+		if got := check(t, history, flag); got != want {
+			t.Errorf("%s: %s, and should be %s", flag, got, want)
+		}
+	}
+}

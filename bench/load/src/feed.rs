@@ -48,7 +48,7 @@ async fn read(session: Arc<Session>, reader: u32, load_has_ended: CancellationTo
     let set = (reader as usize % (session.sets.len() + 1)).checked_sub(1);
     let prefix = set.map_or("", |set| &session.sets[set].prefix);
     let mut rng = SplitMix::new(session.workload.seed).named("feed").fork(reader.into());
-    let (mut from, mut give_up_at) = (WatchFrom::Start, None);
+    let (mut from, mut give_up_at, mut failures) = (WatchFrom::Start, None, 0);
     // Each request goes on another connection, and so often to another gateway.
     for turn in reader as usize.. {
         let (started, is_last) = (Instant::now(), load_has_ended.is_cancelled());
@@ -62,7 +62,8 @@ async fn read(session: Arc<Session>, reader: u32, load_has_ended: CancellationTo
         };
         let record = |changes, more, error| {
             let (start_ns, end_ns) = (started.into(), Instant::now().into());
-            let page = FeedPage { reader, prefix, start_ns, end_ns, changes, more, error };
+            let page =
+                FeedPage { reader, prefix, start_ns, end_ns, changes, more, failures, error };
             session.history.iter().for_each(|history| history.write(reader, &Line::Feed(&page)));
         };
         let mut page = match answer {
@@ -71,6 +72,7 @@ async fn read(session: Arc<Session>, reader: u32, load_has_ended: CancellationTo
                 return record(Vec::new(), true, Some(why));
             }
             Err(_) => {
+                failures += 1;
                 tokio::time::sleep(POLL).await;
                 continue;
             }
@@ -86,7 +88,7 @@ async fn read(session: Arc<Session>, reader: u32, load_has_ended: CancellationTo
         if is_last && !page.more {
             return;
         }
-        from = WatchFrom::Cursor(page.cursor);
+        (from, failures) = (WatchFrom::Cursor(page.cursor), 0);
     }
 }
 

@@ -60,6 +60,8 @@ pub(crate) struct FeedPage<'a> {
     pub end_ns: Moment,
     pub changes: Vec<Change>,
     pub more: bool,
+    /// How many of the reader's requests have got no answer since its last page.
+    pub failures: u32,
     /// The reader was refused for good.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,

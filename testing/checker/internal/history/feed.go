@@ -8,6 +8,8 @@ type Reader struct {
 	Prefix string
 	// Pages are in the order in which they were read.
 	Pages []FeedPage
+	// Failures counts its requests that got no answer.
+	Failures int
 }
 
 // FeedPage is one answer. It was asked for at Start, and had come by End.
@@ -45,6 +47,7 @@ func (h *History) addFeedPage(line *Line) error {
 	}
 	reader := h.readers[line.Reader]
 	reader.Prefix = line.Prefix
+	reader.Failures += line.Failures
 	reader.Pages = append(reader.Pages, FeedPage{line.Start, line.End, line.Changes, line.More, line.Error})
 	return nil
 }

@@ -21,9 +21,10 @@ type Line struct {
 
 	Bounds
 
-	Reader  int      `json:"reader"`
-	Changes []Change `json:"changes"`
-	More    bool     `json:"more"`
+	Reader   int      `json:"reader"`
+	Changes  []Change `json:"changes"`
+	More     bool     `json:"more"`
+	Failures int      `json:"failures"`
 
 	ID     string `json:"id"`
 	Resend bool   `json:"resend"`

@@ -22,7 +22,7 @@ import (
 type Options struct {
 	// ClockError is the most by which the clocks of two clients differ, beyond what was measured.
 	ClockError time.Duration
-	// MinSuccess is the share of calls, and of reads, that must get an answer.
+	// MinSuccess is the share of calls, of reads, and of reads of the feed that must get an answer.
 	MinSuccess float64
 	// ReadBacks is how often each written key must be read after the last run.
 	ReadBacks int
@@ -47,6 +47,12 @@ type Report struct {
 	Answered    int     `json:"answered"`
 	SuccessRate float64 `json:"success_rate"`
 	Violations  int     `json:"violations"`
+	// Reads counts the calls that change nothing.
+	Reads         int `json:"reads"`
+	ReadsAnswered int `json:"reads_answered"`
+	// FeedReads counts the requests of the feed's readers, which are not among the calls.
+	FeedReads         int `json:"feed_reads"`
+	FeedReadsAnswered int `json:"feed_reads_answered"`
 	// Changes counts those that readers of the feed were given.
 	Changes int `json:"changes"`
 	// Witnesses counts the reads that were judged with no clock.

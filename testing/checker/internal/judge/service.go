@@ -5,7 +5,7 @@ import "fmt"
 // checkAvailability keeps a store that always fails from passing. Calls that the workload gave up
 // on do not count either way.
 func (j *judge) checkAvailability() {
-	var all, reads tally
+	var all, reads, feed tally
 	for _, operation := range j.history.Operations {
 		for _, call := range operation.Calls {
 			if call.Result.GaveUp() {
@@ -17,8 +17,14 @@ func (j *judge) checkAvailability() {
 			}
 		}
 	}
+	for _, reader := range j.history.Readers {
+		feed.calls += len(reader.Pages) + reader.Failures
+		feed.answered += len(reader.Pages)
+	}
+	j.report.Reads, j.report.ReadsAnswered = reads.calls, reads.answered
+	j.report.FeedReads, j.report.FeedReadsAnswered = feed.calls, feed.answered
 	j.report.Calls, j.report.Answered, j.report.SuccessRate = all.calls, all.answered, all.share()
-	for what, t := range map[string]tally{"calls": all, "reads": reads} {
+	for what, t := range map[string]tally{"calls": all, "reads": reads, "reads of the feed": feed} {
 		if t.share() < j.options.MinSuccess {
 			const format = "%d of %d %s were answered, which is under %g%%"
 			j.find("P1.f", "", fmt.Sprintf(format, t.answered, t.calls, what, 100*j.options.MinSuccess))

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 pub(crate) struct Load {
-    workload: String,
+    pub(crate) workload: String,
     bucket: String,
     /// Holds its history, report and log.
     dir: PathBuf,
@@ -19,11 +19,15 @@ pub(crate) struct Load {
 }
 
 /// Part of what the checker prints.
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Default, Deserialize)]
 pub(crate) struct Verdict {
     pub(crate) attempts: u64,
     pub(crate) calls: u64,
     pub(crate) answered: u64,
+    pub(crate) reads: u64,
+    pub(crate) reads_answered: u64,
+    pub(crate) feed_reads: u64,
+    pub(crate) feed_reads_answered: u64,
 }
 
 impl Load {
@@ -76,7 +80,7 @@ impl Load {
         let mut check = Command::new(checker());
         check.args(["history.jsonl", "--json", "--draw=drawings"]);
         check.arg(format!("--read-backs={}", self.read_backs));
-        // The suite takes the rate of success over all its rounds together.
+        // The suite takes each rate of success over all its rounds together.
         check.arg("--min-success=0");
         serde_json::from_slice(&self.output_of(check)).expect("the checker's JSON")
     }

@@ -16,6 +16,7 @@ mod creep;
 mod fault;
 mod load;
 mod schedule;
+mod service;
 mod suite;
 mod watch;
 

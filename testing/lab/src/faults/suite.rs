@@ -15,6 +15,7 @@ use std::{fmt, thread};
 use crate::{Builder, Cluster, Image, Lab, Loss, NodeStatus, wait_until};
 
 use crate::faults::load::{Load, reasons};
+use crate::faults::service::Service;
 use crate::faults::watch::Watch;
 use crate::faults::{Fault, Kind, Trends};
 
@@ -35,7 +36,8 @@ pub struct Plan {
     pub seed: u64,
     /// The length of a round of load.
     pub round: Duration,
-    /// The share of the clients' calls that must get an answer, over the whole run.
+    /// The share of the clients' calls that must get an answer, over the whole run. It holds
+    /// for the reads by themselves too, and for the `feed` load apart from the others.
     pub min_success: f64,
     /// Where to leave the records. Without it, they go when the cluster does.
     pub out: Option<PathBuf>,
@@ -88,6 +90,7 @@ pub struct Suite<'a> {
     diary: File,
     watch: Watch,
     summary: Summary,
+    service: Service,
     rounds: u64,
     round: Option<Round>,
     kept: Vec<Load>,
@@ -115,8 +118,19 @@ impl<'a> Suite<'a> {
         let out = plan.out.clone().unwrap_or_else(|| lab.dir().join("suite"));
         fs::create_dir_all(&out).expect("a folder for the records");
         let (diary, watch) = (File::create(out.join("diary")).expect("a diary"), Watch::new(&out));
-        let summary = Summary::default();
-        Self { lab, plan, out, diary, watch, summary, rounds: 0, round: None, kept: Vec::new() }
+        let (summary, service) = Default::default();
+        Self {
+            lab,
+            plan,
+            out,
+            diary,
+            watch,
+            summary,
+            service,
+            rounds: 0,
+            round: None,
+            kept: Vec::new(),
+        }
     }
 
     /// The cluster.
@@ -248,6 +262,7 @@ impl<'a> Suite<'a> {
             self.watch.record(&report);
             failures += &reasons(&report);
             let verdict = load.read_back_and_judge(self.lab);
+            self.service.count(&load.workload, &verdict);
             self.summary.calls += verdict.calls;
             self.summary.answered += verdict.answered;
             self.summary.attempts += verdict.attempts;
@@ -271,8 +286,8 @@ impl<'a> Suite<'a> {
         }
         self.lab.wait_healthy();
         self.wait_until_members_agree();
-        let Summary { calls, answered, .. } = self.summary;
-        assert!(answered as f64 >= self.plan.min_success * calls as f64, "only {}", self.summary);
+        self.note(format!("answered: {}", self.service));
+        assert!(self.service.reaches(self.plan.min_success), "only {}", self.service);
         self.summary.clone()
     }
 
