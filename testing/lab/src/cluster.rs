@@ -15,7 +15,8 @@ use serde_json::Value;
 
 use crate::permit::Permit;
 use crate::programs::stdout_of;
-use crate::{Builder, TIMEOUT, comes_true, keelhaul, wait_until};
+use crate::wait::comes_true;
+use crate::{Builder, TIMEOUT, keelhaul, wait_until};
 
 /// Waits for its input to close, which happens however the test ends, even by SIGKILL.
 const JANITOR: &str = r#"read _; "$0" cluster down --force "$1" 2>/dev/null

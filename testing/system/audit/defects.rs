@@ -221,7 +221,6 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
     catches_when_coded("dirty-parity", "P1.f", |cluster, trial| {
         let coded = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
         let before = coded();
-        // This time the sound gateway has pages that have held something.
         trial.run(WRITE_STRIPES);
         assert!(coded() > before, "the second writes were all copies");
         stop_repair(cluster);
@@ -234,12 +233,17 @@ fn p1_c_success_with_no_piece_to_spare_is_caught() {
     catches_when_coded("no-spare-piece", "P1.f", |cluster, trial| {
         stop_repair(cluster);
         let commits = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
-        let (absent, before) = (["storage-0", "storage-1"], commits());
+        let (nodes, before) = (cluster.names("storage"), commits());
+        let (absent, present) = nodes.split_at(2);
+        let sealed = |node: &String| cluster.metric(node, "keelhaul_storage_sealed_chunks_total");
+        let sealed_before = Vec::from_iter(present.iter().map(sealed));
         // The gateway must not know in advance, or it would write copies.
         absent.iter().for_each(|node| cluster.pause(node));
         let mut bench = trial.start(WRITE_STRIPES);
         wait_until("stripes are on their way", || commits() > before);
-        std::thread::sleep(std::time::Duration::from_millis(300));
+        wait_until("the other nodes have sealed pieces", || {
+            present.iter().zip(&sealed_before).all(|(node, before)| sealed(node) > *before)
+        });
         absent.iter().for_each(|node| cluster.kill(node));
         bench.wait().unwrap();
         cluster.wipe("storage-2");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::Catalog;
 use keelhaul_chunks::{Saved, StorageClient, Upload, Writer};
-use keelhaul_lab::{Cluster, Lab};
+use keelhaul_lab::{Cluster, Lab, eventually};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Owner, UploadId};
 use keelhaul_model::{BLOCK_SIZE, BucketId, now_ms};
@@ -24,8 +24,7 @@ fn a_seal_waits_for_another_of_the_same_chunk_on_a_slow_disk() {
                 owner: Owner { bucket_id: BucketId(1), name: "a".into() },
                 salt: 7,
             };
-            let write = async |upload: Upload, after: Duration| {
-                tokio::time::sleep(after).await;
+            let write = async |upload: Upload| {
                 let mut writer = Writer::new(&replicas, upload, Saved::default());
                 let (bytes, mut sum) = ([1; BLOCK_SIZE], BodySum::default());
                 let account = node.budget().account("").child();
@@ -35,12 +34,19 @@ fn a_seal_waits_for_another_of_the_same_chunk_on_a_slow_disk() {
                 writer.write(vec![page.into_block(writer.position().checksum(&bytes))])?;
                 writer.finish(Vec::new(), sum).await
             };
-            write(upload(), Duration::ZERO).await.expect("a write that opens the links");
+            write(upload()).await.expect("a write that opens the links");
             lab.names("storage").iter().for_each(|name| lab.disk(name).set_delay(SYNC));
             let both = upload();
-            let (first, second) =
-                tokio::join!(write(both.clone(), Duration::ZERO), write(both, SYNC / 4));
+            let nodes = Vec::from_iter(lab.names("storage").iter().map(|name| lab.node(name)));
+            let on_each = |metric| nodes.iter().all(|node| node.metric(metric) > Some(0.0));
+            let later = async {
+                eventually("the first seal has arrived", async || on_each("keelhaul_storage_load"))
+                    .await;
+                write(both.clone()).await
+            };
+            let (first, second) = tokio::join!(write(both.clone()), later);
             first.and(second).expect("each has sealed it");
+            assert!(on_each(r#"keelhaul_storage_failures_total{kind="Busy"}"#), "they never met");
         });
     });
 }

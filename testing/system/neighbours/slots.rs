@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelhaul_client::{Config, DeleteOptions, GetOptions, ListOptions, PutOptions};
 use keelhaul_lab::{Cluster, TIMEOUT};
 use tokio::task::JoinSet;
 
 use crate::support::{BUCKET, Farm, Gated, KIB, MIB, eventually, random_bytes};
+
+/// Many times as long as a gateway takes to grant a slot that it has room for.
+const FULL_FOR: Duration = Duration::from_secs(2);
 
 /// Asks for `slow_streams` uploads and downloads that never end, of which some cannot get a slot.
 async fn small_operations_pass(gateway_budget: &str, connections: usize, slow_streams: usize) {
@@ -37,8 +40,6 @@ async fn small_operations_pass(gateway_budget: &str, connections: usize, slow_st
     }
     let open = || farm.cluster.metric("gateway-0", "keelhaul_open_requests") as usize;
     eventually("slow streams have slots", || open() >= 128).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(open() < slow_streams, "there was a slot for every one");
 
     let small = async |seed: u64| {
         let (name, body) =
@@ -49,7 +50,18 @@ async fn small_operations_pass(gateway_budget: &str, connections: usize, slow_st
         farm.client.list_page(BUCKET, &ListOptions::default()).await.unwrap();
         farm.client.delete(BUCKET, &name, DeleteOptions::default()).await.unwrap();
     };
-    futures::future::join_all((0..50).map(small)).await;
+    // The gateway is full once it serves small operations for a while, and takes no other stream.
+    let (mut most, mut since) = (open(), Instant::now());
+    loop {
+        let has_been_full = since.elapsed() >= FULL_FOR;
+        futures::future::join_all((0..50).map(small)).await;
+        match open() {
+            now if now > most => (most, since) = (now, Instant::now()),
+            _ if has_been_full => break,
+            _ => {}
+        }
+    }
+    assert!(most < slow_streams, "there was a slot for every one");
     assert!(slow.try_join_next().is_none(), "a slow stream was ended");
     assert!(downloading.load(Relaxed) > 0);
 }

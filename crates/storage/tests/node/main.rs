@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use keelhaul_lab::{TIMEOUT, eventually};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Abandon, Append, Chunk, DropGroup, Fetch, Fetched, GroupEpoch, Health, Holding, Inventory,
@@ -193,14 +194,12 @@ async fn p1_b_a_node_whose_folder_is_deleted_stops() {
     let mut config = site.config("a");
     let folder = config.data_dir.to_path_buf();
     // It must notice even while it waits for a catalog that does not answer.
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     config.catalog.endpoints = vec![silent.local_addr().unwrap().to_string()];
     let running = tokio::spawn(keelhaul_storage::run(config, Shutdown::new()));
-    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let _unanswered = tokio::time::timeout(TIMEOUT, silent.accept()).await.unwrap().unwrap();
+    eventually("it has made its folder", async || folder.join("superblock").exists()).await;
     assert!(!running.is_finished());
-    while !folder.join("superblock").exists() {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
     fs::remove_file(folder.join("superblock")).unwrap();
     let ended = tokio::time::timeout(Duration::from_secs(60), running).await.unwrap();
     assert!(matches!(ended.unwrap(), Err(Error::FolderGone(_))));
