@@ -66,3 +66,13 @@ unread page of changes was charged at its length. Charged at twice that, the gat
 and at three times by 47 to 51, which is what it is now charged. The allocator's rounding explains a
 quarter. We think that the rest is the freed buffers from which pages are made, but did not confirm
 it. Making the page in the stream's own memory, as a list is made, would be the better design.
+
+**The same test had never waited for the answers to be made.** It ended when its client had opened
+no stream for 800 ms. Made to wait until the gateway had taken every request and its charges stood
+still, it failed: readers of a feed took 72 MiB for a tenant limited to 64, and lists then took 70.
+It was the system, twice. A page of 64 KiB was made from 512 entries, which with the longest names
+is eight times as much; a read now ends at the size of a page. And the gateway's list of free pages
+kept 32 MiB for ever, which was added to all that the tenant did next; what is over 8 MiB is now
+given back once it has been unused for half a second. With both, the figures were 52 and 36 MiB.
+Those are from before the 8 MiB were kept. Without them, a parked upload measured 5,109 bytes, over
+its limit; we think that pages were still on their way back to the kernel, but did not confirm it.

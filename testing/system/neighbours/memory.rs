@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
 use keelhaul_lab::Cluster;
 
-use crate::rude::{OBJECTS, Rude, TENANT, UPLOADS};
+use crate::rude::{OBJECTS, Rude, Stalled, TENANT, UPLOADS};
 use crate::support::{BUCKET, Farm, KIB, MIB, connect, eventually, random_bytes};
 
 /// A client can stall these by itself: it does not end its body, or does not read the answer's.
@@ -19,6 +19,7 @@ const STALLED_BY_THE_CLIENT: &[&str] = &[
     "get",
     "waiting-get",
     "watch",
+    "waiting-watch",
     "list",
     "list-parts",
     "list-multiparts",
@@ -40,6 +41,13 @@ const STALLED_BY_THE_CATALOG: &[&str] = &[
     "create-bucket",
     "delete-bucket",
 ];
+
+/// Their answers fit the one block of credit that they come with, so they may hold nothing for long.
+const SHORT_ANSWERS: &[&str] =
+    &["list-parts", "list-buckets", "admin-status", "admin-view", "admin-policy"];
+
+/// Any other verb that costs the gateway less than this has not been stalled.
+const LEAST_CHARGE: usize = 4 * MIB;
 
 /// The allocator gives freed memory back to the kernel within this time.
 pub(crate) const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
@@ -100,7 +108,12 @@ async fn stall_each(farm: &Farm, verbs: &[&str], connections: usize, gateway_all
         growths.iter().for_each(|growth| _ = growth.take_peak());
         let paused = if STALLED_BY_THE_CATALOG.contains(verb) { &members[..] } else { &[] };
         paused.iter().for_each(|member| farm.cluster.pause(member));
-        let streams = rude.stall(verb, connections).await.opened();
+        let Stalled { opened: streams, answered, charged_bytes, .. } =
+            rude.stall(verb, connections).await;
+        assert!(
+            charged_bytes >= LEAST_CHARGE || (SHORT_ANSWERS.contains(verb) && answered >= 500),
+            "{streams} of {verb} took only {charged_bytes} bytes, and got {answered} answers"
+        );
         paused.iter().for_each(|member| farm.cluster.resume(member));
         let open = || farm.cluster.metric("gateway-0", "keelhaul_open_requests");
         eventually("the requests have ended", || open() == 0.0).await;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use keelhaul_client::{BucketOptions, Client, Config, PutOptions};
+use keelhaul_lab::{NodeStatus, eventually};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::{MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES};
@@ -26,13 +27,16 @@ pub(crate) const STREAMS_PER_CONNECTION: usize = 128;
 pub(crate) const OBJECTS: usize = 1000;
 pub(crate) const UPLOADS: usize = 256;
 
+/// Many times as long as a gateway takes to grant a slot that it has room for.
+const STILL_FOR: Duration = Duration::from_millis(800);
+
 const START: object::watch::From = object::watch::From::Start(true);
 
 pub(crate) struct Rude {
     /// The same tenant, when it behaves.
     pub(crate) client: Client,
     dialer: Dialer,
-    address: String,
+    gateway: NodeStatus,
     hello: Bytes,
     cluster_id: String,
     /// The id of a multipart upload for [`longest_name`] 0.
@@ -43,8 +47,35 @@ pub(crate) struct Rude {
 
 /// Streams that stay open until this is dropped.
 pub(crate) struct Stalled {
-    opened: Arc<AtomicUsize>,
+    pub(crate) opened: usize,
+    /// How many have had their whole answer.
+    pub(crate) answered: usize,
+    /// The most by which they raised what the gateway is charged.
+    pub(crate) charged_bytes: usize,
     _streams: JoinSet<()>,
+}
+
+/// What a gateway says of its requests.
+#[derive(Clone, Copy, PartialEq)]
+struct Load {
+    /// Open or ended.
+    taken: usize,
+    done: usize,
+    /// Those that ended with an error which another attempt would not mend.
+    failed: usize,
+    charged_bytes: usize,
+}
+
+impl Load {
+    fn of(gateway: &NodeStatus) -> Self {
+        let metric = |name| gateway.metric(&format!("keelhaul_{name}")).unwrap() as usize;
+        Self {
+            taken: metric("open_requests") + metric("requests_total"),
+            done: metric(r#"requests_total{outcome="done"}"#),
+            failed: metric(r#"requests_total{outcome="failed"}"#),
+            charged_bytes: metric("memory_overhead_bytes") + metric("memory_held_bytes"),
+        }
+    }
 }
 
 impl Rude {
@@ -64,7 +95,7 @@ impl Rude {
         let mut rude = Self {
             client,
             dialer: Dialer { tls: tls.unwrap(), budget, config: Default::default() },
-            address: farm.cluster.node("gateway-0").address,
+            gateway: farm.cluster.node("gateway-0"),
             hello: Hello { token, ..Hello::default() }.encode_to_vec().into(),
             cluster_id: files::read(&farm.cluster.dir().join("cluster-id")).unwrap().trim().into(),
             upload: Vec::new(),
@@ -81,14 +112,15 @@ impl Rude {
 
     pub(crate) async fn dial(&self) -> Option<Connection> {
         let name = Role::Gateway.dns_name();
-        Some(self.dialer.dial(&self.address, &name, self.hello.clone()).await.ok()?.0)
+        Some(self.dialer.dial(&self.gateway.address, &name, self.hello.clone()).await.ok()?.0)
     }
 
     /// Asks for `verb` on every stream of so many connections, and returns when the gateway has
-    /// stopped taking more. No upload is ended, and no answer's body is read past its first block.
+    /// stopped taking more, and making answers. No upload is ended, and no answer's body is read past its first block.
     pub(crate) async fn stall(&self, verb: &str, connections: usize) -> Stalled {
         let (opened, mut streams) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
         let dials = futures::future::join_all((0..connections).map(|_| self.dial())).await;
+        let before = Load::of(&self.gateway);
         for connection in dials.into_iter().flatten() {
             for _ in 0..STREAMS_PER_CONNECTION {
                 let (connection, open) = (connection.clone(), self.request(verb));
@@ -100,14 +132,28 @@ impl Rude {
                 });
             }
         }
-        let stalled = Stalled { opened, _streams: streams };
-        loop {
-            let before = stalled.opened();
-            tokio::time::sleep(Duration::from_millis(800)).await;
-            if before > 0 && stalled.opened() == before {
-                return stalled;
+        let load = self.wait_until_still(before, &opened).await;
+        assert_eq!(load.failed, before.failed, "{verb} is not a legal request");
+        let (answered, charged_bytes) =
+            (load.done - before.done, load.charged_bytes - before.charged_bytes);
+        Stalled { opened: opened.load(Relaxed), answered, charged_bytes, _streams: streams }
+    }
+
+    /// Waits until the gateway has taken every request that was opened, and has stopped working on
+    /// them. Gives its load then, but with the most that was charged at any time.
+    async fn wait_until_still(&self, before: Load, opened: &AtomicUsize) -> Load {
+        let (mut last, mut since, mut charged_bytes) =
+            (before, Instant::now(), before.charged_bytes);
+        let is_still = async || {
+            let now = Load::of(&self.gateway);
+            if now != last {
+                (last, since) = (now, Instant::now());
+                charged_bytes = charged_bytes.max(now.charged_bytes);
             }
-        }
+            now.taken >= before.taken + opened.load(Relaxed).max(1) && since.elapsed() >= STILL_FOR
+        };
+        eventually("the gateway takes no more requests, and makes no more answers", is_still).await;
+        Load { charged_bytes, ..last }
     }
 
     fn request(&self, verb: &str) -> Open {
@@ -137,6 +183,10 @@ impl Rude {
             "get" => Operation::Get(Get { bucket, name, ..Get::default() }),
             "waiting-get" => Operation::Get(Get { bucket, ..waiting_get() }),
             "watch" => Operation::Watch(Watch { bucket, from: Some(START), ..Watch::default() }),
+            "waiting-watch" => {
+                let prefix = longest_name(2 * OBJECTS);
+                Operation::Watch(Watch { bucket, prefix, from: None, wait_ms: u32::MAX })
+            }
             "head" => Operation::Head(Head { bucket, name, condition: None }),
             "delete" => {
                 let name = longest_name(OBJECTS);
@@ -201,12 +251,6 @@ impl Rude {
             }
             other => panic!("there is no verb {other}"),
         }
-    }
-}
-
-impl Stalled {
-    pub(crate) fn opened(&self) -> usize {
-        self.opened.load(Relaxed)
     }
 }
 
