@@ -31,7 +31,7 @@ mod stream;
 pub mod task;
 
 pub use accept::{Incoming, Permit, accept};
-pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage};
+pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage, trim_free_pages};
 pub use config::Config;
 pub use dial::{Connection, Dialer};
 pub use error::{Error, Loss};

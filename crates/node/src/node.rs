@@ -27,6 +27,7 @@ struct Shared {
     budget: Budget,
     monitor: Monitor,
     _rotation: AbortOnDropHandle<()>,
+    _trimming: AbortOnDropHandle<()>,
 }
 
 impl Node {
@@ -47,13 +48,21 @@ impl Node {
 
         let memory = config.memory.unwrap_or_else(machine::default_budget);
         let budget = Budget::new(memory.max(Size::mib(1)).0);
+        let _trimming = AbortOnDropHandle::new(tokio::spawn(keelhaul_mux::trim_free_pages()));
         let version = env!("CARGO_PKG_VERSION");
         let monitor = Monitor::start((role, &config.name), config.metrics, &budget)?;
 
         tracing::info!(%role, name = config.name, listen = %config.listen, %memory, tls_records = ?config.tls_records, version, "starting");
         let config = config.clone();
-        let shared =
-            Shared { config, server_tls, client_tls, budget, monitor, _rotation: rotation };
+        let shared = Shared {
+            config,
+            server_tls,
+            client_tls,
+            budget,
+            monitor,
+            _rotation: rotation,
+            _trimming,
+        };
         Ok(Self(Arc::new(shared)))
     }
 

@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use keelhaul_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
@@ -21,13 +22,34 @@ const SHARED_DIVISOR: u64 = 32;
 const OWN_DIVISOR: usize = 16;
 const MOST_OWN: usize = 64;
 
+/// Shorter returns memory sooner after a burst, and has more bursts fault their pages in again.
+const KEEP_FOR: Duration = Duration::from_millis(500);
+
+/// So many pages (8 MiB) are never given back, so that bursts of an ordinary size always find them.
+const ALWAYS_KEPT: usize = 512;
+
 /// In pages.
 static CAPACITY: AtomicUsize = AtomicUsize::new(0);
 
 // Both have the warmest last.
-static SHARED: Mutex<Vec<Box<[u8]>>> = Mutex::new(Vec::new());
+static SHARED: Mutex<Shared> = Mutex::new(Shared { pages: Vec::new(), unused: 0, since: None });
 thread_local! {
     static OWN: RefCell<VecDeque<Box<[u8]>>> = const { RefCell::new(VecDeque::new()) };
+}
+
+struct Shared {
+    pages: Vec<Box<[u8]>>,
+    /// So many of the coldest have not been taken `since` the last trim.
+    unused: usize,
+    since: Option<Instant>,
+}
+
+impl Shared {
+    fn pop(&mut self) -> Option<Box<[u8]>> {
+        let page = self.pages.pop();
+        self.unused = self.unused.min(self.pages.len());
+        page
+    }
 }
 
 pub(super) fn take() -> Box<[u8]> {
@@ -45,9 +67,31 @@ pub(super) fn give(page: Box<[u8]>) {
     });
     if let Ok(Some(page)) = coldest {
         let mut shared = SHARED.lock();
-        if shared.len() < capacity {
-            shared.push(page);
+        if shared.pages.len() < capacity {
+            shared.pages.push(page);
         }
+    }
+}
+
+/// Frees the shared pages that nobody has needed for half a second. It never returns.
+///
+/// They are charged to no tenant, so without this, what one tenant once used would be added to all
+/// that it uses later (P5.l).
+pub async fn trim_free_pages() {
+    loop {
+        tokio::time::sleep(KEEP_FOR).await;
+        let unused = {
+            let Shared { pages, unused, since } = &mut *SHARED.lock();
+            // Each role of a process calls this.
+            if since.is_some_and(|since| since.elapsed() < KEEP_FOR) {
+                continue;
+            }
+            let count = pages.len().saturating_sub(ALWAYS_KEPT).min(*unused);
+            let taken = Vec::from_iter(pages.drain(..count));
+            (*unused, *since) = (pages.len(), Some(Instant::now()));
+            taken
+        };
+        drop(unused);
     }
 }
 
@@ -59,7 +103,7 @@ pub(super) fn widen(budget: u64) {
 /// It has gone.
 pub(super) fn narrow(budget: u64) {
     let before = CAPACITY.fetch_sub(pages_for(budget), Relaxed);
-    SHARED.lock().truncate(before - pages_for(budget));
+    SHARED.lock().pages.truncate(before - pages_for(budget));
 }
 
 fn pages_for(budget: u64) -> usize {

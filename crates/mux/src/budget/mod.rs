@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 pub use self::account::{Account, Lease};
+pub use self::free_list::trim_free_pages;
 pub(crate) use self::page::Buffer;
 pub use self::page::{Block, Page};
 pub use self::tenant::Quota;
