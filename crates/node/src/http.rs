@@ -1,6 +1,8 @@
 //! A plain HTTP server for monitoring. Anyone may connect, so connections are few, small and short.
 
 use std::convert::Infallible;
+use std::io::{self, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +22,7 @@ use tokio::time::timeout;
 
 const MAX_CONNECTIONS: u32 = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
+const MAX_PAGE_BYTES: u64 = 64 << 20;
 
 /// A request, whose body is never read.
 pub type Request = hyper::Request<hyper::body::Incoming>;
@@ -44,6 +47,19 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
                 connections.spawn(converse(incoming, lifetime, answer.clone()));
             }
         }
+    }
+}
+
+/// The body of a page of such a server. It blocks, for up to `timeout` at each step, and fails
+/// unless the answer is 200.
+pub fn get(address: impl ToSocketAddrs, path: &str, timeout: Duration) -> io::Result<String> {
+    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+    let mut socket = TcpStream::connect_timeout(&address, timeout)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    match io::read_to_string(socket.take(MAX_PAGE_BYTES))?.split_once("\r\n\r\n") {
+        Some((head, body)) if head.split(' ').nth(1) == Some("200") => Ok(body.to_owned()),
+        _ => Err(io::Error::other("the answer is not 200")),
     }
 }
 

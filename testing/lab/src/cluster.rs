@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::ToSocketAddrs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -88,14 +87,8 @@ impl NodeStatus {
 }
 
 /// The body of a page at `address`, if it answers 200.
-pub fn http_get(address: &str, path: &str) -> Option<String> {
-    let mut socket = TcpStream::connect(address).ok()?;
-    socket.set_read_timeout(Some(TIMEOUT)).ok()?;
-    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
-    let mut response = String::new();
-    socket.read_to_string(&mut response).ok()?;
-    let (head, body) = response.split_once("\r\n\r\n")?;
-    (head.split(' ').nth(1)? == "200").then(|| body.to_owned())
+pub fn http_get(address: impl ToSocketAddrs, path: &str) -> Option<String> {
+    keelhaul_node::http::get(address, path, TIMEOUT).ok()
 }
 
 impl Cluster {
@@ -287,6 +280,11 @@ impl Cluster {
     /// Runs a node with this group id, from its next start.
     pub(crate) fn set_group(&self, name: &str, group: u32) {
         self.launches.lock().entry(name.into()).or_default().group = Some(group);
+    }
+
+    /// Kills the keepers, so that nothing is repaired.
+    pub fn stop_repair(&self) {
+        self.names("keeper").iter().for_each(|keeper| self.kill(keeper));
     }
 
     /// Kills every node, and waits until all are gone.

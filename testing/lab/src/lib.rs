@@ -2,7 +2,8 @@
 //!
 //! Everything goes through the `keelhaul` binary, as it would in a script. Calls block, and panic
 //! if they fail. A [`Cluster`] needs no privilege, and its nodes can be killed, paused and wiped.
-//! A [`Lab`] needs root, and adds faults of power, disks, links and clocks.
+//! A [`Lab`] needs root, and adds faults of power, disks, links and clocks. [`farm`] and [`harness`]
+//! add a client to a cluster.
 //!
 //! ```no_run
 //! let cluster = keelhaul_lab::Cluster::builder().storage(3).set("keeper.grace=2s").start();
@@ -14,7 +15,10 @@
 
 mod builder;
 mod cluster;
+mod data;
+pub mod farm;
 pub mod faults;
+pub mod harness;
 mod lab;
 mod permit;
 mod programs;
@@ -22,6 +26,7 @@ mod wait;
 
 pub use builder::Builder;
 pub use cluster::{Cluster, NodeStatus, http_get};
+pub use data::{KIB, MIB, files_under, random_bytes};
 pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, skew_program};
 pub use programs::{checker, keelhaul};
 pub use wait::{TIMEOUT, eventually, eventually_some, wait_until};

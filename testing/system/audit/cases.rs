@@ -4,14 +4,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_client::{Client, Config, ErrorKind, GetOptions, PutOptions};
-use keelhaul_lab::{CLIENTS, Cluster, Lab, Loss, TIMEOUT, wait_until};
-use rand::RngCore;
+use keelhaul_lab::{CLIENTS, Cluster, Lab, Loss, MIB, TIMEOUT, random_bytes, wait_until};
 use tokio::runtime::Runtime;
 
 use crate::trial::{BUCKET, Trial, assert_passes, small};
 
 const CONTENTION: &str = include_str!("../../../bench/workloads/contention.toml");
-const MIB: usize = 1 << 20;
 
 /// A client with one connection, for a test that blocks.
 pub(crate) struct User {
@@ -41,23 +39,21 @@ impl User {
     }
 }
 
-fn random_bytes(size: usize) -> Bytes {
-    let mut bytes = vec![0; size];
-    rand::rng().fill_bytes(&mut bytes);
-    bytes.into()
-}
-
 #[test]
 fn p1_e_a_write_that_too_few_disks_can_sync_fails_and_one_that_enough_can_is_kept() {
     Lab::run(small(1), |lab| {
         let user = User::of(lab);
-        let objects = [("small", random_bytes(1000)), ("large", random_bytes(3 * MIB))];
+        let objects = [
+            ("small", random_bytes(rand::random(), 1000)),
+            ("large", random_bytes(rand::random(), 3 * MIB)),
+        ];
         lab.disk("storage-0").fail_syncs(true);
         objects.iter().for_each(|(name, body)| user.put(name, body, TIMEOUT).unwrap());
 
         lab.disk("storage-1").fail_syncs(true);
         for (name, body) in &objects {
-            user.put(name, &random_bytes(body.len()), Duration::from_secs(2)).unwrap_err();
+            user.put(name, &random_bytes(rand::random(), body.len()), Duration::from_secs(2))
+                .unwrap_err();
         }
         lab.cut_all_power(Loss::All);
         lab.disk("storage-0").fail_syncs(false);
@@ -72,9 +68,9 @@ fn p1_e_a_write_that_too_few_disks_can_sync_fails_and_one_that_enough_can_is_kep
 #[test]
 fn p4_d_a_wrong_clock_does_not_shorten_the_grace_time() {
     Lab::run(small(1).set("keeper.grace=1h"), |lab| {
-        let (user, first) = (User::of(lab), random_bytes(1000));
+        let (user, first) = (User::of(lab), random_bytes(rand::random(), 1000));
         user.put("name", &first, TIMEOUT).unwrap();
-        user.put("name", &random_bytes(1000), TIMEOUT).unwrap();
+        user.put("name", &random_bytes(rand::random(), 1000), TIMEOUT).unwrap();
 
         // A new leader begins with a pass.
         lab.names("keeper").iter().for_each(|keeper| lab.terminate(keeper));
@@ -126,12 +122,12 @@ fn p4_b_c_each_key_is_linearizable_though_the_gateways_clocks_disagree() {
 #[test]
 fn p4_c_the_upload_that_began_first_and_commits_last_is_the_newer() {
     let cluster = Cluster::builder().serve();
-    let (user, early) = (User::of(&cluster), random_bytes(8 * MIB));
+    let (user, early) = (User::of(&cluster), random_bytes(rand::random(), 8 * MIB));
     let options = PutOptions::default();
     let mut upload =
         user.runtime.block_on(async { user.client.upload(BUCKET, "a", None, options) });
     user.runtime.block_on(upload.write(early.clone())).unwrap();
-    user.put("a", &random_bytes(10), TIMEOUT).unwrap();
+    user.put("a", &random_bytes(rand::random(), 10), TIMEOUT).unwrap();
     assert_eq!(user.runtime.block_on(upload.finish()).unwrap().version, 2);
     assert!(user.holds("a", &early));
 }
@@ -142,7 +138,8 @@ fn p5_e_f_a_disk_that_never_answers_holds_up_no_stream_and_no_memory() {
         let user = User::of(lab);
         lab.disk("storage-0").set_delay(10 * TIMEOUT);
         // Far more than the budget, so a queue that grew behind the disk would stop them all.
-        let (large, small) = (random_bytes(8 * MIB), random_bytes(1000));
+        let (large, small) =
+            (random_bytes(rand::random(), 8 * MIB), random_bytes(rand::random(), 1000));
         std::thread::scope(|scope| {
             for (name, body) in (0..24).map(|n| (n.to_string(), [&large, &small][n % 2])) {
                 let user = &user;
@@ -163,7 +160,7 @@ fn p5_e_f_a_disk_that_never_answers_holds_up_no_stream_and_no_memory() {
 fn p5_h_on_a_slow_link_a_small_answer_does_not_wait_behind_megabytes() {
     Lab::run(small(1), |lab| {
         let user = User::of(lab);
-        user.put("bulk", &random_bytes(32 * MIB), TIMEOUT).unwrap();
+        user.put("bulk", &random_bytes(rand::random(), 32 * MIB), TIMEOUT).unwrap();
         lab.network().throttle(CLIENTS, 2_000_000);
         let mut overtaken_by = user.runtime.block_on(async {
             let mut bulk = user.client.get(BUCKET, "bulk", GetOptions::default()).await.unwrap();

@@ -207,10 +207,6 @@ fn catches_when_coded(defect: &str, broken: &str, scenario: impl Fn(&Cluster, &m
     assert!(report["cases"][broken].as_u64() > Some(0), "{broken} is not named: {report:#}");
 }
 
-fn stop_repair(cluster: &Cluster) {
-    cluster.names("keeper").iter().for_each(|keeper| cluster.kill(keeper));
-}
-
 #[test]
 fn p4_g_a_piece_under_the_wrong_index_is_caught() {
     catches_when_coded("wrong-index", "P4.f", |_, _| {});
@@ -223,7 +219,7 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
         let before = coded();
         trial.run(WRITE_STRIPES);
         assert!(coded() > before, "the second writes were all copies");
-        stop_repair(cluster);
+        cluster.stop_repair();
         cluster.wipe("storage-0");
     });
 }
@@ -231,7 +227,7 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
 #[test]
 fn p1_c_success_with_no_piece_to_spare_is_caught() {
     catches_when_coded("no-spare-piece", "P1.f", |cluster, trial| {
-        stop_repair(cluster);
+        cluster.stop_repair();
         let commits = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
         let (nodes, before) = (cluster.names("storage"), commits());
         let (absent, present) = nodes.split_at(2);
@@ -270,7 +266,7 @@ fn p4_g_a_node_that_passes_old_pieces_off_at_another_position_is_caught() {
         cluster.wait_status("its groups have moved too", |status| {
             down(1) && status["under_replicated_chunks"] == 0 && status["moving_groups"] == 0
         });
-        stop_repair(cluster);
+        cluster.stop_repair();
         cluster.wipe("storage-2");
     });
 }

@@ -5,14 +5,14 @@ use keelhaul_client::{
     BLOCK_SIZE, Budget, Client, Config, DeleteOptions, ErrorKind, FileSource, GetOptions, Key,
     ListOptions, Metadata, PutOptions, Range, ReaderSource,
 };
+use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect, keyed};
+use keelhaul_lab::{KIB, MIB, random_bytes};
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::limits::{MAX_KEY_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::object::{Hello, IdempotencyKey, Put, PutEnd, Request, request};
 use keelhaul_mux::{self as mux, Dialer, Open, tls};
 use keelhaul_node::pki::Authority;
 use prost::Message;
-
-use crate::support::{BUCKET, Farm, Gated, KIB, MIB, connect, keyed, random_bytes};
 
 const OLD: &[u8] = b"the old object";
 

@@ -5,10 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_client::{Client, Config, PutOptions, ReaderSource, Upload};
-use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes};
 use tokio::time::sleep;
-
-use crate::support::{BUCKET, Farm, KIB, MIB, eventually, random_bytes};
 
 async fn farm(memory: usize) -> Farm {
     let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
@@ -36,7 +35,7 @@ async fn o_91_a_slow_upload_arrives_a_stripe_at_a_time() {
         written += piece.len();
         sleep(Duration::from_millis(120)).await;
         let stripes = written / MIB * MIB;
-        eventually("the whole stripes have come", || arrived(&farm) >= stripes).await;
+        eventually("the whole stripes have come", async || arrived(&farm) >= stripes).await;
         assert_eq!(arrived(&farm), stripes);
     }
     upload.finish().await.unwrap();
@@ -49,7 +48,7 @@ async fn o_91_part_of_a_stripe_leaves_by_itself_once_its_source_has_stopped() {
     let (farm, body) = (farm(256 * MIB).await, random_bytes(4, MIB + 32 * KIB));
     let mut upload = upload(&farm.client, "stopped");
     upload.write(body.clone()).await.unwrap();
-    eventually("every block has come", || arrived(&farm) == body.len()).await;
+    eventually("every block has come", async || arrived(&farm) == body.len()).await;
     upload.finish().await.unwrap();
     farm.assert_holds("stopped", &body).await;
 }
@@ -66,7 +65,7 @@ async fn p5_d_slow_uploads_that_want_more_than_the_budget_leave_room_for_a_fast_
         upload.finish().await.unwrap();
     };
     let fast = async {
-        eventually("slow uploads are short of memory", || checkpoints(&farm) > 0).await;
+        eventually("slow uploads are short of memory", async || checkpoints(&farm) > 0).await;
         // They stop at half of the budget, so a newcomer still has room for a stripe.
         for _ in 0..20 {
             let available = farm.client.budget().account("other").available() as usize;

@@ -6,11 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 
-use keelhaul_lab::wait_until;
+use keelhaul_lab::{MIB, random_bytes, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::shell::Shell;
-use crate::support::{MIB, random_bytes};
 
 #[test]
 fn a_file_goes_up_across_and_down() {

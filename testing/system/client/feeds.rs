@@ -10,11 +10,10 @@ use keelhaul_client::{
     BucketOptions, ChangeKind, Client, CopyOptions, DeleteOptions, ErrorKind, GetOptions,
     PutOptions, Watch, WatchFrom,
 };
-use keelhaul_lab::{Builder, Cluster};
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::{Builder, Cluster, MIB, eventually, random_bytes};
 use serde_json::Value;
 use tokio::time::timeout;
-
-use crate::support::{BUCKET, Farm, MIB, connect, eventually, random_bytes};
 
 const FEED: &str = "masters";
 /// Only a test that is failing waits for so long.
@@ -107,7 +106,7 @@ async fn o_105_the_keeper_trims_a_feed_and_a_reader_that_fell_behind_is_told() {
     let mut stalled = farm.client.watch(FEED, "", WatchFrom::Now).await.unwrap();
     put(&farm.client, "a").await;
     let purged = || total(&farm.cluster, "keelhaul_keeper_purged_records_total");
-    eventually("the change has been removed", || purged() > 0.0).await;
+    eventually("the change has been removed", async || purged() > 0.0).await;
     assert_eq!(stalled.next().await.unwrap_err().kind(), ErrorKind::CursorExpired);
 }
 
@@ -126,7 +125,7 @@ async fn o_100_a_get_waits_beyond_its_clients_timeout_and_no_longer_than_it_aske
     };
     assert!(tokio::join!(get, put).0.unwrap() == body);
     assert_eq!(log.take_attempts().len(), 2);
-    eventually("the shard has let go", || subscriptions(&farm.cluster) == 0.0).await;
+    eventually("the shard has let go", async || subscriptions(&farm.cluster) == 0.0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -136,7 +135,7 @@ async fn p5_m_gets_that_wait_leave_the_reserved_slots_to_small_operations() {
     let gets = join_all((0..200).map(|_| farm.read_with("wanted", waiting(LONG))));
     let small = async {
         let open = || farm.cluster.metric("serve", "keelhaul_open_requests");
-        eventually("every ordinary slot is taken", || open() == 128.0).await;
+        eventually("every ordinary slot is taken", async || open() == 128.0).await;
         assert_eq!(farm.read("wanted").await, Err(ErrorKind::NotFound));
         farm.put("wanted", &body).await
     };
@@ -153,7 +152,7 @@ async fn o_101_a_watch_and_a_waiting_get_outlive_a_gateway_that_dies_and_one_tha
         let get = farm.client.get(FEED, name, waiting(LONG));
         let fault = async {
             // The name, the feed, and the key that tells of moves.
-            eventually("both are parked", || subscriptions(&farm.cluster) == 3.0).await;
+            eventually("both are parked", async || subscriptions(&farm.cluster) == 3.0).await;
             let gateway = farm.log.gateway_at(0);
             end(&farm.cluster, &gateway);
             put(&writer, name).await;

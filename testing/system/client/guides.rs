@@ -46,6 +46,6 @@ async fn the_rust_guide_quotes_an_example_that_runs() {
     for block in code_blocks(include_str!("../../../docs/guide/rust.md"), "rust\n") {
         assert!(example.contains(&words(block)), "not in tour.rs:\n{block}");
     }
-    let farm = crate::support::Farm::single().await;
+    let farm = keelhaul_lab::farm::Farm::single().await;
     tour::tour(&farm.client).await.unwrap();
 }

@@ -14,5 +14,4 @@ mod recovery;
 mod s3_front;
 mod shell;
 mod store;
-mod support;
 mod sync;

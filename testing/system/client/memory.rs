@@ -7,9 +7,8 @@ use futures::future::join_all;
 use keelhaul_client::{
     AttemptOutcome, Client, Config, Download, ErrorKind, GetOptions, PutOptions, ReaderSource,
 };
-use keelhaul_lab::Cluster;
-
-use crate::support::{BUCKET, Farm, Gated, KIB, MIB, eventually, keyed, random_bytes};
+use keelhaul_lab::farm::{BUCKET, Farm, Gated, keyed};
+use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes};
 
 const SLOTS: usize = 128;
 
@@ -177,7 +176,7 @@ async fn p5_c_thousands_of_cancels_leak_no_credit_and_no_slot() {
     farm.assert_holds("master", &body).await;
     assert_eq!(farm.log.connections_made(), 1);
     let usage = || farm.client.budget().usage();
-    eventually("all memory is back", || usage().held + usage().granted == 0).await;
+    eventually("all memory is back", async || usage().held + usage().granted == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

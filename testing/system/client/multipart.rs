@@ -9,9 +9,8 @@ use keelhaul_client::{
     BLOCK_SIZE, CompleteOptions, Condition, CopyOptions, ErrorKind, GetOptions, Key, Multipart,
     Pages, PartInfo, PutOptions, Source, Tag,
 };
-use keelhaul_lab::{Cluster, TIMEOUT};
-
-use crate::support::{BUCKET, Farm, Gated, MIB, keyed, random_bytes};
+use keelhaul_lab::farm::{BUCKET, Farm, Gated, keyed};
+use keelhaul_lab::{Cluster, MIB, TIMEOUT, random_bytes};
 
 async fn begin(farm: &Farm, name: &str) -> Multipart {
     farm.client.create_multipart(BUCKET, name, Default::default()).await.unwrap()

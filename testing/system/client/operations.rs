@@ -6,11 +6,11 @@ use keelhaul_client::{
     BLOCK_SIZE, Condition, CopyOptions, DeleteOptions, ErrorKind, GetOptions, Key, ListOptions,
     Metadata, PutOptions, Range, ReaderSource,
 };
+use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
+use keelhaul_lab::{KIB, MIB, random_bytes};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_NAME_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-use crate::support::{BUCKET, Farm, KIB, MIB, connect, keyed, random_bytes};
 
 fn when(condition: Condition) -> PutOptions {
     PutOptions { condition: Some(condition), ..PutOptions::default() }

@@ -7,12 +7,11 @@ use futures::future::join_all;
 use keelhaul_client::{
     Attempt, AttemptOutcome, Condition, Config, ErrorKind, GetOptions, PutOptions,
 };
-use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect, keyed};
+use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-
-use crate::support::{BUCKET, Farm, Gated, KIB, MIB, connect, eventually, keyed, random_bytes};
 
 type Fault = fn(&Cluster, &str);
 
@@ -119,7 +118,7 @@ async fn p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again() {
 
     // The first attempt is still in its socket. A replay through it comes behind that.
     farm.cluster.resume(&victim);
-    eventually("the place goes home", || farm.log.gateway_at(0) == victim).await;
+    eventually("the place goes home", async || farm.log.gateway_at(0) == victim).await;
     assert_eq!(client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await.unwrap(), first);
     farm.assert_holds("thumb", b"second").await;
 }
@@ -203,7 +202,7 @@ async fn p6_writes_take_effect_once_while_connections_keep_dropping() {
 async fn p6_c_gateways_are_learned_of_and_get_their_share_back() {
     let farm = Farm::replicated(|config| config.gateways.truncate(1)).await;
     let share = || (0..4).filter(|&place| farm.log.gateway_at(place) == "gateway-1").count();
-    eventually("the pool has spread", || share() == 2).await;
+    eventually("the pool has spread", async || share() == 2).await;
 
     // SIGTERM drains: the upload under way ends without an error, wherever it does so.
     let place = (0..4).find(|&place| farm.log.gateway_at(place) == "gateway-1").unwrap();
@@ -213,17 +212,19 @@ async fn p6_c_gateways_are_learned_of_and_get_their_share_back() {
     gate.reached().await;
     let log = farm.log.clone();
     let finish = tokio::spawn(async move {
-        eventually("the place has moved", || log.gateway_at(place) == "gateway-0").await;
+        let wait =
+            move || wait_until("the place has moved", || log.gateway_at(place) == "gateway-0");
+        tokio::task::spawn_blocking(wait).await.unwrap();
         gate.open();
         put.await.unwrap().unwrap()
     });
     farm.cluster.terminate("gateway-1");
     finish.await.unwrap();
     farm.assert_holds("clip", &body).await;
-    eventually("every place has moved", || share() == 0).await;
+    eventually("every place has moved", async || share() == 0).await;
 
     farm.cluster.start_node("gateway-1");
-    eventually("the share is back", || share() == 2).await;
+    eventually("the share is back", async || share() == 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -329,10 +330,10 @@ async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
         let version = download.info().version;
         // Too short for it to seem silent.
         delay.send_replace(Duration::from_millis(200));
-        eventually("the place has left", || log.gateway_at(place) == "gateway-0").await;
+        eventually("the place has left", async || log.gateway_at(place) == "gateway-0").await;
         assert!(download.bytes().await.unwrap() == master);
         delay.send_replace(Duration::ZERO);
-        eventually("the place is back", || log.gateway_at(place) == "gateway-1").await;
+        eventually("the place is back", async || log.gateway_at(place) == "gateway-1").await;
         gate.open();
         version
     };

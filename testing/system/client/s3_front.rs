@@ -7,11 +7,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use keelhaul_client::{CompleteOptions, Config, Metadata, Tag};
+use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_model::limits::SETTINGS_LEASE;
 use keelhaul_s3::{AccessKey, Server, presign};
 use tokio_util::sync::CancellationToken;
-
-use crate::support::{BUCKET, Farm};
 
 struct Front {
     endpoint: String,

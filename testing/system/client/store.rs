@@ -2,10 +2,10 @@
 
 use futures::TryStreamExt;
 use keelhaul_client::store::Store;
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::random_bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, integration};
-
-use crate::support::{BUCKET, Farm, random_bytes};
 
 /// Every function of the suite, with every option on. Each gets a bucket of its own.
 #[tokio::test(flavor = "multi_thread")]

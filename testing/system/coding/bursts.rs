@@ -4,43 +4,42 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use keelhaul_lab::{TIMEOUT, wait_until};
+use keelhaul_lab::harness::Harness;
+use keelhaul_lab::{KIB, MIB, TIMEOUT, random_bytes, wait_until};
 use keelhaul_mux::Block;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Harness, MIB, body};
 use crate::raw::{Raw, Upload};
-use crate::{BLOCK, CELL, KIB, nodes};
+use crate::{BLOCK, CELL, nodes, save};
 
 /// Longer than a stripe may take to fill.
 const STALL: Duration = Duration::from_millis(2300);
 
 const STRIPE_BLOCKS: usize = MIB / BLOCK;
 
-impl Harness {
-    /// Runs `script` on an upload of `size` bytes, ends that, and reads it back. Gives how much of it
-    /// was coded.
-    fn upload(&self, size: usize, script: impl AsyncFnOnce(&Upload, &[Block])) -> usize {
-        let (before, body, name) = (self.coded_bytes(), body(1, size), format!("raw/{size}"));
-        let upload = async {
-            let raw = Raw::connect(self).await;
-            assert_eq!(raw.welcome.stripe_bytes as usize, MIB);
-            let upload = raw.put(&name).await;
-            script(&upload, &raw.blocks(&body)).await;
-            upload.end(&body).await;
-        };
-        self.runtime.block_on(async { timeout(TIMEOUT, upload).await }).unwrap();
-        self.record(&name, 1, size);
-        self.verify();
-        self.coded_bytes() - before
-    }
+/// Runs `script` on an upload of `size` bytes, ends that, and reads it back. Gives how much of it
+/// was coded.
+fn upload(cluster: &Harness, size: usize, script: impl AsyncFnOnce(&Upload, &[Block])) -> usize {
+    let (before, body, name) =
+        (cluster.coded_bytes(), random_bytes(1, size), format!("raw/{size}"));
+    let upload = async {
+        let raw = Raw::connect(cluster).await;
+        assert_eq!(raw.welcome.stripe_bytes as usize, MIB);
+        let upload = raw.put(&name).await;
+        script(&upload, &raw.blocks(&body)).await;
+        upload.end(&body).await;
+    };
+    cluster.runtime.block_on(async { timeout(TIMEOUT, upload).await }).unwrap();
+    cluster.record(&name, 1, size);
+    cluster.verify();
+    cluster.coded_bytes() - before
 }
 
 #[test]
 fn o_91_stripes_that_come_as_bursts_are_coded_however_far_apart_and_a_trickle_is_not() {
     let cluster = Harness::start(nodes(7));
     let size = 2 * MIB + 5 * KIB;
-    let coded = cluster.upload(size, async |upload, blocks| {
+    let coded = upload(&cluster, size, async |upload, blocks| {
         upload.send(&blocks[..STRIPE_BLOCKS]).await;
         sleep(STALL).await;
         assert_eq!(cluster.gateway_metric("memory_held_bytes"), 0);
@@ -49,7 +48,7 @@ fn o_91_stripes_that_come_as_bursts_are_coded_however_far_apart_and_a_trickle_is
     assert_eq!((coded, cluster.gateway_metric("stalled_stripes_total")), (size, 0));
     cluster.wait_status("it is one chunk", |status| status["chunks"] == 1);
 
-    let coded = cluster.upload(3 * CELL / 2, async |upload, blocks| {
+    let coded = upload(&cluster, 3 * CELL / 2, async |upload, blocks| {
         for few in blocks.chunks(4) {
             upload.send(few).await;
             sleep(Duration::from_millis(300)).await;
@@ -57,7 +56,7 @@ fn o_91_stripes_that_come_as_bursts_are_coded_however_far_apart_and_a_trickle_is
     });
     assert_eq!(coded, 0);
 
-    let coded = cluster.upload(CELL, async |upload, blocks| {
+    let coded = upload(&cluster, CELL, async |upload, blocks| {
         upload.send(blocks).await;
         sleep(Duration::from_millis(200)).await;
     });
@@ -68,7 +67,7 @@ fn o_91_stripes_that_come_as_bursts_are_coded_however_far_apart_and_a_trickle_is
 fn o_93_a_stalled_stripe_is_sealed_short_and_copies_follow_until_the_next_burst() {
     let cluster = Harness::start(nodes(7));
     let (stalled, trickled) = (STRIPE_BLOCKS + 41, 3);
-    let coded = cluster.upload(5 * MIB, async |upload, blocks| {
+    let coded = upload(&cluster, 5 * MIB, async |upload, blocks| {
         upload.send(&blocks[..stalled]).await;
         let checkpoint = upload.checkpoint().await;
         assert_eq!(
@@ -90,7 +89,7 @@ fn o_93_a_stalled_stripe_is_sealed_short_and_copies_follow_until_the_next_burst(
 #[test]
 fn o_27_a_checkpoint_that_is_wanted_within_a_stripe_does_not_wait_for_it() {
     let cluster = Harness::start(nodes(7));
-    let coded = cluster.upload(3 * MIB, async |upload, blocks| {
+    let coded = upload(&cluster, 3 * MIB, async |upload, blocks| {
         let mut sent = 0;
         for until in [STRIPE_BLOCKS + 1, STRIPE_BLOCKS + 3, 2 * STRIPE_BLOCKS] {
             upload.want_checkpoint(until * BLOCK);
@@ -106,7 +105,7 @@ fn o_27_a_checkpoint_that_is_wanted_within_a_stripe_does_not_wait_for_it() {
 #[test]
 fn p1_b_the_tail_of_a_coded_upload_is_coded_though_another_attempt_sends_it() {
     let cluster = Harness::start(nodes(7));
-    let body = body(4, MIB + KIB);
+    let body = random_bytes(4, MIB + KIB);
     cluster.runtime.block_on(async {
         let raw = Raw::connect(&cluster).await;
         let (blocks, first) = (raw.blocks(&body), raw.put("resumed").await);
@@ -128,7 +127,7 @@ fn p1_c_one_attempt_outlasts_a_node_that_is_killed_or_paused_between_its_stripes
     let cluster = Harness::start(nodes(7));
     cluster.wait_healthy();
     for (size, node, pauses) in [(9 * MIB, "storage-1", false), (9 * MIB + 1, "storage-2", true)] {
-        let body = body(2, size);
+        let body = random_bytes(2, size);
         cluster.runtime.block_on(async {
             let raw = Raw::connect(&cluster).await;
             let blocks = raw.blocks(&body);
@@ -177,7 +176,7 @@ enum Stop {
 
 /// One after another, so that there is a stripe's memory for the first and a queue for the rest.
 async fn stall(raw: Raw, connection: usize, stop: Stop) -> Vec<Upload> {
-    let (blocks, mut uploads) = (raw.blocks(&body(3, 40 * BLOCK)), Vec::new());
+    let (blocks, mut uploads) = (raw.blocks(&random_bytes(3, 40 * BLOCK)), Vec::new());
     for n in 0..UPLOADS_EACH {
         let upload = raw.put(&format!("stalled/{connection}/{n}")).await;
         let count = match stop {
@@ -207,7 +206,7 @@ fn seven_thousand_uploads(stop: Stop) {
     const BUDGET: usize = 256 * MIB;
 
     let cluster = Harness::start(nodes(7).gateway_memory(&format!("{BUDGET}B")).busy());
-    cluster.save("before", [8 * MIB]);
+    save(&cluster, "before", [8 * MIB]);
     let pid = cluster.node("gateway-0").pid.unwrap();
     let idle = resident_bytes(pid);
     let raws = cluster.runtime.block_on(join_all((0..CONNECTIONS).map(|_| Raw::connect(&cluster))));
@@ -219,7 +218,7 @@ fn seven_thousand_uploads(stop: Stop) {
         let neighbour = scope.spawn(|| {
             wait_until("they have all stopped, and hold no page", || {
                 let started = Instant::now();
-                cluster.save("meanwhile", [KIB, 2 * MIB]);
+                save(&cluster, "meanwhile", [KIB, 2 * MIB]);
                 times.push(started.elapsed());
                 tasks.iter().all(|task| task.is_finished())
                     && cluster.gateway_metric("memory_held_bytes") == 0
@@ -247,7 +246,7 @@ fn seven_thousand_uploads(stop: Stop) {
     }
     wait_until("uploads are coded again", || {
         let coded = cluster.coded_bytes();
-        cluster.save("after", [8 * MIB]);
+        save(&cluster, "after", [8 * MIB]);
         cluster.coded_bytes() == coded + 8 * MIB
     });
     cluster.verify();

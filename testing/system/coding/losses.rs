@@ -5,10 +5,10 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use keelhaul_client::{Client, Config};
-use keelhaul_lab::wait_until;
+use keelhaul_lab::harness::{BUCKET, Harness, has_problem, held_bytes};
+use keelhaul_lab::{MIB, files_under, random_bytes, wait_until};
 
-use crate::harness::{BUCKET, Harness, MIB, body, files_under, has_problem, held_bytes};
-use crate::{BLOCK, CELL, nodes, storage};
+use crate::{BLOCK, CELL, nodes, save, storage, verify_ranges};
 
 /// Every size at which the geometry of a scheme with `k` pieces of data changes, and a byte each way.
 fn boundaries(k: usize) -> BTreeSet<usize> {
@@ -21,7 +21,7 @@ fn boundaries(k: usize) -> BTreeSet<usize> {
 fn sizes_survive_the_loss_of_all_parity(k: usize, m: usize) {
     let cluster = Harness::start(nodes(k + m + 1));
     let sizes = boundaries(k);
-    cluster.save("edge", sizes.iter().copied());
+    save(&cluster, "edge", sizes.iter().copied());
     let (coded, total) = (sizes.range(CELL + 1..).sum::<usize>(), sizes.iter().sum::<usize>());
     assert_eq!(cluster.coded_bytes(), coded);
     let status = cluster.wait_status("it is healthy", |status| status["healthy"] == true);
@@ -35,7 +35,7 @@ fn sizes_survive_the_loss_of_all_parity(k: usize, m: usize) {
         sizes
             .iter()
             .filter(|size| **size < 4 * MIB)
-            .for_each(|&size| cluster.verify_ranges("edge", size));
+            .for_each(|&size| verify_ranges(&cluster, "edge", size));
     };
     verify();
     // Three failures may take all the copies of something small.
@@ -49,7 +49,7 @@ fn sizes_survive_the_loss_of_all_parity(k: usize, m: usize) {
     sizes
         .iter()
         .filter(|size| (CELL + 1..4 * MIB).contains(size))
-        .for_each(|&size| cluster.verify_ranges("edge", size));
+        .for_each(|&size| verify_ranges(&cluster, "edge", size));
     assert!(cluster.gateway_metric("decoded_reads_total") > 0);
 }
 
@@ -66,7 +66,7 @@ fn p1_g_every_boundary_of_6_plus_3_reads_back_with_and_without_three_nodes() {
 /// Takes away each set of `lost` nodes in turn. Then destroys two sets for good, with a repair between.
 fn any_nodes_can_go(count: usize, lost: u32) {
     let cluster = Harness::start(nodes(count).set("storage.node.threads=1"));
-    cluster.save("objects", (1..=8).map(|n| CELL + n * 47_111));
+    save(&cluster, "objects", (1..=8).map(|n| CELL + n * 47_111));
     cluster.wait_healthy();
     cluster.stop_repair();
     let sets: Vec<_> = (0u32..1 << count).filter(|set| set.count_ones() == lost).collect();
@@ -103,7 +103,7 @@ fn p1_b_any_three_of_ten_nodes_can_go_at_once() {
 #[test]
 fn p5_e_a_paused_node_is_decoded_around() {
     let cluster = Harness::start(nodes(7));
-    cluster.save("objects", (1..=12).map(|n| n * CELL + n));
+    save(&cluster, "objects", (1..=12).map(|n| n * CELL + n));
     cluster.wait_healthy();
     cluster.stop_repair();
     cluster.verify();
@@ -132,10 +132,10 @@ fn damage(cluster: &Harness, block: &[u8]) {
 #[test]
 fn p4_f_every_piece_of_data_may_be_damaged_if_no_row_is_beyond_repair() {
     let cluster = Harness::start(nodes(7));
-    cluster.save("objects", [MIB]);
+    save(&cluster, "objects", [MIB]);
     cluster.wait_healthy();
     cluster.stop_repair();
-    let whole = body(MIB as u64, MIB);
+    let whole = random_bytes(MIB as u64, MIB);
     for (piece, row) in [(0, 3), (1, 3), (2, 9), (3, 9), (0, 15)] {
         damage(&cluster, &whole[piece * CELL + row * BLOCK..][..BLOCK]);
     }
@@ -157,7 +157,7 @@ fn p4_f_parity_that_was_computed_wrongly_is_found_and_computed_again() {
     cluster.restart("gateway-0");
     cluster.start_all();
     // One chunk, of so many stripes that most have their parity in pages that have been used before.
-    cluster.save("objects", [24 * MIB]);
+    save(&cluster, "objects", [24 * MIB]);
     wait_until("both pieces of parity are replaced", || {
         cluster.keeper_metric("repaired_chunks_total") >= 2.0
     });
@@ -181,7 +181,7 @@ fn p1_h_an_empty_piece_is_not_needed_to_read_or_repair_its_chunk() {
 /// Wipes more of `count` nodes than objects of just over `size` are sure to survive.
 fn exactly_the_unreadable_are_named(count: usize, wiped: usize, size: usize) {
     let cluster = Harness::start(nodes(count));
-    cluster.save("objects", (1..=40).map(|n| size + n));
+    save(&cluster, "objects", (1..=40).map(|n| size + n));
     cluster.wait_healthy();
     (0..wiped).for_each(|node| cluster.wipe(&storage(node)));
     cluster.start_all();

@@ -5,6 +5,7 @@ use std::ops::Range;
 use futures::FutureExt;
 use keelhaul_client::Config;
 use keelhaul_lab::Cluster;
+use keelhaul_lab::harness::BUCKET;
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::request::Operation;
@@ -17,7 +18,6 @@ use keelhaul_node::{Role, files};
 use prost::Message;
 
 use crate::BLOCK;
-use crate::harness::BUCKET;
 
 const SALT: u64 = 7;
 

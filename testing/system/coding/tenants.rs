@@ -4,68 +4,66 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_client::{Client, Config, GetOptions, PutOptions};
-use keelhaul_lab::wait_until;
+use keelhaul_lab::harness::{BUCKET, Harness};
+use keelhaul_lab::{KIB, MIB, random_bytes, wait_until};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Harness, MIB, body};
 use crate::raw::{Raw, Upload};
-use crate::{CELL, KIB, nodes, storage};
+use crate::{CELL, nodes, save, storage};
 
 const GUEST_LIMIT: usize = 16 * MIB;
 
 /// More than the 42 stripes that a budget of 256 MiB has room for.
 const STALLED_UPLOADS: usize = 100;
 
-impl Harness {
-    /// The config of a second tenant, which has a bucket and may be held to `GUEST_LIMIT`.
-    fn guest(&self, is_limited: bool) -> (Config, Client) {
-        if is_limited {
-            self.run(&["admin", "limit", "guest", &format!("--memory={GUEST_LIMIT}B")]);
-            // So that it has surely heard of the limit.
-            self.restart("gateway-0");
-            self.start_all();
-        }
-        let dir = self.dir().to_str().unwrap();
-        let mut config = Config::load(self.client_config()).unwrap();
-        config.token = self.run(&["token", dir, "--tenant=guest", "--grant=all:*"]).trim().into();
-        config.connections = 1;
-        let client = self.runtime.block_on(async { Client::new(config.clone()) }).unwrap();
-        self.runtime.block_on(client.create_bucket(BUCKET)).unwrap();
-        (config, client)
+/// The config of a second tenant, which has a bucket and may be held to `GUEST_LIMIT`.
+fn guest(cluster: &Harness, is_limited: bool) -> (Config, Client) {
+    if is_limited {
+        cluster.run(&["admin", "limit", "guest", &format!("--memory={GUEST_LIMIT}B")]);
+        // So that it has surely heard of the limit.
+        cluster.restart("gateway-0");
+        cluster.start_all();
     }
+    let dir = cluster.dir().to_str().unwrap();
+    let mut config = Config::load(cluster.client_config()).unwrap();
+    config.token = cluster.run(&["token", dir, "--tenant=guest", "--grant=all:*"]).trim().into();
+    config.connections = 1;
+    let client = cluster.runtime.block_on(async { Client::new(config.clone()) }).unwrap();
+    cluster.runtime.block_on(client.create_bucket(BUCKET)).unwrap();
+    (config, client)
+}
 
-    /// Uploads that each begin a stripe, and stop.
-    fn stall_stripes(&self, config: &Config) -> Vec<Upload> {
-        self.runtime.block_on(async {
-            let raw = Raw::connect_with(self, config.clone()).await;
-            let names: Vec<_> = (0..STALLED_UPLOADS).map(|n| format!("stalled/{n}")).collect();
-            let uploads = join_all(names.iter().map(|name| raw.put(name))).await;
-            let blocks = raw.blocks(&body(3, 2 * CELL));
-            // One goes first, so that it has a stripe before the others' windows take its memory.
-            let (first, others) = uploads.split_first().unwrap();
-            first.send(&blocks).await;
-            others.iter().for_each(Upload::announce_stripe);
-            join_all(others.iter().map(|upload| upload.send(&blocks[..1]))).await;
-            sleep(Duration::from_millis(200)).await;
-            uploads
-        })
-    }
+/// Uploads that each begin a stripe, and stop.
+fn stall_stripes(cluster: &Harness, config: &Config) -> Vec<Upload> {
+    cluster.runtime.block_on(async {
+        let raw = Raw::connect_with(cluster, config.clone()).await;
+        let names: Vec<_> = (0..STALLED_UPLOADS).map(|n| format!("stalled/{n}")).collect();
+        let uploads = join_all(names.iter().map(|name| raw.put(name))).await;
+        let blocks = raw.blocks(&random_bytes(3, 2 * CELL));
+        // One goes first, so that it has a stripe before the others' windows take its memory.
+        let (first, others) = uploads.split_first().unwrap();
+        first.send(&blocks).await;
+        others.iter().for_each(Upload::announce_stripe);
+        join_all(others.iter().map(|upload| upload.send(&blocks[..1]))).await;
+        sleep(Duration::from_millis(200)).await;
+        uploads
+    })
 }
 
 #[test]
 fn p5_i_a_tenant_that_waits_for_its_own_memory_keeps_nobody_from_the_stripes() {
     let cluster = Harness::start(nodes(7).gateway_memory("256MiB"));
-    let (guest, _) = cluster.guest(true);
-    cluster.save("before", [2 * MIB]);
+    let (guest, _) = guest(&cluster, true);
+    save(&cluster, "before", [2 * MIB]);
     // On a busy machine the guest's uploads may give up first by chance, so this is tried again.
     wait_until("an upload is coded before any of the guest's has given up", || {
         wait_until("the guest has left", || cluster.gateway_metric("open_requests") == 0);
         let (coded, uncoded) =
             (cluster.coded_bytes(), cluster.gateway_metric("uncoded_bursts_total"));
-        let _stalled = cluster.stall_stripes(&guest);
-        cluster.save("meanwhile", [2 * MIB]);
+        let _stalled = stall_stripes(&cluster, &guest);
+        save(&cluster, "meanwhile", [2 * MIB]);
         cluster.gateway_metric("uncoded_bursts_total") == uncoded
             && cluster.coded_bytes() == coded + 2 * MIB
     });
@@ -74,9 +72,9 @@ fn p5_i_a_tenant_that_waits_for_its_own_memory_keeps_nobody_from_the_stripes() {
 #[test]
 fn p5_i_a_tenant_whose_stripes_stall_does_not_turn_the_uploads_of_others_into_copies() {
     let cluster = Harness::start(nodes(7).gateway_memory("256MiB"));
-    let (guest, _) = cluster.guest(false);
-    let _stalled = cluster.stall_stripes(&guest);
-    cluster.save("meanwhile", [2 * MIB, 9 * MIB]);
+    let (guest, _) = guest(&cluster, false);
+    let _stalled = stall_stripes(&cluster, &guest);
+    save(&cluster, "meanwhile", [2 * MIB, 9 * MIB]);
     assert_eq!(cluster.coded_bytes(), 11 * MIB);
     cluster.verify();
 }
@@ -106,10 +104,10 @@ fn p5_l_decoded_blocks_that_wait_for_a_slow_link_stay_within_their_tenants_limit
     const SIZE: usize = 8 * MIB;
 
     let cluster = Harness::start(nodes(7));
-    let (guest, client) = cluster.guest(true);
+    let (guest, client) = guest(&cluster, true);
     wait_until("the object is coded", || {
         let coded = cluster.coded_bytes();
-        let put = client.put(BUCKET, "clip", body(1, SIZE), PutOptions::default());
+        let put = client.put(BUCKET, "clip", random_bytes(1, SIZE), PutOptions::default());
         cluster.runtime.block_on(put).unwrap();
         cluster.coded_bytes() == coded + SIZE
     });

@@ -1,10 +1,10 @@
 //! Repair, moves, collection, growing and draining.
 
 use keelhaul_client::CopyOptions;
-use keelhaul_lab::Cluster;
+use keelhaul_lab::harness::{BUCKET, Harness, has_problem, held_bytes, is_whole};
+use keelhaul_lab::{Cluster, MIB, random_bytes};
 
-use crate::harness::{BUCKET, Harness, MIB, body, has_problem, held_bytes, is_whole};
-use crate::{CELL, nodes, storage};
+use crate::{CELL, nodes, save, storage};
 
 fn stored_metric(cluster: &Cluster, name: &str) -> f64 {
     let running = cluster.nodes().into_iter().filter(|node| node.role == "storage");
@@ -18,7 +18,7 @@ fn change(cluster: &Cluster, verb: &str, what: &[&str]) {
 #[test]
 fn p1_c_two_dead_nodes_are_rebuilt_on_others_and_two_more_can_then_go() {
     let cluster = Harness::start(nodes(8).set("keeper.dead_after=1s"));
-    cluster.save("objects", (1..=24).map(|n| n * 100_003));
+    save(&cluster, "objects", (1..=24).map(|n| n * 100_003));
     cluster.wait_healthy();
     (0..2).for_each(|node| cluster.wipe(&storage(node)));
     assert!(has_problem(&cluster.admin_status(), "short of copies or pieces"));
@@ -33,17 +33,17 @@ fn p1_c_two_dead_nodes_are_rebuilt_on_others_and_two_more_can_then_go() {
 #[test]
 fn p1_c_while_no_coded_group_has_all_its_nodes_uploads_are_copies() {
     let cluster = Harness::start(nodes(7));
-    cluster.save("before", (1..=8).map(|n| n * MIB / 2));
+    save(&cluster, "before", (1..=8).map(|n| n * MIB / 2));
     cluster.kill("storage-0");
-    cluster.save("one-down", (1..=8).map(|n| MIB + n));
+    save(&cluster, "one-down", (1..=8).map(|n| MIB + n));
     let coded = cluster.coded_bytes();
-    cluster.save("one-down", [MIB]);
+    save(&cluster, "one-down", [MIB]);
     assert_eq!(cluster.coded_bytes(), coded + MIB);
 
     cluster.kill("storage-1");
-    cluster.save("two-down", (1..=8).map(|n| MIB + n));
+    save(&cluster, "two-down", (1..=8).map(|n| MIB + n));
     let coded = cluster.coded_bytes();
-    cluster.save("two-down", [3 * MIB]);
+    save(&cluster, "two-down", [3 * MIB]);
     assert_eq!(cluster.coded_bytes(), coded);
     cluster.verify();
 }
@@ -51,8 +51,8 @@ fn p1_c_while_no_coded_group_has_all_its_nodes_uploads_are_copies() {
 #[test]
 fn p2_f_pieces_are_collected_even_from_a_node_that_was_away() {
     let cluster = Harness::start(nodes(7).set("keeper.grace=1s").set("keeper.abandon_after=2s"));
-    cluster.save("kept", [2 * MIB]);
-    cluster.save("gone", (1..=16).map(|n| CELL + n * 50_000));
+    save(&cluster, "kept", [2 * MIB]);
+    save(&cluster, "gone", (1..=16).map(|n| CELL + n * 50_000));
     cluster.wait_healthy();
     cluster.kill("storage-0");
     cluster.delete("gone");
@@ -69,7 +69,7 @@ fn a_cluster_grows_into_coding_and_cannot_be_drained_below_it() {
     let cluster = Harness::start(nodes(6));
     let sizes = || (1..=12).map(|n| n * 300_007);
     let total = sizes().sum::<usize>();
-    cluster.save("copied", sizes());
+    save(&cluster, "copied", sizes());
     assert_eq!(cluster.coded_bytes(), 0);
 
     change(&cluster, "add", &["storage"]);
@@ -77,11 +77,11 @@ fn a_cluster_grows_into_coding_and_cannot_be_drained_below_it() {
     assert_eq!(status["coded_bytes"], 0);
     // A gateway learns of the map within moments.
     keelhaul_lab::wait_until("the gateway codes", || {
-        cluster.save("probe", [MIB]);
+        save(&cluster, "probe", [MIB]);
         cluster.coded_bytes() > 0
     });
     let before = cluster.coded_bytes();
-    cluster.save("coded", sizes());
+    save(&cluster, "coded", sizes());
     assert_eq!(cluster.coded_bytes(), before + total);
 
     // Its pieces are copied to where they go, and not computed.
@@ -112,7 +112,7 @@ fn p1_c_a_cluster_grows_through_both_schemes_and_shrinks_again_while_clients_wri
         wait_scheme("4+2");
         (0..3).for_each(|_| change(&cluster, "add", &["storage"]));
         wait_scheme("6+3");
-        cluster.save("widest", (1..=12).map(|n| n * 300_007));
+        save(&cluster, "widest", (1..=12).map(|n| n * 300_007));
         change(&cluster, "drain", &["storage-0"]);
         wait_scheme("4+2");
     });
@@ -127,7 +127,7 @@ fn p1_b_the_manifest_of_coded_parts_survives_what_they_do() {
     const PART: usize = CELL + 1;
     const PARTS: usize = 70;
     let cluster = Harness::start(nodes(10));
-    let whole = body(5, PARTS * PART);
+    let whole = random_bytes(5, PARTS * PART);
     cluster.runtime.block_on(async {
         let upload =
             cluster.client.create_multipart(BUCKET, "joined", Default::default()).await.unwrap();
@@ -150,7 +150,7 @@ fn p1_b_the_manifest_of_coded_parts_survives_what_they_do() {
 #[test]
 fn a_restored_catalog_finds_pieces_that_have_moved_since_its_backup() {
     let cluster = Harness::start(nodes(8));
-    cluster.save("objects", (1..=16).map(|n| CELL + n * 30_001));
+    save(&cluster, "objects", (1..=16).map(|n| CELL + n * 30_001));
     let dir = cluster.dir().display();
     let catalog = |verb| {
         let config = format!("--keeper-config={dir}/nodes/keeper-0/config.toml");
@@ -181,7 +181,7 @@ fn a_restored_catalog_finds_pieces_that_have_moved_since_its_backup() {
 fn a_copy_is_coded_again() {
     let cluster = Harness::start(nodes(7));
     let size = 5 * MIB + 77;
-    cluster.save("source", [size]);
+    save(&cluster, "source", [size]);
     let source = format!("source/{size}");
     let copy = cluster.client.copy(BUCKET, &source, BUCKET, "copy", CopyOptions::default());
     cluster.runtime.block_on(copy).unwrap();

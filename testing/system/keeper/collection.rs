@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
-use keelhaul_lab::{Builder, Cluster, TIMEOUT, wait_until};
+use keelhaul_lab::harness::{BUCKET, Harness, held_bytes};
+use keelhaul_lab::{Builder, Cluster, MIB, TIMEOUT, files_under, random_bytes, wait_until};
 use serde_json::Value;
-
-use crate::harness::{BUCKET, Harness, MIB, body, files_under, held_bytes};
 
 /// More than one chunk, so that an upload of it has sealed one before it ends.
 const LONG: usize = 40 * MIB;
@@ -55,7 +54,8 @@ fn p2_f_an_upload_whose_parts_were_all_sent_twice_does_not_stop_collection() {
         let upload = cluster.client.create_multipart(BUCKET, "twice", Default::default());
         let upload = upload.await.unwrap();
         for _ in 0..2 {
-            let send = async |number| _ = upload.put_part(number, body(1, 1), None).await.unwrap();
+            let send =
+                async |number| _ = upload.put_part(number, random_bytes(1, 1), None).await.unwrap();
             futures::stream::iter(1..=PARTS).for_each_concurrent(64, send).await;
         }
         upload
@@ -113,7 +113,7 @@ fn p2_f_a_checkpoint_is_reclaimed_though_no_keeper_lasts() {
     let (cluster, since) = (impatient(), Instant::now());
     cluster.runtime.block_on(async {
         let mut attempt = cluster.client.upload(BUCKET, "abandoned", None, PutOptions::default());
-        attempt.write(body(1, LONG)).await.unwrap();
+        attempt.write(random_bytes(1, LONG)).await.unwrap();
         let checkpoints = || cluster.metric("gateway-0", "keelhaul_checkpoints_total");
         wait_until("it has a checkpoint", || checkpoints() > 0.0);
         cluster.kill("gateway-0");
@@ -127,7 +127,7 @@ fn p2_f_a_multipart_upload_is_reclaimed_though_no_keeper_lasts() {
     let (cluster, since) = (impatient(), Instant::now());
     cluster.runtime.block_on(async {
         let upload = cluster.client.create_multipart(BUCKET, "abandoned", Default::default()).await;
-        upload.unwrap().put_part(1, body(1, 100), None).await.unwrap();
+        upload.unwrap().put_part(1, random_bytes(1, 100), None).await.unwrap();
     });
     reclaim_with_restarts(&cluster, since);
 }
@@ -170,7 +170,7 @@ fn p2_f_a_dead_attempt_is_cleaned_up_and_its_successful_retry_is_not() {
         let mut attempts = Vec::new();
         for name in ["abandoned", "resumed", "begun-again"] {
             let mut attempt = cluster.client.upload(BUCKET, name, None, keyed(false));
-            attempt.write(body(1, LONG)).await.unwrap();
+            attempt.write(random_bytes(1, LONG)).await.unwrap();
             attempts.push(attempt);
         }
         cluster
@@ -182,7 +182,7 @@ fn p2_f_a_dead_attempt_is_cleaned_up_and_its_successful_retry_is_not() {
     for (name, resume) in [("resumed", true), ("begun-again", false)] {
         cluster
             .runtime
-            .block_on(cluster.client.put(BUCKET, name, body(1, LONG), keyed(resume)))
+            .block_on(cluster.client.put(BUCKET, name, random_bytes(1, LONG), keyed(resume)))
             .unwrap();
         cluster.record(name, 1, LONG);
     }
@@ -196,13 +196,13 @@ fn p2_f_chunks_that_a_retry_inherited_are_kept_although_their_upload_is_fenced()
     let keyed = |resume| PutOptions { key: Some(Key::new("job-1")), resume, ..Default::default() };
     cluster.runtime.block_on(async {
         let mut attempt = cluster.client.upload(BUCKET, "resumed", None, keyed(false));
-        attempt.write(body(1, LONG)).await.unwrap();
+        attempt.write(random_bytes(1, LONG)).await.unwrap();
         let checkpoints = || cluster.metric("gateway-0", "keelhaul_checkpoints_total");
         wait_until("it has a checkpoint", || checkpoints() > 0.0);
         cluster.kill("gateway-0");
     });
     cluster.start_node("gateway-0");
-    let retry = cluster.client.put(BUCKET, "resumed", body(1, LONG), keyed(true));
+    let retry = cluster.client.put(BUCKET, "resumed", random_bytes(1, LONG), keyed(true));
     cluster.runtime.block_on(retry).unwrap();
     cluster.record("resumed", 1, LONG);
     cluster.wait_healthy();
@@ -218,7 +218,7 @@ fn p2_f_chunks_that_a_retry_inherited_are_kept_although_their_upload_is_fenced()
 fn p1_d_an_upload_that_outlives_the_collectors_timeout_fails_or_is_whole() {
     let cluster = Harness::start(Cluster::builder().set("keeper.abandon_after=2s"));
     let ending = cluster.runtime.block_on(async {
-        let bytes = body(1, LONG + MIB);
+        let bytes = random_bytes(1, LONG + MIB);
         let mut upload = cluster.client.upload(BUCKET, "slow", None, PutOptions::default());
         upload.write(bytes.slice(..LONG)).await?;
         let reclaimed = || ["collected", "orphan"].map(|how| format!("{how}_chunks_total"));
@@ -280,7 +280,7 @@ fn p3_g_a_retry_whose_receipt_was_purged_is_refused_and_not_applied_again() {
         let key = client.new_key().await.unwrap();
         let put = async || {
             let options = PutOptions { key: Some(key.clone()), ..PutOptions::default() };
-            client.put(BUCKET, "once", body(1, 100), options).await
+            client.put(BUCKET, "once", random_bytes(1, 100), options).await
         };
         put().await.unwrap();
         client.delete(BUCKET, "once", Default::default()).await.unwrap();
@@ -302,7 +302,7 @@ fn p1_d_an_idle_upload_that_a_purged_fence_refuses_is_sent_again() {
         cluster.metric("gateway-0", r#"keelhaul_requests_total{operation="put",outcome="refused"}"#)
     };
     cluster.runtime.block_on(async {
-        let (client, bytes) = (&cluster.client, body(1, MIB));
+        let (client, bytes) = (&cluster.client, random_bytes(1, MIB));
         let options = PutOptions { key: Some(Key::new("job-1")), ..PutOptions::default() };
         let mut idle = client.upload(BUCKET, "idle", None, options);
         idle.write(bytes.slice(..MIB / 2)).await.unwrap();

@@ -2,10 +2,9 @@
 
 use std::fs;
 
+use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::{Cluster, wait_until};
 use serde_json::Value;
-
-use crate::harness::{Harness, has_problem};
 
 /// Puts `storage-N` in `rack-(N % 3)`, in the topology file, and generates the configs again.
 fn relabel_as_three_racks(cluster: &Cluster) {

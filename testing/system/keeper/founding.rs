@@ -5,9 +5,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use keelhaul_client::{Client, Config, ErrorKind};
+use keelhaul_lab::harness::{BUCKET, Harness};
 use keelhaul_lab::{Cluster, keelhaul, wait_until};
-
-use crate::harness::{BUCKET, Harness};
 
 const LOST: &str = "has served under one";
 

@@ -8,10 +8,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use futures::StreamExt;
-use keelhaul_lab::{Builder, Cluster, wait_until};
+use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
+use keelhaul_lab::{Builder, Cluster, MIB, files_under, random_bytes, wait_until};
 use serde_json::Value;
-
-use crate::harness::{BUCKET, Harness, MIB, body, files_under, has_problem};
 
 /// Three storage nodes with some objects that have all their copies, and are not to be lost.
 fn healthy_cluster(builder: Builder) -> Harness {
@@ -131,7 +130,7 @@ fn p1_h_a_lost_part_is_named_before_and_after_its_upload_is_completed() {
     let upload = cluster.client.create_multipart(BUCKET, "film", Default::default());
     let upload = cluster.runtime.block_on(upload).unwrap();
     let send = |numbers: std::ops::RangeInclusive<u32>| -> Vec<_> {
-        let parts = numbers.map(|n| upload.put_part(n, body(n.into(), 100), None));
+        let parts = numbers.map(|n| upload.put_part(n, random_bytes(n.into(), 100), None));
         let parts = futures::stream::iter(parts).buffered(16).map(Result::unwrap);
         cluster.runtime.block_on(parts.collect())
     };
@@ -153,7 +152,7 @@ fn p1_h_a_lost_part_is_named_before_and_after_its_upload_is_completed() {
 #[test]
 fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
     let cluster = healthy_cluster(Cluster::builder().set("storage.scrub_pause=1s"));
-    let bytes = body(7, MIB);
+    let bytes = random_bytes(7, MIB);
     let put = cluster.client.put(BUCKET, "master", bytes.clone(), Default::default());
     cluster.runtime.block_on(put).unwrap();
     cluster.wait_healthy();
@@ -179,7 +178,7 @@ fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
 fn p1_h_damage_to_an_only_copy_counts_as_soon_as_it_is_found() {
     let server = Cluster::builder().set("storage.scrub_pause=1s").serve();
     let file = server.dir().join("master");
-    let bytes = body(7, MIB);
+    let bytes = random_bytes(7, MIB);
     fs::write(&file, &bytes).unwrap();
     server.run(&["mb", "kh://media"]);
     server.run(&["cp", file.to_str().unwrap(), "kh://media/master"]);
@@ -245,7 +244,7 @@ fn p1_h_a_keeper_takes_office_and_collects_while_the_root_shard_is_full() {
     cluster.run(&["cluster", "up", dir, "--detach", "--set", "catalog.quota=1B"]);
     let impatient = cluster.client.with_timeout(Duration::from_secs(1));
     wait_until("the shard refuses new objects", || {
-        let put = impatient.put(BUCKET, "kept/empty", body(0, 0), Default::default());
+        let put = impatient.put(BUCKET, "kept/empty", random_bytes(0, 0), Default::default());
         cluster.runtime.block_on(put).is_err_and(|error| error.to_string().contains("nearly full"))
     });
     let status = cluster.wait_status("it says so", |status| has_problem(status, "shard 0 is full"));

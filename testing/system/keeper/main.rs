@@ -5,7 +5,6 @@
 mod collection;
 mod domains;
 mod founding;
-mod harness;
 mod losses;
 mod repair;
 mod report;

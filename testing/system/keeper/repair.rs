@@ -3,10 +3,9 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::harness::{BUCKET, Harness, is_whole};
+use keelhaul_lab::{Cluster, MIB, files_under, random_bytes, wait_until};
 use serde_json::Value;
-
-use crate::harness::{BUCKET, Harness, MIB, body, files_under, is_whole};
 
 #[test]
 fn p1_b_every_storage_node_can_be_wiped_in_turn_under_load() {
@@ -129,7 +128,7 @@ fn p4_h_a_paused_leader_that_wakes_in_mid_move_does_no_harm() {
 #[test]
 fn p4_f_damaged_copies_are_mended_even_when_no_copy_is_whole() {
     let cluster = Harness::start(Cluster::builder().storage(3).set("storage.scrub_pause=1s"));
-    let bytes = body(7, MIB);
+    let bytes = random_bytes(7, MIB);
     let put = cluster.client.put(BUCKET, "master", bytes.clone(), Default::default());
     cluster.runtime.block_on(put).unwrap();
     cluster.record("master", 7, MIB);

@@ -1,10 +1,9 @@
 //! `healthy` is leave to stop the next node.
 
 use futures::StreamExt;
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
+use keelhaul_lab::{Cluster, random_bytes, wait_until};
 use serde_json::Value;
-
-use crate::harness::{BUCKET, Harness, body, has_problem};
 
 #[test]
 fn it_is_never_healthy_just_after_a_node_of_any_role_has_stopped() {
@@ -54,7 +53,7 @@ fn p1_h_thousands_of_chunks_that_only_some_nodes_have_are_short_only_if_they_are
     let save = |name: &str| {
         let upload = cluster.client.create_multipart(BUCKET, name, Default::default());
         let upload = cluster.runtime.block_on(upload).unwrap();
-        let parts = (1..=MANY).map(|n| upload.put_part(n as u32, body(n, 10), None));
+        let parts = (1..=MANY).map(|n| upload.put_part(n as u32, random_bytes(n, 10), None));
         let parts = futures::stream::iter(parts).buffered(64).map(Result::unwrap);
         let parts: Vec<_> = cluster.runtime.block_on(parts.collect());
         cluster.runtime.block_on(upload.complete(&parts, Default::default())).unwrap();

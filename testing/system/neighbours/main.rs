@@ -7,6 +7,3 @@ mod parked;
 mod rude;
 mod slots;
 mod strangers;
-#[path = "../client/support.rs"]
-#[allow(dead_code, reason = "it is shared with the client's tests")]
-mod support;

@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
-use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes};
 
 use crate::rude::{OBJECTS, Rude, Stalled, TENANT, UPLOADS};
-use crate::support::{BUCKET, Farm, KIB, MIB, connect, eventually, random_bytes};
 
 /// A client can stall these by itself: it does not end its body, or does not read the answer's.
 const STALLED_BY_THE_CLIENT: &[&str] = &[
@@ -116,7 +116,7 @@ async fn stall_each(farm: &Farm, verbs: &[&str], connections: usize, gateway_all
         );
         paused.iter().for_each(|member| farm.cluster.resume(member));
         let open = || farm.cluster.metric("gateway-0", "keelhaul_open_requests");
-        eventually("the requests have ended", || open() == 0.0).await;
+        eventually("the requests have ended", async || open() == 0.0).await;
 
         for ((node, allowance), growth) in nodes.iter().zip(&growths) {
             let peak = growth.take_peak();

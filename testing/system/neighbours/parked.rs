@@ -4,7 +4,8 @@
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use keelhaul_client::PutOptions;
-use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Get, IdempotencyKey, Metadata, Put, Request, Watch};
 use keelhaul_mux::{ClientStream, Connection, Credit, Open};
@@ -12,7 +13,6 @@ use prost::Message;
 
 use crate::memory::{ALLOCATOR_DECAY, resident};
 use crate::rude::{Rude, STREAMS_PER_CONNECTION};
-use crate::support::{BUCKET, Farm, KIB, MIB, eventually, random_bytes};
 
 const MOST_BYTES: usize = 4 * KIB;
 
@@ -82,7 +82,8 @@ async fn assert_cheap(most_bytes: usize, park: impl AsyncFn(&Rude, &Connection) 
 
     let metric = |name| farm.cluster.metric("gateway-0", name) as usize;
     let measure = async |streams| {
-        eventually("no block is on its way", || metric("keelhaul_memory_held_bytes") == 0).await;
+        eventually("no block is on its way", async || metric("keelhaul_memory_held_bytes") == 0)
+            .await;
         tokio::time::sleep(2 * ALLOCATOR_DECAY).await;
         assert_eq!(metric("keelhaul_open_requests"), streams);
         let real = resident(farm.cluster.node("gateway-0").pid.unwrap()).unwrap();

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use keelhaul_client::{BucketOptions, Client, Config, PutOptions};
-use keelhaul_lab::{NodeStatus, eventually};
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::{KIB, NodeStatus, eventually, random_bytes};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::{MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES};
@@ -19,8 +20,6 @@ use keelhaul_mux::{Block, Budget, Connection, Credit, Dialer, Open};
 use keelhaul_node::{Role, files};
 use prost::Message;
 use tokio::task::JoinSet;
-
-use crate::support::{BUCKET, Farm, KIB, connect, random_bytes};
 
 pub(crate) const TENANT: &str = "rude";
 pub(crate) const STREAMS_PER_CONNECTION: usize = 128;

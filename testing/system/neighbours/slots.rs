@@ -6,10 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keelhaul_client::{Config, DeleteOptions, GetOptions, ListOptions, PutOptions};
-use keelhaul_lab::{Cluster, TIMEOUT};
+use keelhaul_lab::farm::{BUCKET, Farm, Gated};
+use keelhaul_lab::{Cluster, KIB, MIB, TIMEOUT, eventually, random_bytes};
 use tokio::task::JoinSet;
-
-use crate::support::{BUCKET, Farm, Gated, KIB, MIB, eventually, random_bytes};
 
 /// Many times as long as a gateway takes to grant a slot that it has room for.
 const FULL_FOR: Duration = Duration::from_secs(2);
@@ -39,7 +38,7 @@ async fn small_operations_pass(gateway_budget: &str, connections: usize, slow_st
         });
     }
     let open = || farm.cluster.metric("gateway-0", "keelhaul_open_requests") as usize;
-    eventually("slow streams have slots", || open() >= 128).await;
+    eventually("slow streams have slots", async || open() >= 128).await;
 
     let small = async |seed: u64| {
         let (name, body) =

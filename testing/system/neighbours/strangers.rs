@@ -7,7 +7,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::{Cluster, KIB, eventually, random_bytes};
 use keelhaul_mux::tls::{self, ClientConfig, Trust};
 use keelhaul_node::{Role, files};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -16,8 +17,6 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
-
-use crate::support::{BUCKET, Farm, KIB, connect, eventually, random_bytes};
 
 const STRANGERS: usize = 4000;
 
@@ -46,7 +45,7 @@ async fn besiege(address: &str, manner: Manner) -> JoinSet<()> {
             }
         });
     }
-    eventually("the strangers have come", || connected.load(Relaxed) >= STRANGERS).await;
+    eventually("the strangers have come", async || connected.load(Relaxed) >= STRANGERS).await;
     strangers
 }
 

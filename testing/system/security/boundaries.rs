@@ -7,15 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_client::{Config, CopyOptions, ErrorKind, ListOptions};
-use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::{BUCKET, Farm, keyed};
+use keelhaul_lab::{Cluster, eventually};
 use keelhaul_model::object::Hello;
 use keelhaul_mux::tls::{self, ClientConfig, Identity, Trust};
 use keelhaul_mux::{Budget, Dialer};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::{Role, files};
 use prost::Message;
-
-use crate::support::{BUCKET, Farm, keyed};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_sees_nothing_of_anothers_and_makes_no_admin_call() {
@@ -85,7 +84,7 @@ async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_ro
     for (name, role) in
         [("storage-0", Role::Storage), ("keeper-0", Role::Keeper), ("catalog-0-0", Role::Catalog)]
     {
-        crate::until("a keeper is let in", async || {
+        eventually("a keeper is let in", async || {
             is_admitted(&cluster, &keeper, name, role, &[]).await
         })
         .await;

@@ -6,10 +6,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use keelhaul_client::{Config, ErrorKind, Key, LifecycleRule, PutOptions};
+use keelhaul_lab::eventually;
+use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_model::cluster::policy_change::Change;
-
-use crate::support::{BUCKET, Farm};
-use crate::until;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rule_deletes_only_what_is_old_and_under_its_tenant_bucket_and_prefix() {
@@ -27,7 +26,7 @@ async fn a_rule_deletes_only_what_is_old_and_under_its_tenant_bucket_and_prefix(
     farm.admin(&["expire", "kh://farm/logs/", "--after=1d"]);
     farm.admin(&["expire", "kh://farm/tmp/", "--after=1s"]);
     for name in ["tmp/a", "tmp/b/c"] {
-        until("it expires", async || farm.read(name).await == Err(ErrorKind::NotFound)).await;
+        eventually("it expires", async || farm.read(name).await == Err(ErrorKind::NotFound)).await;
     }
     for name in ["tmp", "tmp0", "logs/young"] {
         farm.assert_holds(name, &body).await;
@@ -62,12 +61,12 @@ async fn an_object_that_is_written_again_while_the_keeper_is_paused_is_spared() 
 
     std::fs::write(&hold, "").unwrap();
     farm.admin(&["expire", "kh://farm/tmp/", "--after=1ms"]);
-    until("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    eventually("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
     farm.put("tmp/again", &"new".into()).await;
     farm.admin(&["expire", "kh://farm/tmp/", "--never"]);
     let before = passes();
     std::fs::remove_file(hold).unwrap();
-    until("the pass has ended", async || passes() > before).await;
+    eventually("the pass has ended", async || passes() > before).await;
     assert_eq!(farm.read("tmp/once").await, Err(ErrorKind::NotFound));
     farm.assert_holds("tmp/again", b"new").await;
 }
@@ -87,11 +86,11 @@ async fn a_rule_with_many_objects_does_not_keep_another_waiting() {
 
     std::fs::write(&hold, "").unwrap();
     farm.admin(&["expire", "kh://farm/a/", "--after=1ms"]);
-    until("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    eventually("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
     farm.admin(&["expire", "kh://farm/b/", "--after=1ms"]);
     std::fs::remove_file(hold).unwrap();
     let is_gone = async |name| farm.read(name).await == Err(ErrorKind::NotFound);
-    until("the first rule is done", async || is_gone("a/7999").await).await;
+    eventually("the first rule is done", async || is_gone("a/7999").await).await;
     assert!(is_gone("b/1999").await);
 }
 
@@ -99,11 +98,11 @@ async fn a_rule_with_many_objects_does_not_keep_another_waiting() {
 async fn wait_until_all_are_a_millisecond_old(farm: &Farm) {
     farm.put("younger", &"old".into()).await;
     farm.admin(&["expire", "kh://farm/younger", "--after=1ms"]);
-    until("it expires", async || farm.read("younger").await == Err(ErrorKind::NotFound)).await;
+    eventually("it expires", async || farm.read("younger").await == Err(ErrorKind::NotFound)).await;
     farm.admin(&["expire", "kh://farm/younger", "--never"]);
     let passes = || crate::passes(&farm.cluster, "expiry_rules");
     let before = passes();
-    until("no pass has that rule", async || passes() > before).await;
+    eventually("no pass has that rule", async || passes() > before).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -121,7 +120,7 @@ async fn o_123_an_owners_lifecycle_rule_deletes_unless_it_is_disabled() {
     let owner = farm.client_with(&farm.token(&["--grant=manage,delete:farm"]));
     let rules = vec![rule("kept/", 1, true), rule("tmp/", 1000, false)];
     owner.set_lifecycle(BUCKET, rules).await.unwrap();
-    until("it expires", async || farm.read("tmp/a").await == Err(ErrorKind::NotFound)).await;
+    eventually("it expires", async || farm.read("tmp/a").await == Err(ErrorKind::NotFound)).await;
     farm.assert_holds("kept/a", &body).await;
 }
 
@@ -153,7 +152,7 @@ async fn o_123_a_rule_that_a_dead_gateway_left_in_the_map_spares_a_later_bucket(
 
     farm.put("tmp/a", &body).await;
     farm.admin(&["expire", "kh://farm/tmp/", "--after=1s"]);
-    until("it expires", async || farm.read("tmp/a").await == Err(ErrorKind::NotFound)).await;
+    eventually("it expires", async || farm.read("tmp/a").await == Err(ErrorKind::NotFound)).await;
     farm.assert_holds("kept/a", &body).await;
     assert_eq!(farm.client.bucket_settings(BUCKET).await.unwrap().lifecycle, []);
 }

@@ -3,9 +3,8 @@
 use std::fs;
 
 use keelhaul_client::RecordLayer;
-use keelhaul_lab::Cluster;
-
-use crate::support::{BUCKET, Farm, KIB, MIB, connect, random_bytes};
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_on_rustls_records_serves_clients_with_either_layer() {

@@ -4,9 +4,8 @@ use std::process::Command;
 
 use futures::StreamExt;
 use keelhaul_client::{Condition, DeleteOptions, ErrorKind, PutOptions, RevokedUrl};
-use keelhaul_lab::{Cluster, keelhaul, wait_until};
-
-use crate::support::{BUCKET, Farm, KIB, connect, random_bytes};
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::{Cluster, KIB, keelhaul, random_bytes, wait_until};
 
 /// More than one batch.
 const OBJECTS: u64 = 600;

@@ -3,12 +3,10 @@
 use std::fs;
 
 use keelhaul_client::{ErrorKind, GetOptions};
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::{Cluster, MIB, eventually, random_bytes, wait_until};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::{Pem, Role};
-
-use crate::support::{BUCKET, Farm, MIB, connect, random_bytes};
-use crate::until;
 
 /// Runs a step, and waits until each of `nodes` has said that it took it up.
 fn rotate(farm: &Farm, command: &[&str], role: Option<&str>) {
@@ -60,7 +58,7 @@ async fn the_authority_and_the_token_key_are_replaced_with_no_connection_dropped
     let (stale, _) = connect(&farm.cluster, |config| config.ca = old_ca);
     assert_eq!(stale.ready().await.unwrap_err().kind(), ErrorKind::Unauthenticated);
     rotate(&farm, &["token-key", "finish"], Some("gateway"));
-    until("the old token is refused", async || {
+    eventually("the old token is refused", async || {
         farm.read("begin").await == Err(ErrorKind::Unauthenticated)
     })
     .await;

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use keelhaul_client::{Client, Config, ErrorKind, GetOptions, PutOptions};
+use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect};
+use keelhaul_lab::{KIB, MIB, eventually, random_bytes};
 use keelhaul_node::files;
-
-use crate::support::{BUCKET, Farm, Gated, KIB, MIB, connect, eventually, random_bytes};
-use crate::until;
 
 async fn is_refused(client: &Client) -> bool {
     let head = client.head(BUCKET, "clip", None).await;
@@ -25,10 +24,10 @@ async fn a_revoked_token_loses_its_open_streams_and_no_other_token_does() {
     let revoke = async {
         gate.reached().await;
         let open = || farm.cluster.metric("serve", "keelhaul_open_requests");
-        eventually("both streams are open", || open() == 2.0).await;
+        eventually("both streams are open", async || open() == 2.0).await;
         farm.admin(&["revoke", &stolen]);
-        until("the thief is refused", async || is_refused(&thief).await).await;
-        eventually("its streams end", || open() == 0.0).await;
+        eventually("the thief is refused", async || is_refused(&thief).await).await;
+        eventually("its streams end", async || open() == 0.0).await;
         gate.open();
     };
     let (upload, ()) =
@@ -42,10 +41,10 @@ async fn a_revoked_token_loses_its_open_streams_and_no_other_token_does() {
     let cut_short = farm.cluster.command().args(["admin", "revoke", &spared[..30]]).output();
     assert!(!cut_short.unwrap().status.success());
     farm.admin(&["revoke", "--subject=encoder"]);
-    until("the subject is refused", async || is_refused(&encoder).await).await;
+    eventually("the subject is refused", async || is_refused(&encoder).await).await;
     assert_eq!(farm.admin(&["policy"]).lines().count(), 2);
     farm.admin(&["revoke", "--subject=encoder", "--undo"]);
-    until("it is back", async || encoder.head(BUCKET, "clip", None).await.is_ok()).await;
+    eventually("it is back", async || encoder.head(BUCKET, "clip", None).await.is_ok()).await;
     assert!(is_refused(&thief).await);
 }
 
@@ -68,7 +67,7 @@ async fn a_download_outlives_its_token_if_the_token_file_has_a_fresh_one() {
     let witness = farm.client_with(&old);
     witness.ready().await.unwrap();
     farm.admin(&["revoke", &old]);
-    until("the old token is refused", async || is_refused(&witness).await).await;
+    eventually("the old token is refused", async || is_refused(&witness).await).await;
     assert!(download.bytes().await.unwrap() == body);
     encoder.head(BUCKET, "clip", None).await.unwrap();
 }
@@ -88,7 +87,7 @@ async fn a_tenant_is_held_to_its_limit_and_others_are_not() {
     let is_busy = async || {
         guest(Duration::from_secs(1)).ready().await.is_err_and(|it| it.kind() == ErrorKind::Busy)
     };
-    until("a second connection is refused", is_busy).await;
+    eventually("a second connection is refused", is_busy).await;
     first.put(BUCKET, "clip", random_bytes(1, 16 * MIB), PutOptions::default()).await.unwrap();
     connect(&farm.cluster, |_| {}).0.ready().await.unwrap();
 

@@ -6,11 +6,11 @@ use std::path::Path;
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::Query;
+use keelhaul_lab::{eventually, eventually_some};
 
 use crate::calls::{Swap, get, noise, soon};
 use crate::harness::{Member, Shard};
 use crate::ledger::Ledger;
-use crate::scenes::{eventually, until};
 
 /// What a bit is flipped in.
 #[derive(Clone, Copy)]
@@ -67,9 +67,10 @@ impl Member {
 /// Waits until the member has found the damage by itself, and has caught up in the same process.
 async fn wait_until_mended(shard: &Shard, index: usize) {
     let member = &shard.members[index];
-    until("it notices", || member.has_said(&["set the damaged files aside"])).await;
+    eventually("it notices", async || member.has_said(&["set the damaged files aside"])).await;
     shard.wait_until_healthy().await;
-    until("it removes the damaged files", || !member.data_dir.join("damaged").exists()).await;
+    eventually("it removes the damaged files", async || !member.data_dir.join("damaged").exists())
+        .await;
 }
 
 fn unique_key() -> Bytes {
@@ -94,8 +95,10 @@ async fn p4_f_a_bit_is_flipped_while_a_member_is_stopped(place: Place, is_notice
     ledger.commit(guarded.only_if(key.clone(), Some(value.clone()))).await;
     ledger.save(5).await;
     let applied = Some(shard.applied().await as f64);
-    until("it has them", || shard.members[victim].metric("catalog_applied_entries") >= applied)
-        .await;
+    eventually("it has them", async || {
+        shard.members[victim].metric("catalog_applied_entries") >= applied
+    })
+    .await;
     shard.kill(&[victim]);
 
     let member = &shard.members[victim];
@@ -152,8 +155,10 @@ async fn p1_a_a_lone_member_whose_log_is_damaged_stops_and_says_so() {
     // The second start finds a log that the first has cut short.
     for _ in 0..2 {
         member.start();
-        until("it stops or serves", || !member.is_alive() || member.metric("ready") == Some(1.0))
-            .await;
+        eventually("it stops or serves", async || {
+            !member.is_alive() || member.metric("ready") == Some(1.0)
+        })
+        .await;
         assert!(!member.is_alive() && !member.wait().success());
         assert!(member.has_said(&["the data is damaged", "that were synced"]));
     }
@@ -188,7 +193,8 @@ async fn p4_f_a_leader_does_not_compare_with_a_damaged_row() {
 async fn p4_f_a_damaged_row_brings_back_no_older_value() {
     let (shard, ledger, leader, newer) = with_a_damaged_row(0).await;
     let client = shard.client();
-    let found = eventually("the shard answers", async || get(&client, "k-row").await.ok()).await;
+    let found =
+        eventually_some("the shard answers", async || get(&client, "k-row").await.ok()).await;
     assert_eq!(found, Some(newer));
     wait_until_mended(&shard, leader).await;
     ledger.verify(&shard).await;
@@ -207,14 +213,14 @@ async fn p4_f_a_damaged_file_is_refused_and_harms_no_member() {
     let (ledger, client) = (Ledger::new(&shard), shard.client());
     ledger.fill(1).await;
     let export = async || client.read(Query::span("k".into(), "l".into(), None), soon()).await.ok();
-    let mut file = eventually("the keys are exported", export).await.file.to_vec();
+    let mut file = eventually_some("the keys are exported", export).await.file.to_vec();
     file[100_000] ^= 1;
     let swap = Swap { files: vec![file.into()], ..Swap::default() };
     let refusal = async || {
         let fault = swap.send(&client).await.expect_err("the file was ingested");
         fault.to_string().contains("is damaged").then_some(())
     };
-    eventually("the file is refused", refusal).await;
+    eventually_some("the file is refused", refusal).await;
     ledger.verify(&shard).await;
     assert!(shard.members.iter().all(|member| member.count("disk_failures") == 0));
 }

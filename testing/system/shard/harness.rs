@@ -1,7 +1,6 @@
 //! One catalog shard of real processes, with no gateway, keeper or storage node.
 
-use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
@@ -207,9 +206,7 @@ impl Member {
 
     /// The value of `keelhaul_NAME`, if the member answers.
     pub(crate) fn metric(&self, name: &str) -> Option<f64> {
-        let (mut socket, mut page) = (TcpStream::connect(self.metrics()).ok()?, String::new());
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
-        socket.read_to_string(&mut page).ok()?;
+        let page = keelhaul_lab::http_get(self.metrics(), "/metrics")?;
         let prefix = format!("keelhaul_{name} ");
         page.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
     }

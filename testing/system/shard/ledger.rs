@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::{Query, ShardClient};
+use keelhaul_lab::eventually_some;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::calls::{Entry, Rows, Swap, get, noise, soon};
 use crate::harness::Shard;
-use crate::scenes::eventually;
 
 /// Clones share the record. All its keys begin with `k`.
 #[derive(Clone)]
@@ -45,7 +45,7 @@ impl Ledger {
 
     /// Sends `swap` until it is acknowledged. Its checks must hold.
     pub(crate) async fn commit(&self, swap: Swap) {
-        eventually("a write is saved", async || swap.send(&self.client).await.ok()).await;
+        eventually_some("a write is saved", async || swap.send(&self.client).await.ok()).await;
         self.saved.lock().extend(swap.writes);
     }
 
@@ -70,7 +70,7 @@ impl Ledger {
             let start = Bytes::from([last, b"\0"].concat());
             let query = Query::span(start, "l".into(), Some(100_000));
             let read = async || self.client.read(query.clone(), soon()).await.ok();
-            let answer = eventually("the shard answers a read", read).await;
+            let answer = eventually_some("the shard answers a read", read).await;
             rows.extend(answer.rows);
             if answer.next.is_none() {
                 return count_missing(saved, &rows);
@@ -85,7 +85,7 @@ impl Ledger {
         let applied = shard.applied().await;
         for index in shard.running() {
             let own = async || shard.own_rows(index, applied).await;
-            let rows = eventually("a member's store can be read", own).await;
+            let rows = eventually_some("a member's store can be read", own).await;
             assert_eq!(count_missing(saved.clone(), &rows), 0, "in the store of member {index}");
         }
     }

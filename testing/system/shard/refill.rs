@@ -1,9 +1,11 @@
 //! Members that are filled with the files of another member's store.
 
+use keelhaul_lab::{eventually, eventually_some};
+
 use crate::calls::{Swap, noise};
 use crate::harness::{Member, Shard};
 use crate::ledger::Ledger;
-use crate::scenes::{Disk, eventually, until};
+use crate::scenes::Disk;
 
 /// Whether a copy has begun to arrive, and is not yet complete.
 fn is_copying(member: &Member) -> bool {
@@ -39,7 +41,7 @@ async fn p1_c_a_refill_under_load_survives_a_crash_at_either_end(size: usize) {
     shard.members[refilled].swap_disk(Disk::Empty);
     shard.launch(&[refilled]);
 
-    until("the copy is under way", || is_copying(&shard.members[refilled])).await;
+    eventually("the copy is under way", async || is_copying(&shard.members[refilled])).await;
     shard.kill(&[refilled]);
     assert!(is_copying(&shard.members[refilled]));
     shard.launch(&[refilled]);
@@ -48,9 +50,10 @@ async fn p1_c_a_refill_under_load_survives_a_crash_at_either_end(size: usize) {
         let member = &shard.members[refilled];
         member.has_said(&["copying another", &shard.members[*index].name]) && is_copying(member)
     };
-    let source = eventually("it copies again", async || (0..size).find(is_source)).await;
+    let source = eventually_some("it copies again", async || (0..size).find(is_source)).await;
     shard.kill(&[source]);
-    until("the copy fails", || shard.members[refilled].has_said(&["could not copy"])).await;
+    eventually("the copy fails", async || shard.members[refilled].has_said(&["could not copy"]))
+        .await;
     shard.bring_back(&[source]).await;
     assert_eq!(shard.members[refilled].count("refills"), 1);
 
@@ -76,7 +79,7 @@ async fn p1_c_a_member_that_was_away_for_long_is_refilled_and_all_restart() {
     shard.trim_logs().await;
     for &index in &order[..2] {
         let rewritten = || shard.members[index].files_named("2.rewrite");
-        until("entries are moved", || !rewritten().is_empty()).await;
+        eventually("entries are moved", async || !rewritten().is_empty()).await;
     }
     shard.kill(&order[..2]);
     shard.bring_back(&order).await;
@@ -106,7 +109,8 @@ async fn p4_f_a_damaged_store_is_not_copied() {
         let failures = shard.members[source].count("disk_failures");
         shard.members[source].flip(".sst", &cold, 3);
         shard.bring_back(&[refilled]).await;
-        until("it is found", || shard.members[source].count("disk_failures") > failures).await;
+        eventually("it is found", async || shard.members[source].count("disk_failures") > failures)
+            .await;
         shard.wait_until_healthy().await;
 
         ledger.verify(&shard).await;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelhaul_lab::eventually;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
@@ -9,7 +10,6 @@ use crate::calls::{Swap, get};
 use crate::harness::{Member, Shard};
 use crate::ledger::Ledger;
 use crate::scenes::Disk::{self, Damaged, Empty, Intact, Old};
-use crate::scenes::until;
 
 const NEEDS_MEMBERS: &str = "more of the members answer";
 const NEEDS_ELECTION: &str = "waiting for the election";
@@ -70,7 +70,7 @@ async fn p1_b_the_same_sequence_loses_nothing_without_the_defect(size: usize, di
     shard.stay_silent(&ignorant, NEEDS_MEMBERS).await;
     let complaint = ["without hearing from", &shard.members[trap.holders[0]].name];
     for index in ignorant {
-        until("it names a holder", || shard.members[index].has_said(&complaint)).await;
+        eventually("it names a holder", async || shard.members[index].has_said(&complaint)).await;
     }
     shard.bring_back(&trap.holders).await;
     trap.ledger.verify(shard).await;
@@ -246,7 +246,8 @@ async fn an_override_goes_on_without_dead_members_once(size: usize) {
     shard.launch(&[restarted]);
     shard.stay_silent(&[restarted], NEEDS_MEMBERS).await;
     let (member, dead) = (&shard.members[restarted], &shard.members[dead[0]].name);
-    until("it names a dead member", || member.has_said(&["without hearing from", dead])).await;
+    eventually("it names a dead member", async || member.has_said(&["without hearing from", dead]))
+        .await;
     member.override_wait();
     ledger.save(20).await;
     ledger.verify(&shard).await;
@@ -277,7 +278,7 @@ async fn p4_h_a_machine_that_was_replaced_and_still_runs_is_shut_out(size: usize
     assert!(Swap::set("x", None).send(&to_replaced).await.is_err());
     replaced.stop(Signal::KILL);
     replaced.start();
-    until("it is told why", || replaced.has_said(&["is not listed here"])).await;
+    eventually("it is told why", async || replaced.has_said(&["is not listed here"])).await;
     shard.bring_back(down).await;
     ledger.verify(&shard).await;
     assert_eq!(replaced.metric("ready"), Some(0.0));

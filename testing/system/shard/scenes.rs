@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::transport::Query;
+use keelhaul_lab::{eventually, eventually_some, files_under};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::time::sleep;
 
 use crate::calls::{Swap, get, soon};
-use crate::harness::{Member, Shard, TIMEOUT};
+use crate::harness::{Member, Shard};
 
 /// Five election timeouts: a shard that could serve would have begun to.
 const SILENCE: Duration = Duration::from_millis(2500);
@@ -22,28 +23,6 @@ pub(crate) enum Disk {
     Old,
     Empty,
     Damaged,
-}
-
-/// Repeats `attempt` until it gives something.
-pub(crate) async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let began = Instant::now();
-    loop {
-        if let Some(value) = attempt().await {
-            return value;
-        }
-        assert!(began.elapsed() < TIMEOUT, "timed out before {what}");
-        sleep(Duration::from_millis(20)).await;
-    }
-}
-
-pub(crate) async fn until(what: &str, mut holds: impl FnMut() -> bool) {
-    eventually(what, async || holds().then_some(())).await;
-}
-
-/// The files under `folder`, which may be changing.
-pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
 impl Shard {
@@ -63,7 +42,8 @@ impl Shard {
     pub(crate) async fn applied(&self) -> u64 {
         let mut latest = 0;
         for index in self.running() {
-            let status = eventually("a member answers", async || self.status(index).await).await;
+            let status =
+                eventually_some("a member answers", async || self.status(index).await).await;
             latest = latest.max(status.applied);
         }
         latest
@@ -106,9 +86,9 @@ impl Shard {
     pub(crate) async fn flush(&self) {
         let applied = self.applied().await;
         for index in self.running() {
-            eventually("a member flushes", async || self.own_rows(index, applied).await).await;
+            eventually_some("a member flushes", async || self.own_rows(index, applied).await).await;
             let flushed = || self.members[index].metric("catalog_flushed_entries");
-            until("it has noticed that", || flushed() >= Some(applied as f64)).await;
+            eventually("it has noticed that", async || flushed() >= Some(applied as f64)).await;
         }
     }
 
@@ -122,15 +102,16 @@ impl Shard {
     pub(crate) async fn wait_for_ticks(&self, count: u64) {
         let client = self.client();
         let clock = async || Some(client.read(Query::default(), soon()).await.ok()?.clock);
-        let first = eventually("the shard answers", &clock).await;
+        let first = eventually_some("the shard answers", &clock).await;
         let end = first.now_ms + count * first.period_ms;
-        eventually("the clock ticks", async || clock().await.filter(|it| it.now_ms >= end)).await;
+        eventually_some("the clock ticks", async || clock().await.filter(|it| it.now_ms >= end))
+            .await;
     }
 
     /// Waits until a member gives `reason` for not having caught up.
     pub(crate) async fn wait_for_reason(&self, index: usize, reason: &str) {
         let gives = async || self.status(index).await?.waiting.filter(|it| it.contains(reason));
-        eventually(&format!("member {index} says {reason:?}"), gives).await;
+        eventually_some(&format!("member {index} says {reason:?}"), gives).await;
     }
 
     /// Checks that the members give and log `reason`, and serve no client for a long time.
@@ -148,7 +129,7 @@ impl Shard {
                 assert_eq!(member.metric("ready"), Some(0.0));
                 sleep(Duration::from_millis(50)).await;
             }
-            until("it logs why it waits", || member.has_said(&[reason])).await;
+            eventually("it logs why it waits", async || member.has_said(&[reason])).await;
         };
         futures::future::join_all(indexes.iter().map(watch)).await;
     }
@@ -162,7 +143,7 @@ impl Member {
     fn keep_old_disk(&self) {
         let (disk, copy) = (&self.data_dir, self.old_disk());
         let _ = fs::remove_dir_all(&copy);
-        for file in files(disk) {
+        for file in files_under(disk) {
             let target = copy.join(file.strip_prefix(disk).unwrap());
             fs::create_dir_all(target.parent().unwrap()).unwrap();
             fs::copy(file, target).unwrap();
@@ -192,7 +173,7 @@ impl Member {
             ["damaged", "scratch"].iter().any(|it| path.starts_with(self.data_dir.join(it)))
         };
         let is_named = |path: &Path| path.file_name().unwrap().to_string_lossy().contains(part);
-        files(&self.data_dir).into_iter().filter(|it| is_named(it) && !is_aside(it)).collect()
+        files_under(&self.data_dir).into_iter().filter(|it| is_named(it) && !is_aside(it)).collect()
     }
 
     /// Tells it, as an operator would, to go on without the members that it waits for.

@@ -11,13 +11,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use keelhaul_catalog::Error;
 use keelhaul_catalog::transport::{AttemptContext, Fault, Query};
+use keelhaul_lab::eventually_some;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{Entry, Swap, get, noise, soon};
 use crate::harness::{BUCKET, Member, Shard, TIMEOUT, free_address, new_key, put};
 use crate::ledger::Ledger;
-use crate::scenes::eventually;
 
 async fn p4_h_a_paused_member_gives_no_stale_answer(size: usize) {
     let shard = Shard::start(size, "").await;
@@ -29,7 +29,7 @@ async fn p4_h_a_paused_member_gives_no_stale_answer(size: usize) {
         // Each client has connections now, on which its requests can queue.
         let clients = [shard.through(sleeper), shard.client()];
         for client in &clients {
-            eventually("it answers", async || get(client, "k").await.ok()).await;
+            eventually_some("it answers", async || get(client, "k").await.ok()).await;
         }
         shard.members[sleeper].signal(Signal::STOP);
         ledger.commit(Swap::set(key.clone(), value.clone())).await;
@@ -57,7 +57,7 @@ async fn p6_a_a_write_that_is_caught_in_a_leaders_death_does_not_hang() {
     let (order, swap) = (shard.leader_first().await, Swap::set("x", None));
     let clients = [shard.client(), shard.through(order[1]), shard.through(order[2])];
     for client in &clients {
-        eventually("it saves a write", async || swap.send(client).await.ok()).await;
+        eventually_some("it saves a write", async || swap.send(client).await.ok()).await;
     }
     shard.members[order[0]].signal(Signal::STOP);
     let terms = AttemptContext { deadline: Instant::now() + TIMEOUT, ..soon() };
@@ -127,7 +127,7 @@ async fn a_leader_on_a_slow_link_hands_over() {
         ledger.save(1).await;
         (shard.wait_until_healthy().await != slow).then_some(())
     };
-    eventually("another member leads", has_moved).await;
+    eventually_some("another member leads", has_moved).await;
     assert!(shard.members[slow].has_said(&["handing over"]));
     ledger.verify(&shard).await;
 }
@@ -159,24 +159,24 @@ async fn long_requests_and_responses_arrive_whole(is_relayed: bool) {
     };
     let swaps = Vec::from_iter((0..128).map(batch));
     let send = async |swap: &Swap| {
-        eventually("it commits", async || swap.send(&client).await.ok()).await;
+        eventually_some("it commits", async || swap.send(&client).await.ok()).await;
     };
     join_all(swaps.iter().map(send)).await;
 
     let writes = Vec::from_iter(swaps.into_iter().flat_map(|swap| swap.writes));
     let query = Query::keys(writes.iter().map(|write| write.key.clone()));
     let read = async || client.read(query.clone(), soon()).await.ok();
-    let values = eventually("the shard answers", read).await.values;
+    let values = eventually_some("the shard answers", read).await.values;
     assert!(values.iter().eq(writes.iter().map(|write| &write.value)));
 
     // The keys go out as a file, are removed, and come back from that file.
     let export =
         async || client.read(Query::span("k".into(), "k5".into(), None), soon()).await.ok();
-    let files = vec![eventually("the keys are exported", export).await.file];
+    let files = vec![eventually_some("the keys are exported", export).await.file];
     ledger.commit(Swap { writes: writes.clone(), ..Swap::default() }).await;
     let removal = Swap::set(writes[0].key.clone(), None);
     for swap in [removal, Swap { files, ..Swap::default() }] {
-        eventually("it commits", async || swap.send(&client).await.ok()).await;
+        eventually_some("it commits", async || swap.send(&client).await.ok()).await;
     }
     ledger.verify(&shard).await;
 }
@@ -189,7 +189,7 @@ async fn p1_e_a_full_shard_takes_deletes_and_takes_objects_again_with_a_larger_q
     put(&catalog, "saved").await.unwrap();
     Ledger::new(&shard).fill(5).await;
     let refusal = async || put(&catalog, "filler").await.err();
-    assert_eq!(eventually("the quota is reached", refusal).await, Error::Full);
+    assert_eq!(eventually_some("the quota is reached", refusal).await, Error::Full);
     assert!(shard.members.iter().any(|member| member.metric("catalog_room_bytes") == Some(0.0)));
 
     catalog.objects().delete(BUCKET, "saved", new_key(), None).await.unwrap();

@@ -1,8 +1,7 @@
 //! One process of a local cluster.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -161,7 +160,7 @@ impl Unit {
 
     /// Waits until a process that was just started has read its config and answers.
     pub(super) fn await_alive(&self) -> anyhow::Result<()> {
-        let is_alive = || self.probe("/healthz").unwrap_or(false);
+        let is_alive = || self.answers("/healthz");
         wait(2 * ANSWER_TIMEOUT, || is_alive() || self.pid.state() == State::Gone);
         self.expect_running()
     }
@@ -171,17 +170,11 @@ impl Unit {
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        self.probe("/readyz").unwrap_or(false)
+        self.answers("/readyz")
     }
 
-    fn probe(&self, path: &str) -> io::Result<bool> {
-        let address = self.metrics.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
-        let mut socket = TcpStream::connect_timeout(&address, REFRESH)?;
-        socket.set_read_timeout(Some(REFRESH))?;
-        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
-        let mut start = [0; "HTTP/1.0 200".len()];
-        socket.read_exact(&mut start)?;
-        Ok(start.ends_with(b" 200"))
+    fn answers(&self, path: &str) -> bool {
+        keelhaul_node::http::get(&self.metrics, path, REFRESH).is_ok()
     }
 
     /// An error that shows the end of the node's log, where the reason is.

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Clock, Context, Effect, Keys, evaluate};
 use keelhaul_catalog::{Error, Retention, WriteKey};
+use keelhaul_lab::eventually_some;
 use keelhaul_model::object::{IdempotencyKey, List};
 
-use crate::harness::{BUCKET, Gateway, Shards, World, eventually, key, new_key, now_ms, request};
+use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, now_ms, request};
 use crate::moves::{begin, finish, names};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -47,7 +48,7 @@ async fn p3_g_a_result_is_kept_for_its_time_however_old_its_dates_are() {
             gateway.purge(Retention { brief: wait, lasting: wait }).await.unwrap();
             put().await.err()
         };
-        let refusal = eventually("the result is purged", is_forgotten).await;
+        let refusal = eventually_some("the result is purged", is_forgotten).await;
         assert!(began.elapsed() >= wait);
         assert_eq!(refusal, expected);
         assert_eq!(gateway.version(name).await, None);
@@ -64,7 +65,7 @@ async fn p3_g_the_leader_purges_only_what_both_its_clocks_call_old() {
     let (mut store, committed) = (Store(world.rows(0, 0..0x80).await), world.clock(0).await);
     let retention = Retention { brief: Duration::from_millis(500), lasting: HOUR };
     let is_purged = async || (keeper.purge(retention).await.unwrap().receipts > 0).then_some(());
-    eventually("the receipt is purged", is_purged).await;
+    eventually_some("the receipt is purged", is_purged).await;
 
     let mut removes = |now_ms, wall_ms| {
         let context = Context { clock: Clock { now_ms, ..committed }, wall_ms, is_full: false };
@@ -117,7 +118,7 @@ async fn p4_d_a_move_makes_no_record_older_and_its_time_goes_on() {
         begin(&keeper, 8).await;
         finish(&keeper).await;
         assert!(all_ages().await + Duration::from_millis(100) >= before, "it loses only a tick");
-        eventually("they age", async || (all_ages().await > before).then_some(())).await;
+        eventually_some("they age", async || (all_ages().await > before).then_some(())).await;
     }
 }
 
@@ -135,7 +136,7 @@ async fn a_restore_keeps_every_age_and_stops_a_keeper_of_the_old_catalog() {
 
     (0..2).for_each(|shard| world.shards.wipe(shard));
     let is_late = async || (world.clock(0).await.now_ms >= 2000).then_some(());
-    eventually("the new shards' clocks have passed the old stamps", is_late).await;
+    eventually_some("the new shards' clocks have passed the old stamps", is_late).await;
     let (restorer, began) = (world.gateway(), Instant::now());
     let shards = Vec::from_iter(world.map().shards.into_iter().map(|shard| shard.endpoints));
     restorer.restore(Cursor::new(backup), "test", &shards).await.unwrap();
@@ -143,7 +144,7 @@ async fn a_restore_keeps_every_age_and_stops_a_keeper_of_the_old_catalog() {
     world.pass(Duration::ZERO).await;
     assert!(ages(&restorer).await[0] >= least);
     let age = async || ages(&restorer).await.pop().filter(|age| *age > most);
-    assert!(eventually("it ages", age).await <= most + began.elapsed());
+    assert!(eventually_some("it ages", age).await <= most + began.elapsed());
 
     // P1.d: the version that this note is of is current again, so its chunks must stay.
     let removal = keeper.collector().remove_notes(&notes).await;

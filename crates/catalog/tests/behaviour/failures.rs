@@ -11,12 +11,13 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::transport::{Query, Role, ShardClient, ShardSet};
 use keelhaul_catalog::{Catalog, Error, Options};
+use keelhaul_lab::eventually_some;
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{List, ListPage};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Shards, TIMEOUT, World, attempt, eventually, new_key, sample_rows};
+use crate::harness::{BUCKET, Shards, TIMEOUT, World, attempt, new_key, sample_rows};
 
 /// Each writer counts with conditional puts, so a commit that is lost, doubled or misreported
 /// breaks its chain; and another process must see each step at once.
@@ -64,7 +65,7 @@ async fn p4_h_no_answer_is_stale_and_no_write_doubled_while_members_fail() {
 /// The map's record, through a process of its own that asks nothing else, and so learns nothing else.
 async fn read_map(root: &Arc<dyn ShardClient>) -> Bytes {
     let read = async || root.read(Query::keys(["Mmap".into()]), attempt()).await.ok();
-    eventually("the shard answers", read).await.values.remove(0).unwrap()
+    eventually_some("the shard answers", read).await.values.remove(0).unwrap()
 }
 
 /// Gives the map's record some bytes that can be looked for.

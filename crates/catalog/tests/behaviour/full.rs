@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Error};
+use keelhaul_lab::eventually_some;
 use keelhaul_model::units::Size;
 use keelhaul_model::{ErrorKind, Outcome};
 
-use crate::harness::{BUCKET, Shards, World, eventually, key, new_key};
+use crate::harness::{BUCKET, Shards, World, key, new_key};
 use crate::multipart::{create_as, named, part, try_create};
 use crate::uploads::checkpointed;
 
@@ -20,7 +21,7 @@ async fn p1_e_a_full_shard_refuses_new_objects_and_takes_what_frees_room() {
     world.shards.restart(0, |config| config.quota = Some(Size(1)));
     let gateway = world.gateway();
     let refusal = async || gateway.put("filler", new_key(), "bytes").await.err();
-    assert_eq!(eventually("the shard is full", refusal).await, Error::Full);
+    assert_eq!(eventually_some("the shard is full", refusal).await, Error::Full);
     let told = keelhaul_model::Error::from(Error::Full);
     assert_eq!((told.kind, told.outcome()), (ErrorKind::Unavailable, Outcome::Refused));
 

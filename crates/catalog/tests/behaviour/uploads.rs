@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{Body, Error, Resume, WriteKey};
+use keelhaul_lab::eventually_some;
 
-use crate::harness::{BUCKET, Gateway, Upload, World, eventually, key, new_key, request};
+use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
 
 pub(crate) async fn resumed(gateway: &Gateway, name: &str, key: WriteKey) -> Upload {
     let upload = gateway.start(request(name, key)).await;
@@ -60,7 +61,7 @@ async fn p3_c_an_overtaken_attempt_reports_its_successors_result() {
         asked += a.tap.counts().commits;
         (asked >= 2).then_some(())
     };
-    eventually("the original waits for its successor", has_asked_again).await;
+    eventually_some("the original waits for its successor", has_asked_again).await;
     let written = retry.clone().finish().await.unwrap();
     assert_eq!(waiting.await.unwrap(), Ok(written));
     assert_eq!(a.objects().get(BUCKET, "a").await.unwrap().unwrap().layout, retry.layout);

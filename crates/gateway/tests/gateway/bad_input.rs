@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_lab::eventually;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{
@@ -13,7 +14,7 @@ use keelhaul_mux::Open;
 use keelhaul_node::token::{Claims, Signer};
 use prost::Message;
 
-use crate::cluster::{Cluster, HOUR, Plan, TENANT, eventually};
+use crate::cluster::{Cluster, HOUR, Plan, TENANT};
 use crate::peer::{BUCKET, MIB, fresh_key, get, kind, put, random_bytes};
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,12 +1,12 @@
 //! The cluster under test.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_chunks::StorageClient;
+use keelhaul_lab::{eventually, files_under, http_get};
 use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::object::Hello;
@@ -21,7 +21,6 @@ use keelhaul_node::{Node, Role, Shutdown};
 use keelhaul_storage::Storage;
 use prost::Message;
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
@@ -271,22 +270,10 @@ impl Cluster {
 }
 
 async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
-    let mut socket = TcpStream::connect(address).await.unwrap();
-    let request = b"GET /metrics HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n";
-    socket.write_all(request).await.unwrap();
-    let mut page = String::new();
-    socket.read_to_string(&mut page).await.unwrap();
+    let get = tokio::task::spawn_blocking(move || http_get(address, "/metrics"));
+    let page = get.await.unwrap().unwrap();
     let prefix = format!("keelhaul_{series} ");
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
-}
-
-pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let poll = async {
-        while !holds().await {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(TIMEOUT, poll).await.unwrap_or_else(|_| panic!("never true: {what}"));
 }
 
 fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {
@@ -310,11 +297,4 @@ fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {
 fn free_address() -> SocketAddr {
     let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
     std::net::TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
-}
-
-fn files_under(path: &Path) -> Vec<PathBuf> {
-    match std::fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect(),
-        Err(_) => vec![path.to_owned()],
-    }
 }

@@ -1,5 +1,6 @@
 //! Each operation does what `docs/spec/requests.md` says, on a healthy cluster.
 
+use keelhaul_lab::eventually;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 use keelhaul_model::object::condition::Test;
@@ -12,7 +13,7 @@ use keelhaul_model::object::{
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use prost::Message;
 
-use crate::cluster::{Cluster, Plan, eventually};
+use crate::cluster::{Cluster, Plan};
 use crate::peer::{BUCKET, MIB, Peer, fresh_key, get, put, random_bytes, sum};
 use crate::relay::State;
 

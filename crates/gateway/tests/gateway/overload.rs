@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use keelhaul_lab::eventually;
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_node::token::Claims;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, HOUR, Plan, TENANT, eventually};
+use crate::cluster::{Cluster, HOUR, Plan, TENANT};
 use crate::peer::{MIB, get, put, random_bytes, sum};
 use crate::relay::State;
 

@@ -10,7 +10,6 @@ use keelhaul_model::object::{
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Block, Budget, ClientStream, Connection, Credit, Open};
 use prost::Message;
-use rand::RngCore;
 
 pub(crate) const BUCKET: &str = "media";
 pub(crate) const MIB: usize = 1 << 20;
@@ -181,9 +180,7 @@ pub(crate) fn fresh_key() -> Option<IdempotencyKey> {
 }
 
 pub(crate) fn random_bytes(size: usize) -> Vec<u8> {
-    let mut bytes = vec![0; size];
-    rand::rng().fill_bytes(&mut bytes);
-    bytes
+    keelhaul_lab::random_bytes(rand::random(), size).into()
 }
 
 pub(crate) fn sum(bytes: &[u8]) -> BodySum {

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use keelhaul_lab::eventually;
 use keelhaul_model::chunk::Chunk;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind, NodeId};
 
-use crate::cluster::{Cluster, Plan, eventually};
+use crate::cluster::{Cluster, Plan};
 use crate::peer::{MIB, get, put, random_bytes, sum};
 use crate::relay::State;
 

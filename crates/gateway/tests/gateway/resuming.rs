@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Checkpoint, Retention, WriteKey, WriteRequest};
+use keelhaul_lab::eventually;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, UploadId};
 use keelhaul_model::object::range::{Bounded, Kind};
@@ -11,7 +12,7 @@ use keelhaul_model::units::Time;
 use keelhaul_model::{BLOCK_SIZE, ErrorKind, now_ms};
 use prost::Message;
 
-use crate::cluster::{Cluster, Plan, TENANT, eventually};
+use crate::cluster::{Cluster, Plan, TENANT};
 use crate::peer::{BUCKET, MIB, Peer, Upload, kind, put, random_bytes, sum};
 
 async fn next_checkpoint(upload: &Upload<'_>) -> Result<BodySum, ErrorKind> {

@@ -1,12 +1,13 @@
 //! A stalled stream holds nothing in the gateway, and nothing behind it.
 
 use futures::future::join_all;
+use keelhaul_lab::eventually;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::units::Size;
 use keelhaul_mux::Credit;
 
-use crate::cluster::{Cluster, Plan, eventually};
+use crate::cluster::{Cluster, Plan};
 use crate::peer::{MIB, get, put, random_bytes, sum};
 
 #[tokio::test(flavor = "multi_thread")]

@@ -143,12 +143,7 @@ pub(crate) async fn within<T>(work: impl Future<Output = T>) -> T {
 }
 
 pub(crate) async fn eventually(mut condition: impl FnMut() -> bool) {
-    within(async {
-        while !condition() {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    })
-    .await;
+    keelhaul_lab::eventually("the condition holds", async || condition()).await;
 }
 
 /// All that has been taken from a budget.

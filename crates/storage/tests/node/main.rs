@@ -47,13 +47,8 @@ fn disk_usage(node: &Running) -> u64 {
 }
 
 async fn until(keeper: &Caller, condition: impl Fn(&NodeStatus) -> bool) {
-    for _ in 0..3000 {
-        if condition(&keeper.status().await) {
-            return;
-        }
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    panic!("it never came to pass: {:?}", keeper.status().await);
+    let holds = async || condition(&keeper.status().await);
+    eventually("the node's status is as wanted", holds).await;
 }
 
 async fn fetch(

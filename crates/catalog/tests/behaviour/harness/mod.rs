@@ -16,6 +16,7 @@ use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
     Sample, Write, WriteKey, WriteRequest,
 };
+use keelhaul_lab::eventually_some;
 use keelhaul_model::GroupId;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
@@ -100,7 +101,7 @@ impl World {
         for shard in 0..self.shards.map().len() {
             let until_ms = self.clock(shard).await.stamp_ms() + time.as_millis() as u64;
             let has_passed = async || (self.clock(shard).await.now_ms >= until_ms).then_some(());
-            eventually("the shard's clock advances", has_passed).await;
+            eventually_some("the shard's clock advances", has_passed).await;
         }
     }
 
@@ -108,25 +109,13 @@ impl World {
     async fn read(&self, shard: usize, query: Query) -> Answer {
         let client = self.shards.connect().shard(&self.shards.map()[shard]);
         let read = async || client.read(query.clone(), attempt()).await.ok();
-        eventually("the shard answers", read).await
+        eventually_some("the shard answers", read).await
     }
 }
 
 /// For one attempt on a shard.
 pub(crate) fn attempt() -> AttemptContext {
     AttemptContext { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
-}
-
-/// Asks until `attempt` gives something.
-pub(crate) async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        match attempt().await {
-            Some(found) => return found,
-            None => assert!(Instant::now() < deadline, "gave up waiting until {what}"),
-        }
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
 }
 
 #[derive(Clone)]

@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use keelhaul_catalog::transport::{Remote, Role, ShardSet};
+use keelhaul_lab::eventually_some;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::units::{Size, Time};
@@ -18,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use super::{eventually, relay};
+use super::relay;
 
 /// How often a shard's clock ticks.
 const CLOCK_PERIOD: Time = Time::millis(50);
@@ -120,7 +121,7 @@ impl Shards {
         let find =
             async || client.members().await.iter().position(|it| it.state == Ok(Role::Leader));
         let mut members = Vec::from_iter(&self.members[shard]);
-        members.swap(0, eventually("the shard has a leader", find).await);
+        members.swap(0, eventually_some("the shard has a leader", find).await);
         members
     }
 
@@ -165,7 +166,8 @@ impl Member {
 
     /// Waits until it has given up by itself, and says why it did.
     pub(crate) async fn reason_for_stopping(&self) -> String {
-        eventually("the member stops", async || self.process.lock().reason.get().cloned()).await
+        eventually_some("the member stops", async || self.process.lock().reason.get().cloned())
+            .await
     }
 
     /// From now on it hears nothing from the other members, but still hears clients.

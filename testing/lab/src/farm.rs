@@ -1,80 +1,97 @@
-//! What the tests share.
+//! A cluster with a client, for tests that are asynchronous.
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_client::{
     Attempt, Client, Config, ErrorKind, GetOptions, Key, Observer, Pages, PutOptions, Source,
     Written,
 };
-use keelhaul_lab::Cluster;
 use parking_lot::Mutex;
-use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
 use tokio::sync::watch;
 
-pub(crate) const BUCKET: &str = "farm";
-pub(crate) const KIB: usize = 1 << 10;
-pub(crate) const MIB: usize = 1 << 20;
+use crate::Cluster;
+
+/// The bucket that a [`Farm`] has.
+pub const BUCKET: &str = "farm";
 
 /// A cluster with a bucket, and a client of it.
-pub(crate) struct Farm {
-    pub(crate) client: Client,
-    pub(crate) log: Arc<Log>,
-    pub(crate) cluster: Cluster,
+pub struct Farm {
+    /// It has the owner's token.
+    pub client: Client,
+    /// What that client has done.
+    pub log: Arc<Log>,
+    /// It ends when this is dropped.
+    pub cluster: Cluster,
 }
 
 impl Farm {
     /// One process, for tests in which nothing fails.
-    pub(crate) async fn single() -> Self {
+    pub async fn single() -> Self {
         Self::on(Cluster::builder().serve(), |_| {}).await
     }
 
     /// Two gateways over three storage nodes.
-    pub(crate) async fn replicated(tune: impl FnOnce(&mut Config)) -> Self {
+    pub async fn replicated(tune: impl FnOnce(&mut Config)) -> Self {
         Self::on(Cluster::builder().gateways(2).storage(3).catalog_shards(1).start(), tune).await
     }
 
-    pub(crate) async fn on(cluster: Cluster, tune: impl FnOnce(&mut Config)) -> Self {
+    /// `tune` changes the client's config.
+    pub async fn on(cluster: Cluster, tune: impl FnOnce(&mut Config)) -> Self {
         let (client, log) = connect(&cluster, tune);
         client.ready().await.unwrap();
         client.create_bucket(BUCKET).await.unwrap();
         Self { client, log, cluster }
     }
 
-    pub(crate) async fn put(&self, name: &str, body: &Bytes) -> Written {
+    /// Saves an object, or panics.
+    pub async fn put(&self, name: &str, body: &Bytes) -> Written {
         self.client.put(BUCKET, name, body.clone(), PutOptions::default()).await.unwrap()
     }
 
-    pub(crate) async fn read(&self, name: &str) -> Result<Bytes, ErrorKind> {
+    /// A whole object.
+    pub async fn read(&self, name: &str) -> Result<Bytes, ErrorKind> {
         self.read_with(name, GetOptions::default()).await
     }
 
-    pub(crate) async fn read_with(
-        &self,
-        name: &str,
-        options: GetOptions,
-    ) -> Result<Bytes, ErrorKind> {
+    /// The bytes that a get with `options` gives.
+    pub async fn read_with(&self, name: &str, options: GetOptions) -> Result<Bytes, ErrorKind> {
         let read = async { self.client.get(BUCKET, name, options).await?.bytes().await };
         read.await.map_err(|error| error.kind())
     }
 
     /// Unlike `assert_eq!`, it does not print megabytes when it fails.
-    pub(crate) async fn assert_holds(&self, name: &str, body: &[u8]) {
+    pub async fn assert_holds(&self, name: &str, body: &[u8]) {
         let found = self.read(name).await.unwrap();
         assert!(found == body, "{name} has {} bytes, not the {} expected", found.len(), body.len());
     }
 
     /// A token from the `token` command.
-    pub(crate) fn token(&self, options: &[&str]) -> String {
-        let dir = self.cluster.dir().to_str().unwrap().to_owned();
-        self.cluster.run(&[&["token", &dir], options].concat()).trim().to_owned()
+    pub fn token(&self, options: &[&str]) -> String {
+        self.cluster.run(&[&["token", self.dir()], options].concat()).trim().to_owned()
+    }
+
+    /// The cluster's folder.
+    pub fn dir(&self) -> &str {
+        self.cluster.dir().to_str().unwrap()
+    }
+
+    /// What `keelhaul admin` prints.
+    pub fn admin(&self, arguments: &[&str]) -> String {
+        self.cluster.run(&[&["admin"], arguments].concat())
+    }
+
+    /// Another client, which shows `token`.
+    pub fn client_with(&self, token: &str) -> Client {
+        connect(&self.cluster, |config| config.token = token.into()).0
     }
 }
 
-pub(crate) fn connect(cluster: &Cluster, tune: impl FnOnce(&mut Config)) -> (Client, Arc<Log>) {
+/// A client whose config `tune` has changed, and its log.
+pub fn connect(cluster: &Cluster, tune: impl FnOnce(&mut Config)) -> (Client, Arc<Log>) {
     let mut config = Config::load(cluster.client_config()).unwrap();
     tune(&mut config);
     let log = Arc::new(Log::default());
@@ -83,23 +100,25 @@ pub(crate) fn connect(cluster: &Cluster, tune: impl FnOnce(&mut Config)) -> (Cli
 
 /// What a client has done.
 #[derive(Default)]
-pub(crate) struct Log {
+pub struct Log {
     attempts: Mutex<Vec<Attempt>>,
     /// Each connection's place and gateway, in the order in which they were made.
     connections: Mutex<Vec<(usize, String)>>,
 }
 
 impl Log {
-    pub(crate) fn take_attempts(&self) -> Vec<Attempt> {
+    /// Those that have ended since the last call.
+    pub fn take_attempts(&self) -> Vec<Attempt> {
         std::mem::take(&mut self.attempts.lock())
     }
 
-    pub(crate) fn connections_made(&self) -> usize {
+    /// Including those that have since been lost.
+    pub fn connections_made(&self) -> usize {
         self.connections.lock().len()
     }
 
     /// The gateway that a place in the pool last connected to.
-    pub(crate) fn gateway_at(&self, place: usize) -> String {
+    pub fn gateway_at(&self, place: usize) -> String {
         self.connections.lock().iter().rfind(|(at, _)| *at == place).unwrap().1.clone()
     }
 }
@@ -114,27 +133,13 @@ impl Observer for Log {
     }
 }
 
-pub(crate) fn random_bytes(seed: u64, size: usize) -> Bytes {
-    let mut bytes = vec![0; size];
-    SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
-    bytes.into()
-}
-
-pub(crate) fn keyed(key: &'static str) -> PutOptions {
+/// For a put with a key that the application chose.
+pub fn keyed(key: &'static str) -> PutOptions {
     PutOptions { key: Some(Key::new(key)), ..PutOptions::default() }
 }
 
-/// Polls, since the runtime must go on running the client meanwhile.
-pub(crate) async fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !is_so() {
-        assert!(start.elapsed() < Duration::from_secs(60), "still waiting until {what}");
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-}
-
 /// A body that stops at a gate until the test opens it.
-pub(crate) struct Gated {
+pub struct Gated {
     body: Bytes,
     is_replayable: bool,
     /// How much may be read, or `None` for the source to fail.
@@ -143,13 +148,15 @@ pub(crate) struct Gated {
     next: u64,
 }
 
-pub(crate) struct Gate {
+/// The test's end of a [`Gated`] body.
+pub struct Gate {
     limit: watch::Sender<Option<u64>>,
     reached: watch::Receiver<u64>,
 }
 
 impl Gated {
-    pub(crate) fn new(body: &Bytes, is_replayable: bool, stop_at: usize) -> (Self, Gate) {
+    /// The gate is at byte `stop_at`.
+    pub fn new(body: &Bytes, is_replayable: bool, stop_at: usize) -> (Self, Gate) {
         let (limit, reached) = (watch::Sender::new(Some(stop_at as u64)), watch::Sender::new(0));
         let gate = Gate { limit: limit.clone(), reached: reached.subscribe() };
         (
@@ -160,16 +167,19 @@ impl Gated {
 }
 
 impl Gate {
-    pub(crate) async fn reached(&mut self) {
+    /// Waits until the body has been read up to the gate.
+    pub async fn reached(&mut self) {
         let limit = self.limit.borrow().unwrap();
         self.reached.wait_for(|&reached| reached >= limit).await.unwrap();
     }
 
-    pub(crate) fn open(&self) {
+    /// Lets the rest be read.
+    pub fn open(&self) {
         self.limit.send_replace(Some(u64::MAX));
     }
 
-    pub(crate) fn fail(&self) {
+    /// Makes the next read fail.
+    pub fn fail(&self) {
         self.limit.send_replace(None);
     }
 }

@@ -1,27 +1,26 @@
 //! A cluster, a client, and a record of what the client was told is saved.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Deref;
-use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use bytes::Bytes;
 use futures::StreamExt;
 use keelhaul_client::{Client, Config, PutOptions};
-use keelhaul_lab::{Builder, Cluster, wait_until};
-use rand::rngs::StdRng;
-use rand::{RngCore, SeedableRng};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
-pub(crate) const BUCKET: &str = "media";
-pub(crate) const MIB: usize = 1 << 20;
+use crate::{Builder, Cluster, MIB, random_bytes, wait_until};
 
-pub(crate) struct Harness {
-    pub(crate) client: Client,
-    pub(crate) runtime: Runtime,
+/// The bucket that a [`Harness`] has.
+pub const BUCKET: &str = "media";
+
+/// A cluster with one gateway and a client, for tests that block.
+pub struct Harness {
+    /// It has the owner's token.
+    pub client: Client,
+    /// On which the client runs.
+    pub runtime: Runtime,
     cluster: Cluster,
     /// Each object's seed and size.
     saved: Mutex<BTreeMap<String, (u64, usize)>>,
@@ -36,14 +35,9 @@ impl Deref for Harness {
     }
 }
 
-pub(crate) fn body(seed: u64, size: usize) -> Bytes {
-    let mut bytes = vec![0; size];
-    StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
-    bytes.into()
-}
-
 impl Harness {
-    pub(crate) fn start(builder: Builder) -> Self {
+    /// Starts the cluster, and makes the bucket.
+    pub fn start(builder: Builder) -> Self {
         let cluster = builder.gateways(1).start();
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(2).enable_all().build().expect("a runtime");
@@ -57,23 +51,26 @@ impl Harness {
     }
 
     /// Saves so many objects under `prefix`: mostly small, and every sixteenth of 1 MiB.
-    pub(crate) fn fill(&self, prefix: &str, count: usize) {
+    pub fn fill(&self, prefix: &str, count: usize) {
         let put = async |n: usize| {
             let size = if n.is_multiple_of(16) { MIB } else { 1 + n * 977 % 40_000 };
             let (name, seed) =
                 (format!("{prefix}/{n}"), self.seeds.fetch_add(1, Ordering::Relaxed));
-            let put = self.client.put(BUCKET, &name, body(seed, size), PutOptions::default());
+            let put =
+                self.client.put(BUCKET, &name, random_bytes(seed, size), PutOptions::default());
             put.await.unwrap_or_else(|error| panic!("put {name}: {error}"));
             self.record(&name, seed, size);
         };
         self.runtime.block_on(futures::stream::iter(0..count).for_each_concurrent(16, put));
     }
 
-    pub(crate) fn record(&self, name: &str, seed: u64, size: usize) {
+    /// Notes that an object is saved, with the [`random_bytes`] of `seed`.
+    pub fn record(&self, name: &str, seed: u64, size: usize) {
         self.saved.lock().expect("no panic").insert(name.to_owned(), (seed, size));
     }
 
-    pub(crate) fn delete(&self, prefix: &str) {
+    /// Deletes the saved objects under `prefix`.
+    pub fn delete(&self, prefix: &str) {
         let mut saved = self.saved.lock().expect("no panic");
         for (name, _) in saved.extract_if(.., |name, _| name.starts_with(prefix)) {
             let delete = self.client.delete(BUCKET, &name, Default::default());
@@ -82,7 +79,7 @@ impl Harness {
     }
 
     /// Runs `faults` while new objects are saved without a break. Every write must succeed.
-    pub(crate) fn under_load<T>(&self, faults: impl FnOnce() -> T) -> T {
+    pub fn under_load<T>(&self, faults: impl FnOnce() -> T) -> T {
         /// Ends the load even if `faults` panics.
         struct Stop<'a>(&'a AtomicBool);
         impl Drop for Stop<'_> {
@@ -105,24 +102,25 @@ impl Harness {
     }
 
     /// Reads back all that was saved.
-    pub(crate) fn verify(&self) {
+    pub fn verify(&self) {
         let check = async |(name, (seed, size)): (String, (u64, usize))| {
             let read =
                 async { self.client.get(BUCKET, &name, Default::default()).await?.bytes().await };
             let bytes = read.await.unwrap_or_else(|error| panic!("get {name}: {error}"));
-            assert!(bytes == body(seed, size), "{name} came back wrong");
+            assert!(bytes == random_bytes(seed, size), "{name} came back wrong");
         };
         let saved = self.saved.lock().expect("no panic").clone();
         self.runtime.block_on(futures::stream::iter(saved).for_each_concurrent(16, check));
     }
 
     /// Waits until the nodes hold three copies of the saved bytes, and not a byte more.
-    pub(crate) fn wait_exact(&self) {
+    pub fn wait_exact(&self) {
         let what = format!("the nodes hold three copies of {} bytes", self.saved_bytes());
         self.wait_status(&what, |status| self.is_exact(status));
     }
 
-    pub(crate) fn is_exact(&self, status: &Value) -> bool {
+    /// Whether `status` shows what [`Self::wait_exact`] waits for.
+    pub fn is_exact(&self, status: &Value) -> bool {
         held_bytes(status) == 3 * self.saved_bytes() && is_whole(status)
     }
 
@@ -131,13 +129,23 @@ impl Harness {
     }
 
     /// A keeper metric, added up over the keepers that run.
-    pub(crate) fn keeper_metric(&self, name: &str) -> f64 {
+    pub fn keeper_metric(&self, name: &str) -> f64 {
         let keepers = self.nodes().into_iter().filter(|n| n.role == "keeper" && n.pid.is_some());
         keepers.map(|node| self.metric(&node.name, &format!("keelhaul_keeper_{name}"))).sum()
     }
 
+    /// A metric of the gateway's.
+    pub fn gateway_metric(&self, name: &str) -> usize {
+        self.metric("gateway-0", &format!("keelhaul_{name}")) as usize
+    }
+
+    /// How many uploaded bytes have been erasure-coded.
+    pub fn coded_bytes(&self) -> usize {
+        self.gateway_metric("coded_bytes_total")
+    }
+
     /// The keeper that leads, and the one that stands by.
-    pub(crate) fn keepers(&self) -> (&'static str, &'static str) {
+    pub fn keepers(&self) -> (&'static str, &'static str) {
         wait_until("one keeper leads", || self.keeper_metric("leading") == 1.0);
         let first_leads = self.metric("keeper-0", "keelhaul_keeper_leading") == 1.0;
         if first_leads { ("keeper-0", "keeper-1") } else { ("keeper-1", "keeper-0") }
@@ -145,23 +153,18 @@ impl Harness {
 }
 
 /// Every chunk has its copies on nodes that are up, and no group is moving.
-pub(crate) fn is_whole(status: &Value) -> bool {
+pub fn is_whole(status: &Value) -> bool {
     status["under_replicated_chunks"] == 0 && status["moving_groups"] == 0
 }
 
 /// On the storage nodes that are up.
-pub(crate) fn held_bytes(status: &Value) -> u64 {
+pub fn held_bytes(status: &Value) -> u64 {
     let nodes = status["nodes"].as_array().into_iter().flatten();
     nodes.filter_map(|node| node["live_bytes"].as_u64()).sum()
 }
 
-pub(crate) fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(dir).expect("a folder").map(|entry| entry.expect("an entry").path());
-    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
-}
-
 /// Whether the status is unhealthy, with a problem that has these words in it.
-pub(crate) fn has_problem(status: &Value, words: &str) -> bool {
+pub fn has_problem(status: &Value, words: &str) -> bool {
     let mut problems = status["problems"].as_array().into_iter().flatten();
     status["healthy"] == false
         && problems.any(|it| it.as_str().is_some_and(|it| it.contains(words)))
