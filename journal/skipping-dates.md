@@ -5,7 +5,7 @@ in the future. The keeper now lists those in the cluster map, and while a gatewa
 among them, it dates keys and uploads just after them. The catalog's rules and the clients are
 unchanged, so the promise that no retry is applied twice rests on exactly what it did before.
 
-**Status:** decided in the third version, and still in force.
+**Status:** decided in the second version, and still in force.
 
 ## The problem
 
