@@ -73,6 +73,6 @@ still, it failed: readers of a feed took 72 MiB for a tenant limited to 64, and 
 It was the system, twice. A page of 64 KiB was made from 512 entries, which with the longest names
 is eight times as much; a read now ends at the size of a page. And the gateway's list of free pages
 kept 32 MiB for ever, which was added to all that the tenant did next; what is over 8 MiB is now
-given back once it has been unused for half a second. With both, the figures were 52 and 36 MiB.
-Those are from before the 8 MiB were kept. Without them, a parked upload measured 5,109 bytes, over
-its limit; we think that pages were still on their way back to the kernel, but did not confirm it.
+given back once it has been unused for half a second. With both, the figures were 55 and 42 MiB.
+Our first version gave back every free page. A parked upload then measured 5,109 bytes, over its
+limit; we think that pages were still on their way back to the kernel, but did not confirm it.
