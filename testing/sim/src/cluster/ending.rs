@@ -169,7 +169,8 @@ impl Ending<'_> {
         faults::destroy(kind, &victims);
         if kind == Kind::Damage {
             // No report can know of it until a read or the scrub has met it.
-            let lost = load::first_unreadable(&self.operator.client).await;
+            let impatient = self.operator.client.with_timeout(5 * POLL);
+            let lost = load::first_unreadable(&impatient).await;
             let is_false = lost.is_some() && self.operator.status().await.healthy;
             require!(!is_false, Check::Health, "healthy, yet {lost:?}");
             return count(format!(

@@ -74,6 +74,7 @@ impl Scenario<'_> {
         load::judge(&world.credentials.path("history.jsonl"));
         let lost = load::first_unreadable(&operator.client).await;
         require!(lost.is_none(), Check::NoLoss, "{lost:?}");
+        self.check_one_rack_has_everything().await;
 
         if world.plan.faults.ends_in_disaster {
             Ending { world, operator }.check_disaster_is_reported().await;
@@ -166,6 +167,25 @@ impl Scenario<'_> {
             victims.push(kernel::pick(&world.with_role(Some(Role::Catalog))));
         }
         victims
+    }
+
+    /// With three racks and three copies, each rack must have one of them.
+    async fn check_one_rack_has_everything(&self) {
+        let storage = self.world.roster.borrow().storage.clone();
+        let rack = &kernel::pick(&Vec::from_iter(storage.values())).domain;
+        let nodes = self.world.with_role(Some(Role::Storage)).into_iter();
+        let (kept, others): (Vec<_>, Vec<_>) =
+            nodes.partition(|node| storage.get(node.name).is_some_and(|it| it.domain == *rack));
+        if storage.contains_key(rack) || kept.iter().any(|node| node.was_damaged.get()) {
+            return;
+        }
+        let read = async {
+            let lost = load::first_unreadable(&self.operator.client).await;
+            require!(lost.is_none(), Check::Health, "healthy, yet from {rack} alone {lost:?}");
+        };
+        faults::hold_down_during(&others, Machine::kill, read).await;
+        self.operator.await_healthy().await;
+        count("one rack had everything");
     }
 
     /// Every call that begins from now on must be answered. Then the clients stop.
