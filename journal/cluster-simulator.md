@@ -111,21 +111,43 @@ We had guessed that random faults would come upon these. They did not in the run
 
 Of [the bugs that three audits missed](testing-beyond-faults.md), these are caught when they are put back:
 
-| Bug | Mutant | Check |
-|---|---|---|
-| 1 | `domains-ignored` | `Recovery` |
-| 2 | `losses-unreported` | `Health` |
-| 3 | `wall-clock-retention` | `Feed`, whose records age by the same clock |
-| 4 | `self-copy-unconditional` | `Script` |
-| 6, the upload | `upload-outlives-bucket` | `Script` |
-| 7 | `requests-uncharged` | `Budget`, by the real heap |
-| 8 | `unread-lists-hold-memory` | `Isolation` |
-| 9 | `strangers-never-evicted` | `Isolation` |
-| 10 | `no-reserved-slots` | `Isolation` |
-| 12, the table | `bad-sector-stops-start` | `StaysUp` |
+| Bug | Mutant | Check | First seed |
+|---|---|---|--:|
+| 1 | `domains-ignored` | `Health`, by reading from one rack alone | 35 |
+| 2 | `losses-unreported` | `Health` | 4 |
+| 2, the full root shard | `no-leader-in-full-shard`, `full-shard-unreported` | `Garbage`, `Health` | 5, 5 |
+| 3 | `wall-clock-retention` | `Feed`, whose records age by the same clock | 2 |
+| 4 | `self-copy-unconditional` | `Script` | 1 |
+| 5 | `plus-is-no-space` | `Script` | 1 |
+| 6, the upload | `upload-outlives-bucket` | `Script` | 0 |
+| 6, the download | None: it is in the command line. With its sync taken out, `p1_a_files_that_a_command_has_reported_survive_a_power_cut` fails | | |
+| 7 | `requests-uncharged` | `Budget`, by the real heap | 14 |
+| 8 | `unread-lists-hold-memory` | `Isolation` | 132 |
+| 9 | `strangers-never-evicted` | `Isolation` | 18 |
+| 10 | `no-reserved-slots` | `Isolation` | 127 |
+| 11 | `proof-for-each-note` | `Garbage`, by the bytes that the keepers read | 5 |
+| 12, the ETag | `etag-unescaped` | `Script` | 0 |
+| 12, the table | `bad-sector-stops-start` | `StaysUp` | 3 |
+| 12, the full disk of `serve` | `full-disk-is-final`, which also fails `p1_e_a_single_server_writes_again_after_its_whole_disk_was_full` | `Recovery` | 1 |
 
-A mutant takes out the safeguard that mended its bug, and is not the old code. These have none, and would not be caught: 5 and the ETag of 12 are in the S3 front; the
-unsynced download of 6 and the full disk of `serve` in 12 are in the command line; 11 needs 20,000 parts, and its harm was time on a CPU, which takes none here; and the full root shard of 2 was etcd's.
+A mutant takes out the safeguard that mended its bug, and is not the old code. The harm of 11 was time on a CPU, which takes none here, so the check counts bytes instead. In the one history that we looked at, collecting a
+thousand replaced parts read 0.8 MB of the catalog, and 30 MB are allowed.
+
+The mutants of the simulator's own findings are caught too:
+
+| Mutant | Check | First seed |
+|---|---|--:|
+| `failed-sync-hides-segments` (1393) | `Health` | 1 |
+| `nameless-garbage-stays` (1115) | `Garbage` | 13 |
+| `broken-node-unreported` | `Recovery` | 1 |
+| `stale-welcome` | `Recovery` | 163 |
+| `unreachable-is-lost` | `NoLoss` | 28 |
+| `garbage-is-short` | `Health` | 104 |
+| `lone-damage-excused` | `Health` | 108 |
+
+The first two had needed about a thousand seeds, until some syncs were made to fail in the middle of a start, and one ending to damage garbage. `lone-damage-excused` passed 300 seeds until some
+disasters waited for a slow audit to make its pass. `domains-ignored` had once been caught by `Recovery`, and now passed 300 seeds: nothing checked directly where the copies were.
+In the latest runs, all 38 mutants of the cluster and all 35 of the shard were caught. Those runs were spread over several commits, so the seeds show only how rare each is.
 
 ## The long run
 
@@ -139,3 +161,6 @@ and a test of the catalog sets up that sequence. The source had changed by then,
 
 With that mended, at commit `61293d4`, `make sim SEEDS=2300 SEED=10000` had **1,126,676 faults and no violation**, in 45 simulated hours and nine minutes on 28 threads.
 Of those faults, 293,612 lasted 100 ms or more, and 23,513 a second or more.
+
+That run had the allowances above. Without them, and with the S3 front and the new endings, seeds 21000 to 21329 had **175,731 faults and no violation**, in 7.8 simulated hours. A million have not been run again.
+In the 150 seeds before those, one failure was the simulator's own: an ending had damaged the only copy of an unfinished upload, which the report rightly called lost.
