@@ -58,6 +58,7 @@ and a `retry_window` of 5 s, on seeds 0 to 549:
 
 That is weak evidence, since the failure is rare there, and the two runs' histories diverge. So
 `p3_g_writes_go_on_when_the_dates_of_clocks_that_were_ahead_really_come` stages it on real processes.
+With gateways that skip nothing, its writes are refused for 100 s, and it fails.
 
 ## What is left
 
