@@ -62,10 +62,18 @@ were coded.
 
 **Stalled readers of a feed took 84 to 90 MiB of a gateway, for a tenant limited to 64.** It was the
 system, and the test had passed three times on a busy machine before a quieter one showed it. An
-unread page of changes was charged at its length. Charged at twice that, the gateway grew by 59 MiB,
-and at three times by 47 to 51, which is what it is now charged. The allocator's rounding explains a
-quarter. We think that the rest is the freed buffers from which pages are made, but did not confirm
-it. Making the page in the stream's own memory, as a list is made, would be the better design.
+unread page of changes was charged at its length. Charging three times that passed, and explained
+nothing. Each step below was measured with the test as it then was, at load
+averages of 17 to 47 on 32 cores.
+
+| | Watches, MiB | Lists, MiB |
+|---|---|---|
+| The page is made in the stream's own pages, as a list is, and charged at its size | 57, 68, 71 | 52, 64, 60 |
+| A watch asks the shards for only as many bytes as its page can hold, and not for 512 entries | 48 to 50 | 56 to 61 |
+| A tenant's pages may take three quarters of what its limit leaves, and not all of it | 42, 43 | 46, 47 |
+
+The last step leaves room for the memory in which answers are made, and for what the allocator has
+yet to give back. Fewer arenas, smaller thread caches and a quicker decay gained nothing clear.
 
 **The same test had never waited for the answers to be made.** It ended when its client had opened
 no stream for 800 ms. Made to wait until the gateway had taken every request and its charges stood
@@ -73,6 +81,7 @@ still, it failed: readers of a feed took 72 MiB for a tenant limited to 64, and 
 It was the system, twice. A page of 64 KiB was made from 512 entries, which with the longest names
 is eight times as much; a read now ends at the size of a page. And the gateway's list of free pages
 kept 32 MiB for ever, which was added to all that the tenant did next; what is over 8 MiB is now
-given back once it has been unused for half a second. With both, the figures were 55 and 42 MiB.
+given back once it has been unused for half a second. With both, and without the last step above, the
+figures were 55 and 42 MiB.
 Our first version gave back every free page. A parked upload then measured 5,109 bytes, over its
 limit; we think that pages were still on their way back to the kernel, but did not confirm it.

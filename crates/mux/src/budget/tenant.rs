@@ -172,12 +172,16 @@ impl Tenant {
 
     /// How many pages of surplus its quota allows in `class`. Small requests have a part of their
     /// own, as they have of the whole budget.
+    ///
+    /// Pages get three quarters of what is not committed. The rest is left for memory that the tenant
+    /// causes and is not charged for: that in which its answers are made, and what the allocator has
+    /// yet to give back. With less, a tenant that fills its pages takes more than its limit (P5.l).
     pub(super) fn most_pages(&self, class: Class) -> u64 {
         let limit = self.bytes.limit.load(Relaxed);
         if limit == u64::MAX {
             return u64::MAX;
         }
-        let eighth = limit.saturating_sub(self.committed()) / PAGE_BYTES / 8;
+        let eighth = limit.saturating_sub(self.committed()) / 4 * 3 / PAGE_BYTES / 8;
         if class == Class::Small { eighth } else { 7 * eighth }
     }
 
