@@ -322,6 +322,23 @@ async fn p3_e_a_move_that_is_called_off_leaves_nothing_for_a_later_one_to_trip_o
     }
 }
 
+/// The second shard is added on folders that have its rows from an earlier use.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_nothing_is_moved_to_a_shard_whose_rows_would_bring_deleted_objects_back() {
+    let mut shards = Shards::start(1, 1);
+    let rows = || sample_rows(16, names("deleted").into_iter()).into_iter();
+    shards.add(|store| store.load(rows().filter(|(key, _)| key[0] == b'o')).unwrap());
+    let (world, keeper) = growing(World { shards }).await;
+    advance_to(&keeper, Step::Marked).await;
+    assert!(matches!(keeper.moves().advance().await, Err(Error::Invalid(_))));
+    assert!(matches!(keeper.moves().check_destination().await, Err(Error::Invalid(_))));
+    assert_eq!(stored(&world, b'o').await, [0, NAMES], "they may be somebody's only copy");
+
+    world.shards.wipe(1);
+    finish(&keeper).await;
+    assert_eq!(keeper.map().await.ranges.len(), 2);
+}
+
 /// The mover's own destination still takes its pages, so only the source can tell it to stop.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_another_shard() {

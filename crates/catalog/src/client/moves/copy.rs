@@ -39,7 +39,11 @@ impl MovingKeys {
 
     /// The keys of their range's bucket states and feeds. They come after all those of the records.
     pub(super) fn bucket_states(&self) -> KeySpan {
-        let start = keys::bucket_states(&self.range);
+        Self::states_of(&self.range)
+    }
+
+    fn states_of(range: &[u8]) -> KeySpan {
+        let start = keys::bucket_states(range);
         let end = keys::successor(&start).unwrap_or_default();
         KeySpan { start: start.into(), end: end.into() }
     }
@@ -120,27 +124,50 @@ impl Mover<'_> {
 
     /// What a move's first delivery adds, to make the destination its own.
     ///
-    /// Rows from a move that was called off would bring deleted objects back. So a shard that has
-    /// any is refused, and the first delivery of such a move is refused once a later one has begun.
-    async fn claim_destination(&self) -> Result<Swap> {
+    /// Rows that were there before would bring deleted objects back. So a shard that has any is
+    /// refused, and so is one at which a move that was called off may yet deliver more. The first
+    /// delivery of such a move is refused once a later one has begun.
+    pub(super) async fn claim_destination(&self) -> Result<Swap> {
         let (shard, retry) = (&self.destination, &mut self.maps.retry());
+        // First, so that rows which another mover has just delivered count as a conflict.
+        let mut is_used = self.destination_has_rows().await?;
         let latest = shard.get::<Counter>(MoveKeys::LATEST, retry).await?;
         if let Some(Counter { value: epoch }) = latest {
             if Epoch(epoch) >= self.plan.epoch {
                 return Err(Error::Conflict);
             }
             let arrival = shard.get::<Arrival>(MoveKeys(Epoch(epoch)).arrival(), retry).await?;
-            if !arrival.is_some_and(|arrival| arrival.active) {
-                return Err(Error::Invalid(format!(
-                    "shard {} has part of a move that was called off: make it anew, on empty folders",
-                    self.plan.destination
-                )));
-            }
+            is_used |= !arrival.is_some_and(|arrival| arrival.active);
+        }
+        if is_used {
+            return Err(Error::Invalid(format!(
+                "shard {} has keys from an earlier use, so none are moved to it: remove it, and \
+                 add it again on empty folders",
+                self.plan.destination
+            )));
         }
         Ok(Swap {
             checks: vec![Entry::new(MoveKeys::LATEST, latest.as_ref())],
             writes: vec![Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch.0 }))],
             ..Swap::default()
         })
+    }
+
+    /// Whether it has any where the move will put its own, or, if it owns no range yet, any at all.
+    async fn destination_has_rows(&self) -> Result<bool> {
+        let spans = if self.map.ranges.iter().any(|range| range.shard == self.plan.destination) {
+            let states = MovingKeys::states_of(&self.moving.start);
+            Vec::from_iter(self.moving.records().into_iter().chain([states]))
+        } else {
+            let spaces = Space::BY_POSITION.into_iter().chain([Space::BucketState]);
+            spaces.map(|space| KeySpan { start: space.key(&[]), end: space.end() }).collect()
+        };
+        for KeySpan { start, end } in spans {
+            let first = Query::span(start, end, Some(1));
+            if !self.destination.read(first, &mut self.maps.retry()).await?.rows.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -72,6 +72,16 @@ impl Moves<'_> {
         plan::plan(self.0).await
     }
 
+    /// Fails with [`Error::Invalid`] if the destination of the move in this process's map is refused.
+    pub async fn check_destination(self) -> Result<()> {
+        let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
+        let Some(plan) = &map.range_move else { return Ok(()) };
+        match Mover::new(maps, &map, plan)?.claim_destination().await {
+            Ok(_) | Err(Error::Conflict) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Takes the next step of the move in this process's map, if there is one.
     pub async fn advance(self) -> Result<Option<Step>> {
         let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
