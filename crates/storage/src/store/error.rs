@@ -17,6 +17,9 @@ pub enum OpenError {
     /// It was formatted for another node of this cluster.
     #[error("it belongs to node {0}")]
     OtherNode(String),
+    /// It is some other program's, or a catalog member's.
+    #[error("it is not a storage node's, and not empty: it holds {0}")]
+    Foreign(String),
     /// It was written by another version of Keelhaul.
     #[error("it has format {0}, which this program does not read")]
     OtherFormat(u32),

@@ -167,8 +167,7 @@ impl Store {
     /// Formats or recovers a folder. This blocks.
     pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options<'_>) -> Result<Self, OpenError> {
         let files: Vec<_> = disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
-        let superblock =
-            Superblock::claim(&*disk, options.cluster_id, options.node_name, !files.is_empty())?;
+        let superblock = Superblock::claim(&*disk, options.cluster_id, options.node_name)?;
         let core = Arc::new(Core {
             tuning: options.tuning,
             disk_id: superblock.disk_id,

@@ -16,6 +16,7 @@ use keelhaul_model::{Epoch, GroupId};
 use prost::Message;
 
 use super::OpenError;
+use super::files::FileId;
 use super::salvage::Salvage;
 use crate::disk::{Disk, Mode, Reach};
 
@@ -51,18 +52,15 @@ impl Superblock {
         *min_epoch = epoch.0.max(*min_epoch);
     }
 
-    /// Reads the superblock and checks that it is this node's, or formats a folder that has no data.
+    /// Reads the superblock and checks that it is this node's, or formats an empty folder.
     pub(super) fn claim(
         disk: &dyn Disk,
         cluster_id: &str,
         node_name: &str,
-        has_data: bool,
     ) -> Result<Self, OpenError> {
         let file = match disk.open(NAME, Mode::Existing) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                if has_data {
-                    return Err(OpenError::BadSuperblock);
-                }
+                check_empty(disk)?;
                 let (cluster_id, node_name) = (cluster_id.to_owned(), node_name.to_owned());
                 let new =
                     Self { cluster_id, node_name, disk_id: rand::random(), ..Self::default() };
@@ -103,6 +101,16 @@ impl Superblock {
     }
 }
 
+/// A new file system, and a formatting that was cut short, leave files that do not count.
+fn check_empty(disk: &dyn Disk) -> Result<(), OpenError> {
+    let mut names = disk.names()?;
+    names.retain(|name| !name.starts_with('.') && name != "lost+found" && name != NEXT_NAME);
+    if names.iter().any(|name| FileId::parse(name).is_some()) {
+        return Err(OpenError::BadSuperblock);
+    }
+    names.pop().map_or(Ok(()), |name| Err(OpenError::Foreign(name)))
+}
+
 fn wrap(format: u32, payload: &[u8]) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
     bytes.put_u32(format);
@@ -128,16 +136,16 @@ mod tests {
     use crate::disk::simulated::SimulatedDisk;
 
     fn claim(disk: &dyn Disk) -> Result<Superblock, OpenError> {
-        Superblock::claim(disk, "ours", "storage-0", false)
+        Superblock::claim(disk, "ours", "storage-0")
     }
 
     #[test]
     fn a_folder_serves_only_the_node_that_formatted_it() {
         let disk = SimulatedDisk::new(0);
         assert_eq!(claim(&disk).unwrap(), claim(&disk).unwrap());
-        let other = Superblock::claim(&disk, "theirs", "storage-0", false);
+        let other = Superblock::claim(&disk, "theirs", "storage-0");
         assert!(matches!(other, Err(OpenError::OtherCluster(id)) if id == "ours"));
-        let other = Superblock::claim(&disk, "ours", "storage-1", false);
+        let other = Superblock::claim(&disk, "ours", "storage-1");
         assert!(matches!(other, Err(OpenError::OtherNode(name)) if name == "storage-0"));
     }
 
@@ -153,8 +161,20 @@ mod tests {
 
     #[test]
     fn data_with_no_superblock_is_not_adopted() {
-        let claimed = Superblock::claim(&SimulatedDisk::new(0), "ours", "storage-0", true);
-        assert!(matches!(claimed, Err(OpenError::BadSuperblock)));
+        let disk = SimulatedDisk::new(0);
+        disk.open("0000000001.small", Mode::Create).unwrap();
+        assert!(matches!(claim(&disk), Err(OpenError::BadSuperblock)));
+    }
+
+    #[test]
+    fn p1_b_a_catalog_members_folder_is_not_taken_for_a_new_disk() {
+        let disk = SimulatedDisk::new(0);
+        for name in ["lost+found", NEXT_NAME, "log-1"] {
+            disk.open(name, Mode::Create).unwrap();
+        }
+        assert!(matches!(claim(&disk), Err(OpenError::Foreign(name)) if name == "log-1"));
+        disk.remove("log-1").unwrap();
+        claim(&disk).unwrap();
     }
 
     #[test]
