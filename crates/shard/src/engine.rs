@@ -24,6 +24,10 @@ pub trait Engine: Send + Sync + 'static {
     /// Makes a [copy](Database::receive_copy) the store that is opened from now on.
     fn adopt(&self, copy: &Self::Database) -> io::Result<()>;
 
+    /// Whether the folder, or the log or the store that is open, has been removed or replaced. Such
+    /// files can still be written and synced, but no later start would find them.
+    fn is_gone(&self) -> bool;
+
     /// Leaves the member with an empty disk, and keeps the damaged files for an operator.
     fn set_aside(&self) -> io::Result<()>;
 

@@ -1,5 +1,7 @@
 //! Why a member stops.
 
+use std::path::PathBuf;
+
 use crate::member::DiskError;
 
 /// Why a member cannot start, or cannot go on.
@@ -20,6 +22,9 @@ pub enum Error {
     /// Its data folder is that of some other program.
     #[error("the data folder is not a catalog member's: it holds {0}")]
     Foreign(String),
+    /// Its data folder was removed, emptied or replaced while it ran.
+    #[error("the data folder {} has gone; start the member again to refill it", .0.display())]
+    FolderGone(PathBuf),
     /// It is its shard's only member, so there is nobody to fill an empty data folder.
     #[error("the catalog's data folder is empty: it was lost, or the shard was never created")]
     NotCreated,

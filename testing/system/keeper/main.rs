@@ -6,5 +6,6 @@ mod collection;
 mod domains;
 mod founding;
 mod losses;
+mod mistakes;
 mod repair;
 mod report;

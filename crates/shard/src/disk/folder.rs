@@ -10,17 +10,24 @@
 //! Only the names of files matter here, so there is no content that a flipped bit could change. No
 //! number is used twice, so a database that is still being closed never touches its successor.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+
 use super::{DiskLog, RocksStore};
 use crate::engine::Engine;
+use crate::member::DiskError;
 use crate::{Config, Error};
 
 const COMPLETE: &str = "complete";
+/// raft-engine makes it.
+const LOG_LOCK: &str = "LOCK";
 const SCRATCH: &str = "scratch";
 const DAMAGED: &str = "damaged";
 /// An operator creates this file to end a wait that could otherwise last for ever.
@@ -31,7 +38,9 @@ pub(crate) struct Folder {
     path: PathBuf,
     last_number: AtomicU64,
     /// Keeps a second process out.
-    _lock: File,
+    lock: File,
+    /// The log and the store that are in use, each as one file of it that never changes.
+    landmarks: Mutex<BTreeMap<&'static str, (PathBuf, File)>>,
 }
 
 impl Folder {
@@ -46,7 +55,8 @@ impl Folder {
                 last_number = last_number.max(number);
             }
         }
-        let folder = Self { path: path.to_owned(), last_number: last_number.into(), _lock: lock };
+        let (path, last_number) = (path.to_owned(), last_number.into());
+        let folder = Self { path, last_number, lock, landmarks: Mutex::default() };
         // One that was left from earlier was not meant for this start.
         folder.take_override();
         Ok(folder)
@@ -110,6 +120,12 @@ impl Folder {
         self.path.join(SCRATCH).join(self.next_number().to_string())
     }
 
+    fn set_landmark(&self, kind: &'static str, path: PathBuf) -> io::Result<()> {
+        let file = File::open(&path)?;
+        self.landmarks.lock().insert(kind, (path, file));
+        Ok(())
+    }
+
     fn fresh(&self, kind: &str) -> PathBuf {
         self.path.join(format!("{kind}-{}", self.next_number()))
     }
@@ -132,16 +148,32 @@ impl Engine for Folder {
             None => log.claim(&config.identity(), false)?,
         }
         let cache = rocksdb::Cache::new_lru_cache(config.cache.0 as usize);
-        Ok((log, RocksStore::open_current(self, &cache)?))
+        let store = RocksStore::open_current(self, &cache)?;
+        let set_landmarks = || {
+            self.set_landmark("log", self.log()?.join(LOG_LOCK))?;
+            self.set_landmark("store", store.path().join(COMPLETE))
+        };
+        set_landmarks().map_err(DiskError::from)?;
+        Ok((log, store))
     }
 
     fn adopt(&self, copy: &RocksStore) -> io::Result<()> {
-        self.use_store(&copy.path())
+        // The old store is about to be deleted, whether or not the new one can be marked.
+        self.landmarks.lock().remove("store");
+        self.use_store(&copy.path())?;
+        self.set_landmark("store", copy.path().join(COMPLETE))
+    }
+
+    fn is_gone(&self) -> bool {
+        let landmarks = self.landmarks.lock();
+        has_lost_name(&self.lock, &self.path)
+            || landmarks.values().any(|(path, file)| has_lost_name(file, path))
     }
 
     /// If another member's disk is lost too, an operator may still want the files, and the ones that
     /// were set aside first are the ones that had the data.
     fn set_aside(&self) -> io::Result<()> {
+        self.landmarks.lock().clear();
         let damaged = self.path.join(DAMAGED);
         let is_first = !damaged.exists();
         create_durably(&damaged)?;
@@ -182,6 +214,14 @@ fn numbered(folder: &Path, kind: &str) -> io::Result<Vec<(u64, PathBuf)>> {
     }
     found.sort();
     Ok(found)
+}
+
+/// Whether `path` now leads to nothing, or to another file. A disk that only fails shows neither.
+fn has_lost_name(file: &File, path: &Path) -> bool {
+    match fs::metadata(path) {
+        Ok(now) => file.metadata().is_ok_and(|it| (it.dev(), it.ino()) != (now.dev(), now.ino())),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    }
 }
 
 fn create_durably(path: &Path) -> io::Result<()> {

@@ -98,7 +98,8 @@ impl Server {
         Ok(Arc::new(Self { config, settings, node, members, metrics, workers, raft_thread }))
     }
 
-    /// Serves until `shutdown`. When its disk fails it goes silent, and tries again.
+    /// Serves until `shutdown`. When its disk fails it goes silent, and tries again. When its folder
+    /// is taken away it stops, since what lies at that path now is for an operator to judge.
     pub(crate) async fn serve<E: Engine>(
         self: Arc<Self>,
         open: impl Fn(&Config) -> Result<Arc<E>, Error>,
@@ -110,6 +111,9 @@ impl Server {
                 Err(Error::Disk(error)) => error,
                 result => return result,
             };
+            if folder.as_ref().is_some_and(|folder| folder.is_gone()) {
+                return Err(Error::FolderGone(self.config.data_dir.to_path_buf()));
+            }
             // The disk has worked well enough for the member to serve, yet the same read has failed in
             // two runs. That is a bad sector, and no passing fault that all members might share.
             let may_copy = self.settings.size > 1 && self.node.is_ready();

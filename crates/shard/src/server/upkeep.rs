@@ -61,6 +61,9 @@ impl<E: Engine> Run<E> {
 
     fn measure(&self, waiting: Option<Waiting>) -> Result<DiskUsage, DiskError> {
         let (store, metrics) = (self.store(), &self.server.metrics);
+        if self.folder.is_gone() {
+            return Err(DiskError::Failed("its files have been removed".into()));
+        }
         self.log.recycle()?;
         if waiting.is_none() {
             self.folder.remove_damaged()?;

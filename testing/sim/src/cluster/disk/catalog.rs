@@ -117,6 +117,10 @@ impl Engine for CatalogDisk {
     }
 
     /// A simulated operator never overrides the wait for the other members.
+    fn is_gone(&self) -> bool {
+        false
+    }
+
     fn take_override(&self) -> bool {
         false
     }
