@@ -42,10 +42,15 @@ async fn report(client: &Client) -> anyhow::Result<Report> {
     serde_json::from_str(&client.admin_status().await?).context("a bad report")
 }
 
-/// Waits until all the moves that a roster calls for have ended.
+/// Waits until all the moves that a roster calls for have ended, and every shard serves its keys
+/// at the addresses that it gives. Only then may an operator wipe what the roster has left out.
 pub async fn await_settled(client: &Client, revision: u64) -> anyhow::Result<()> {
     await_nothing(client, |report| match report.roster_revision >= revision {
-        true => report.changes.clone(),
+        true => {
+            let idle = report.shards.iter().filter(|shard| !shard.serves);
+            let idle = idle.map(|it| format!("shard {} does not serve its keys", it.shard));
+            report.changes.iter().cloned().chain(idle).collect()
+        }
         false => vec!["no keeper that answers has the roster".to_owned()],
     })
     .await

@@ -84,6 +84,8 @@ pub struct ShardReport {
     pub shard: ShardId,
     /// The address of its leader, if one answers.
     pub leader: Option<String>,
+    /// A read of each key range that the map gives it has just succeeded.
+    pub serves: bool,
     pub members: usize,
     /// Those that answer, and have caught up.
     pub members_up: usize,

@@ -2,10 +2,38 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::{Cluster, keelhaul, wait_until};
 
-use crate::harness::Harness;
+use crate::harness::{Harness, has_problem};
+
+/// Ends the members of a shard, does `change` to the data folder of each, and starts them again.
+fn change_folders(cluster: &Cluster, shard: u32, change: impl Fn(&Path)) {
+    let mut members = cluster.nodes();
+    members.retain(|node| node.name.starts_with(&format!("catalog-{shard}-")));
+    members.iter().for_each(|member| cluster.kill(&member.name));
+    members.iter().for_each(|member| change(&member.data_dir));
+    members.iter().for_each(|member| cluster.start_node(&member.name));
+}
+
+fn run(command: &mut Command) {
+    assert!(command.output().unwrap().status.success(), "{command:?}");
+}
+
+fn set_aside_and_create(folder: &Path) {
+    fs::rename(folder, folder.with_extension("aside")).unwrap();
+    let config = folder.with_file_name("config.toml");
+    run(Command::new(keelhaul()).args(["catalog", "--create", "--config"]).arg(config));
+}
+
+/// Exchanges a folder with the one that was set aside.
+fn exchange(folder: &Path) {
+    let [aside, spare] = ["aside", "spare"].map(|suffix| folder.with_extension(suffix));
+    for (from, to) in [(folder, &*spare), (&aside, folder), (&spare, &aside)] {
+        fs::rename(from, to).unwrap();
+    }
+}
 
 fn remove_entries(folder: &Path, prefix: &str) {
     for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
@@ -34,5 +62,19 @@ fn p1_h_a_member_stops_when_its_files_are_taken_away_while_it_runs() {
     }
     cluster.wait_healthy();
     cluster.restart_all();
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_it_is_not_healthy_while_a_shard_that_was_created_again_lacks_its_keys() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    cluster.fill("kept", 40);
+    change_folders(&cluster, 1, set_aside_and_create);
+    let status = cluster.wait_status("its members are up", |it| it["shards"][1]["members_up"] == 3);
+    assert!(has_problem(&status, "shard 1 does not serve its keys"), "{status:#}");
+    assert_eq!(status["shards"][1]["serves"], false);
+
+    change_folders(&cluster, 1, exchange);
+    cluster.wait_healthy();
     cluster.verify();
 }

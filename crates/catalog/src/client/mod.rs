@@ -28,19 +28,22 @@ use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use keelhaul_model::ShardId;
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use self::collect::Collector;
 use self::feed::Feeds;
 use self::moves::Moves;
 use self::multipart::Multiparts;
 use self::objects::Objects;
-use self::router::Router;
+use self::retry::Retry;
+use self::router::{Destination, Router};
 use self::scanner::Scanner;
-use crate::transport::{self, MemberStatus};
+use crate::transport::{self, MemberStatus, Query};
 use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
 
 /// A process's handle on the catalog. Clones share connections and caches.
@@ -197,6 +200,17 @@ impl Catalog {
     /// [`Error::Conflict`](crate::Error::Conflict) if that is no longer the map in force.
     pub async fn update_map(&self, next: ClusterMap) -> Result<Arc<ClusterMap>> {
         map::update(&self.router.maps, next).await
+    }
+
+    /// Reads from each range that the map gives `shard`, as a request would, for at most `timeout`.
+    /// A shard whose members are all well fails this if its keys are not the ones that the map expects.
+    pub async fn probe_ranges(&self, shard: ShardId, timeout: Duration) -> Result<()> {
+        let (map, deadline) = (self.map().await, Instant::now() + timeout);
+        let probe = async |range: &KeyRange| {
+            let (place, retry) = (Destination::At(&range.start), &mut Retry::until(deadline));
+            self.router.read(place, retry, |_| Query::keys([])).await
+        };
+        try_join_all(map.ranges.iter().filter(|it| it.shard == shard).map(probe)).await.map(drop)
     }
 
     /// How each member of each shard is, by shard id.

@@ -5,6 +5,7 @@
 //! the request arrived. That also lets a standby answer as well as the leader. The audit's findings
 //! are older, so they count only while the storage nodes are the processes that it audited.
 
+mod agreement;
 mod short;
 mod warnings;
 
@@ -35,12 +36,18 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     }
     let map = keeper.map();
     let digests = Status { digests: true, ..Status::default() };
-    let (survey, mut nodes, members) = tokio::join!(
+    let probe_shards = async {
+        let members = keeper.catalog.probe_members().await;
+        let mut shards = shard_reports(&members);
+        let unserved = agreement::probe_ranges(keeper, &mut shards).await;
+        (members, shards, unserved)
+    };
+    let (survey, mut nodes, (members, shards, unserved)) = tokio::join!(
         Survey::take(&keeper.storage, map.clone(), &digests),
         probe_servers(keeper, &map),
-        keeper.catalog.probe_members(),
+        probe_shards,
     );
-    let shards = shard_reports(&members);
+    problems.extend(unserved);
     problems.extend(shard_problems(&shards));
     let warnings = warnings::all(&survey, &members, keeper.config.erasure_coding);
     nodes.extend(members.into_iter().map(member_report));
@@ -69,6 +76,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     if unverified > 0 {
         problems.push(format!("{unverified} groups could not be compared"));
     }
+    let mut changes = roster::changes_under_way(&map, groups_are_due(keeper, &survey));
+    changes.extend(agreement::refused_move(keeper, &shards).await);
     let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
     Report {
         healthy: problems.is_empty(),
@@ -92,7 +101,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,
         roster_revision: map.roster_revision,
-        changes: roster::changes_under_way(&map, groups_are_due(keeper, &survey)),
+        changes,
         reported_by: keeper.node.name().to_owned(),
         shards,
         nodes,
