@@ -7,7 +7,7 @@ use futures::future::join_all;
 use keelhaul_model::chunk::{GroupDigest, NodeStatus, Status};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::{Column, Holder};
-use keelhaul_model::{Error, GroupId, NodeId};
+use keelhaul_model::{Epoch, Error, GroupId, NodeId};
 
 use crate::storage_admin::StorageAdmin;
 
@@ -80,6 +80,20 @@ impl Survey {
             events.push("the catalog was restored".to_owned());
         }
         events
+    }
+
+    /// The groups for which some node refuses the epoch that `map` gives, each with the earliest
+    /// epoch that all nodes accept.
+    pub(crate) fn refused_epochs(&self, map: &ClusterMap) -> BTreeMap<GroupId, Epoch> {
+        let mut refused = BTreeMap::<_, Epoch>::new();
+        for digest in self.statuses.values().flatten().flat_map(|status| &status.digests) {
+            let number = digest.column.group();
+            if map.groups.get(number.index()).is_some_and(|it| it.epoch < digest.min_epoch) {
+                let earliest = refused.entry(number).or_default();
+                *earliest = digest.min_epoch.max(*earliest);
+            }
+        }
+        refused
     }
 
     /// One for each group, in order.

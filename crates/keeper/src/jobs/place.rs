@@ -35,6 +35,11 @@ impl Placement {
             config.roster.enrol(map);
         }
         roster::remove_departed(map);
+        // The swap succeeds only on the latest map. So these epochs come from maps that the catalog
+        // has gone back from, and no order that was given under one of those may count any more.
+        for (number, epoch) in seen.survey.refused_epochs(map) {
+            map.groups[number.index()].epoch = epoch.next();
+        }
         let mut states = HashMap::new();
         for node in &mut map.storage_nodes {
             // A new leader has heard little silence yet. That is no reason to say a node is up.

@@ -7,6 +7,7 @@ use tokio::time::timeout;
 
 use crate::Keeper;
 use crate::status::ShardReport;
+use crate::survey::Survey;
 use crate::timers::ROUND;
 
 /// Finds out which shards serve their keys. Gives a problem for each that has a leader, and does not.
@@ -32,4 +33,17 @@ pub(super) async fn refused_move(keeper: &Keeper, shards: &[ShardReport]) -> Opt
         Ok(Err(keelhaul_catalog::Error::Invalid(reason))) => Some(reason),
         _ => None,
     }
+}
+
+/// A problem, if storage nodes would refuse writes that are made by the map.
+pub(super) async fn refused_epochs(keeper: &Keeper, survey: &Survey) -> Option<String> {
+    if survey.refused_epochs(&survey.map).is_empty() {
+        return None;
+    }
+    // A group may have begun to move since the survey's map was read.
+    let _ = timeout(ROUND, keeper.catalog.refresh_map()).await;
+    let count = survey.refused_epochs(&keeper.map()).len();
+    (count > 0).then(|| {
+        format!("{count} groups take no writes, since their nodes have seen a later cluster map")
+    })
 }

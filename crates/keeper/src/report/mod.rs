@@ -48,6 +48,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         probe_shards,
     );
     problems.extend(unserved);
+    problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards));
     let warnings = warnings::all(&survey, &members, keeper.config.erasure_coding);
     nodes.extend(members.into_iter().map(member_report));
