@@ -197,6 +197,21 @@ fn an_operator_changes_a_cluster_with_its_topology_and_an_admin_token() {
     assert_eq!(cluster.run(&["cat", "kh://notes/note.txt"]), "kept");
 }
 
+#[test]
+fn p1_b_generate_and_apply_both_refuse_to_give_a_shard_other_members() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join("mistake.toml"));
+    let topology = fs::read_to_string(cluster.dir().join("topology.toml")).unwrap();
+    fs::write(&file, topology.replace("name = \"catalog-0-2\"", "name = \"other\"")).unwrap();
+    let generate = ["generate", file.to_str().unwrap(), dir];
+    let reason = "shard 0 consists of catalog-0-0, catalog-0-1, catalog-0-2";
+    assert!(refusal(cluster.command().args(generate)).contains(reason));
+    assert!(!cluster.dir().join("nodes/other").exists());
+
+    cluster.run(&[&generate[..], &["--new-catalog"]].concat());
+    assert!(refusal(cluster.command().args(["admin", "apply", dir])).contains(reason));
+}
+
 /// Three machines, which are addresses of the loopback network that no other test has.
 const THREE_MACHINES: &str = r#"
     nodes = [

@@ -31,6 +31,9 @@ pub struct Roster {
     /// The failure domain of each of those addresses. One that is left out is alone in its own.
     #[serde(default)]
     pub catalog_domains: BTreeMap<String, String>,
+    /// The name of the member at each of those addresses. A shard's members never change.
+    #[serde(default)]
+    pub catalog_names: BTreeMap<String, String>,
     /// Their addresses.
     pub gateways: BTreeMap<String, String>,
     /// Their addresses.
@@ -87,9 +90,38 @@ impl Roster {
         } else if self.shards.iter().any(Vec::is_empty) {
             "a shard has no members".to_owned()
         } else {
+            self.check_members(&map.shards)?;
             return self.check_shards().map_err(Error::Roster);
         };
         Err(Error::Roster(problem))
+    }
+
+    /// Fails unless each shard that is also in the `earlier` roster has the members that it had there.
+    pub fn check_follows(&self, earlier: &Self) -> Result<(), Error> {
+        let mut shards = Vec::new();
+        earlier.enrol_shards(&mut shards);
+        self.check_members(&shards)
+    }
+
+    /// A shard's keys are on its members' disks, and nothing would carry them to others.
+    fn check_members(&self, shards: &[Shard]) -> Result<(), Error> {
+        for (Shard { id, members, .. }, endpoints) in shards.iter().zip(&self.shards) {
+            let listed = self.names_at(endpoints);
+            if !(members.is_empty() || listed.is_empty() || listed == *members) {
+                let (members, listed) = (members.join(", "), listed.join(", "));
+                return Err(Error::Roster(format!(
+                    "shard {id} consists of {members}, and not of {listed}. A member can be given \
+                     another address, but no shard can be given other members or another number"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// In order of name, or none if any is unknown.
+    fn names_at(&self, endpoints: &[String]) -> Vec<String> {
+        let names = endpoints.iter().map(|it| self.catalog_names.get(it).cloned());
+        Vec::from_iter(names.collect::<Option<BTreeSet<_>>>().unwrap_or_default())
     }
 
     fn check_shards(&self) -> Result<(), String> {
@@ -139,6 +171,9 @@ impl Roster {
             shard.leaving = index >= self.shards.len().max(1);
             if let Some(endpoints) = self.shards.get(index) {
                 shard.endpoints.clone_from(endpoints);
+                if shard.members.is_empty() {
+                    shard.members = self.names_at(endpoints);
+                }
             }
         }
     }
@@ -223,8 +258,43 @@ pub(crate) mod tests {
         };
         let one = BTreeMap::from([("one".to_owned(), String::new())]);
         let (gateways, keepers, storage) = (one.clone(), one, (0..nodes).map(node).collect());
-        let (shards, catalog_domains) = Default::default();
-        Roster { revision: 1, copies: 3, shards, catalog_domains, gateways, keepers, storage }
+        let (shards, catalog_domains, catalog_names) = Default::default();
+        Roster {
+            revision: 1,
+            copies: 3,
+            shards,
+            catalog_domains,
+            catalog_names,
+            gateways,
+            keepers,
+            storage,
+        }
+    }
+
+    /// Each letter is the name of a member, which listens on `port`.
+    fn with_shards(shards: &[&str], port: u16) -> Roster {
+        let address = |name| format!("{name}:{port}");
+        let names = shards.concat().chars().map(|it| (address(it), it.to_string())).collect();
+        let shards = shards.iter().map(|it| it.chars().map(address).collect()).collect();
+        Roster { shards, catalog_names: names, ..roster(5, 5) }
+    }
+
+    #[test]
+    fn p1_b_a_shard_keeps_its_number_and_its_members_whatever_their_addresses() {
+        let first = with_shards(&["abc", "def", "ghi"], 1);
+        let map = first_map("c", &first).unwrap();
+        for (shards, is_allowed) in [
+            (&["cab", "def", "ghi", "jklmn"][..], true),
+            (&["abc", "def"], true),
+            (&["abc", "xyz", "ghi"], false),
+            (&["abc", "ghi", "def"], false),
+            (&["abc", "ghi"], false),
+            (&["abcxy", "def", "ghi"], false),
+        ] {
+            let next = with_shards(shards, 2);
+            assert_eq!(next.check(&map).is_ok(), is_allowed, "{shards:?}");
+            assert_eq!(next.check_follows(&first).is_ok(), is_allowed, "{shards:?}");
+        }
     }
 
     #[test]

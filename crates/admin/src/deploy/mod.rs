@@ -19,7 +19,7 @@ mod topology;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use keelhaul_keeper::Roster;
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
@@ -58,9 +58,18 @@ pub fn roster(dir: &Path) -> anyhow::Result<Option<Roster>> {
     path.exists().then(parse).transpose()
 }
 
+/// What a topology's shards are to those that were last generated in the same folder.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shards {
+    /// The same ones, though some may be added or removed at the end.
+    Kept,
+    /// Others, on empty folders: for a restore, or for a cluster that has never run.
+    MadeAnew,
+}
+
 /// Writes every config into `dir`, with whatever keys and certificates it still lacks. It writes
 /// nothing if the topology, or any config that follows from it, is wrong.
-pub fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
+pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Result<()> {
     topology.check()?;
     let id_path = dir.join("cluster-id");
     let is_new = !id_path.exists();
@@ -68,7 +77,15 @@ pub fn generate(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
         true => format!("{:016x}", rand::random::<u64>()),
         false => files::read(&id_path)?.trim().to_owned(),
     };
-    let roster = render::roster(topology, roster(dir)?.as_ref());
+    let last = roster(dir)?;
+    let roster = render::roster(topology, last.as_ref());
+    if let Some(last) = last.filter(|_| shards == Shards::Kept) {
+        roster.check_follows(&last).map_err(|error| {
+            anyhow!(
+                "{error}. To make every shard anew, as for a restore, use `generate --new-catalog`"
+            )
+        })?;
+    }
     let configs =
         topology.nodes.iter().map(|node| render::config(topology, &cluster_id, &roster, node));
     let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;

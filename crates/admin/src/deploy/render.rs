@@ -120,6 +120,9 @@ pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
         catalog_domains: (topology.staying(Role::Catalog))
             .map(|member| (topology.address(member), topology.domain(member).to_owned()))
             .collect(),
+        catalog_names: (topology.staying(Role::Catalog))
+            .map(|member| (topology.address(member), member.name.clone()))
+            .collect(),
         gateways: addresses(Role::Gateway),
         keepers: addresses(Role::Keeper),
         storage: storage.collect(),

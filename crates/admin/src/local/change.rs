@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use super::{Cluster, TOPOLOGY, Unit, lock, plan, ports, stop};
 use crate::change;
-use crate::deploy::{self, Node, Topology};
+use crate::deploy::{self, Node, Shards, Topology};
 
 /// What can be added.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -153,7 +153,7 @@ impl Cluster {
         let result = edit(&self.dir, &mut topology)?;
         topology.check()?;
         files::write(&self.dir.join(TOPOLOGY), &toml::to_string(&topology)?)?;
-        deploy::generate(&topology, &self.dir)?;
+        deploy::generate(&topology, &self.dir, Shards::Kept)?;
         *self = Self::open(&self.dir)?;
         Ok(result)
     }

@@ -25,7 +25,7 @@ pub use plan::Shape;
 use process::{PidFile, State};
 pub use unit::{Status, Unit};
 
-use crate::deploy::{self, Setting, Topology};
+use crate::deploy::{self, Setting, Shards, Topology};
 use crate::timers::{ANSWER_TIMEOUT, POLL, PROCESS_TIMEOUT, REFRESH};
 
 const TOPOLOGY: &str = "topology.toml";
@@ -66,10 +66,15 @@ impl Cluster {
             ensure!(!dir.join("nodes").exists(), "{} has nodes but no {TOPOLOGY}", dir.display());
             files::write(&dir.join(CREATING), "")?;
         }
-        deploy::generate(&topology, dir)?;
+        let is_creating = dir.join(CREATING).exists();
+        deploy::generate(
+            &topology,
+            dir,
+            if is_creating { Shards::MadeAnew } else { Shards::Kept },
+        )?;
         files::write(&dir.join(TOPOLOGY), &toml::to_string(&topology)?)?;
         let cluster = Self::open(dir)?;
-        if dir.join(CREATING).exists() {
+        if is_creating {
             cluster.units.iter().try_for_each(Unit::format)?;
             fs::remove_file(dir.join(CREATING))?;
             File::open(dir)?.sync_all()?;

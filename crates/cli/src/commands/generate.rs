@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use keelhaul_node::{Role, config};
 
-use keelhaul_admin::deploy::{self, Setting, Topology};
+use keelhaul_admin::deploy::{self, Setting, Shards, Topology};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -18,13 +18,19 @@ pub(crate) struct Args {
     /// Also write OUT/MACHINE for each machine: all that it needs, for `keelhaul machine up`
     #[arg(long, value_name = "OUT")]
     bundles: Option<PathBuf>,
+    /// Let shards have other members than before. They start empty, so this is only for a restore,
+    /// or for a cluster that has never run
+    #[arg(long)]
+    new_catalog: bool,
 }
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let mut topology: Topology = config::load(&args.topology, &[])?;
     args.set.iter().try_for_each(|setting| topology.set(setting))?;
-    let known_shards = deploy::roster(&args.dir)?.map_or(0, |roster| roster.shards.len());
-    deploy::generate(&topology, &args.dir)?;
+    let last = deploy::roster(&args.dir)?.filter(|_| !args.new_catalog);
+    let known_shards = last.map_or(0, |roster| roster.shards.len());
+    let shards = if args.new_catalog { Shards::MadeAnew } else { Shards::Kept };
+    deploy::generate(&topology, &args.dir, shards)?;
 
     println!("Keep ca.key and token.key off the machines. Clients need client.toml and ca.pem.");
     println!(

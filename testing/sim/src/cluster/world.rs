@@ -33,6 +33,7 @@ impl World {
             copies: plan.size.storage_nodes.min(3),
             shards: Vec::new(),
             catalog_domains: Default::default(),
+            catalog_names: Default::default(),
             gateways: Default::default(),
             keepers: Default::default(),
             storage: Default::default(),

@@ -198,7 +198,7 @@ fn after_restore(
 
 /// Groups that have moved since the backup are found on their new nodes, as strays, and repaired.
 fn map_after_restore(mut map: ClusterMap, shards: &[Vec<String>], leap: u64) -> ClusterMap {
-    let shard = |(id, endpoints)| Shard { id, endpoints, leaving: false };
+    let shard = |(id, endpoints)| Shard { id, endpoints, ..Shard::default() };
     map.shards = (0..).map(ShardId).zip(shards.iter().cloned()).map(shard).collect();
     (map.ranges, map.range_move) = (Vec::new(), None);
     let mut map = ClusterMap { epoch: Epoch(leap), ..map::complete(map) };

@@ -94,7 +94,7 @@ impl Shards {
         let endpoints = self.members.iter().map(|members| members.iter().map(address).collect());
         (0..)
             .zip(endpoints)
-            .map(|(id, endpoints)| Shard { id: ShardId(id), endpoints, leaving: false })
+            .map(|(id, endpoints)| Shard { id: ShardId(id), endpoints, ..Shard::default() })
             .collect()
     }
 
