@@ -91,6 +91,7 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
             if map.restored.take().is_some_and(|restored| !restored.audited) {
                 return Err(invalid("the keeper has yet to audit the restored catalog"));
             }
+            map.shards.iter_mut().for_each(|shard| shard.accepted = true);
         }
     }
     Ok(())

@@ -160,7 +160,10 @@ impl Roster {
         map.gateways = gateways.map(|(name, address)| Gateway { name, address }).collect();
         let keepers = self.keepers.clone().into_iter();
         map.keepers = keepers.map(|(name, address)| cluster::Keeper { name, address }).collect();
+        let known = map.shards.len();
         self.enrol_shards(&mut map.shards);
+        // Storage nodes may remember the watermark of an earlier shard that had the same number.
+        map.shards[known..].iter_mut().for_each(|added| added.accepted = known > 0);
         self.enrol_storage(map);
     }
 

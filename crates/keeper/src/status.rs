@@ -24,7 +24,8 @@ pub struct Report {
     /// Those that the latest audit could not find either, while some storage node was down.
     pub unreachable_chunks: u64,
     pub unreachable_objects: Vec<LostObject>,
-    /// The catalog was restored, and what its backup did not know of is still on the disks.
+    /// The catalog was restored, or a shard has gone back in time, and what it does not know of is
+    /// kept on the disks.
     pub collection_held: bool,
     /// Why it is not healthy, for people.
     pub problems: Vec<String>,

@@ -151,7 +151,8 @@ impl Storage {
         };
         let background = async {
             let (tidy, scrub) = (chores::tidy(&store, &config), chores::scrub(&store, &config));
-            tokio::join!(following, tidy, scrub, chores::check_parity(&service, &config))
+            let parity = chores::check_parity(&service, &config);
+            tokio::join!(following, tidy, scrub, parity, chores::keep_watermarks(&store))
         };
         let stopping = async {
             shutdown.cancelled().await;
@@ -163,6 +164,7 @@ impl Storage {
             _ = background => {}
             () = server.serve(listener, Arc::clone(&service), stopping) => {}
         }
+        chores::save_watermarks(&store).await;
         let _ = spawn_blocking(move || {
             store.close();
             drop(lock);

@@ -102,3 +102,56 @@ fn p1_h_a_cluster_that_goes_back_from_a_restore_to_its_old_folders_takes_writes(
     cluster.fill("afterwards", 40);
     cluster.verify();
 }
+
+/// Sets a copy of a shard's folders aside, and then saves objects that the copy does not have.
+fn outdate_a_copy(cluster: &Harness, shard: u32) {
+    cluster.fill("older", 40);
+    change_folders(cluster, shard, |folder| {
+        run(Command::new("cp").arg("-a").arg(folder).arg(folder.with_extension("aside")));
+    });
+    cluster.fill("newer", 40);
+    cluster.wait_healthy();
+    wait_rounds(cluster, 4.0);
+}
+
+fn wait_rounds(cluster: &Harness, count: f64) {
+    let rounds = || cluster.keeper_metric(r#"passes_total{task="watch"}"#);
+    let first = rounds();
+    wait_until("the keeper has gone round", || rounds() >= first + count);
+}
+
+fn collecting_soon(shards: usize) -> Harness {
+    let builder = Cluster::builder().storage(3).catalog_shards(shards);
+    Harness::start(builder.set("keeper.abandon_after=2s"))
+}
+
+#[test]
+fn p1_h_an_old_copy_of_a_whole_shard_is_reported_and_costs_no_chunk() {
+    let cluster = collecting_soon(2);
+    outdate_a_copy(&cluster, 1);
+    change_folders(&cluster, 1, exchange);
+    let status =
+        cluster.wait_status("it is noticed", |it| has_problem(it, "shard 1 has gone back"));
+    assert_eq!(status["collection_held"], true);
+    // This is long enough for an orphan to be noted, to have its time, and to be deleted.
+    wait_rounds(&cluster, 7.0);
+
+    change_folders(&cluster, 1, exchange);
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_an_old_root_is_noticed_after_every_node_has_stopped_and_is_used_only_once_it_is_accepted() {
+    let cluster = collecting_soon(1);
+    outdate_a_copy(&cluster, 0);
+    cluster.run(&["cluster", "down", cluster.dir().to_str().unwrap()]);
+    change_folders(&cluster, 0, exchange);
+    cluster.start_all();
+    let status =
+        cluster.wait_status("it is noticed", |it| has_problem(it, "shard 0 has gone back"));
+    assert_eq!(status["chunks"], 80);
+
+    cluster.run(&["admin", "resume-collection"]);
+    cluster.wait_status("the newer chunks go", |it| it["chunks"] == 40 && it["healthy"] == true);
+}

@@ -22,6 +22,7 @@ pub(crate) mod scanner;
 mod settings;
 mod shard;
 pub(crate) mod waiter;
+pub(crate) mod watermarks;
 pub(crate) mod write;
 
 use std::io::{Read, Seek, Write};
@@ -43,6 +44,7 @@ use self::objects::Objects;
 use self::retry::Retry;
 use self::router::{Destination, Router};
 use self::scanner::Scanner;
+use self::watermarks::Watermarks;
 use crate::transport::{self, MemberStatus, Query};
 use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
 
@@ -130,6 +132,11 @@ impl Catalog {
     /// For moving key ranges between shards.
     pub fn moves(&self) -> Moves<'_> {
         Moves(&self.router)
+    }
+
+    /// For noticing that a shard has gone back in time.
+    pub fn watermarks(&self) -> Watermarks<'_> {
+        Watermarks(&self.router)
     }
 
     /// Makes one pass over the receipts, tombstones and fences, and removes those that are due.

@@ -39,6 +39,9 @@ pub(crate) const LAST_BUCKET_ID: Bytes = Bytes::from_static(b"Mlast bucket id");
 /// The guard of the records that belong to no range.
 pub(crate) const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
 
+/// Each shard's own: see [`Watermarks`](crate::Watermarks).
+pub(crate) const WATERMARK: Bytes = Bytes::from_static(b"=watermark");
+
 /// A kind of record. The letters are part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]

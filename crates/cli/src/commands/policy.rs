@@ -55,7 +55,8 @@ pub(crate) enum Command {
         #[arg(long)]
         tenant: Option<String>,
     },
-    /// After a restore, let the keeper delete, for good, all that the backup did not know of
+    /// After a restore, or when a shard has gone back in time: accept the catalog as it is, and let
+    /// the keeper delete, for good, all that it does not know of
     ResumeCollection,
 }
 

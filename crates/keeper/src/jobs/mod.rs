@@ -12,6 +12,7 @@ mod repair;
 mod reshard;
 mod sweep;
 mod watch;
+mod watermarks;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,11 +34,31 @@ trait Job {
 /// Runs every job, until it is dropped.
 pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
     let (watch, observations) = watch::Watch::new();
+    keeper.witness.set_trust(false);
+    let while_trusted = async {
+        loop {
+            keeper.witness.until_trust_is(true).await;
+            tokio::select! {
+                biased;
+                () = keeper.witness.until_trust_is(false) => {}
+                () = run_on_catalog(keeper) => {}
+            }
+        }
+    };
     tokio::join!(
         run(keeper, watch),
+        run(keeper, watermarks::Watermarks::new(observations.clone())),
         run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
+        while_trusted,
+    );
+}
+
+/// The jobs that delete or move things on the catalog's word. If a shard had gone back in time,
+/// they would destroy what its real folders could still bring back.
+async fn run_on_catalog(keeper: &Arc<Keeper>) {
+    tokio::join!(
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),
         run(keeper, collect::Expire),

@@ -3,12 +3,14 @@
 //! A node can be well by its own account, and yet have been started on the wrong data.
 
 use futures::future::join_all;
+use keelhaul_model::cluster::Shard;
 use tokio::time::timeout;
 
 use crate::Keeper;
 use crate::status::ShardReport;
 use crate::survey::Survey;
 use crate::timers::ROUND;
+use crate::watermarks::watched;
 
 /// Finds out which shards serve their keys. Gives a problem for each that has a leader, and does not.
 pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) -> Vec<String> {
@@ -23,6 +25,28 @@ pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) ->
     };
     let led = shards.iter_mut().filter(|shard| shard.leader.is_some());
     join_all(led.map(probe)).await.into_iter().flatten().collect()
+}
+
+/// A problem for each shard that serves, but has lost writes that it had committed.
+pub(super) async fn old_shards(
+    keeper: &Keeper,
+    survey: &Survey,
+    shards: &[ShardReport],
+) -> Vec<String> {
+    keeper.witness.hear(survey);
+    let compare = async |&Shard { id, .. }: &Shard| {
+        let reached = keeper.witness.reached(id);
+        let found = timeout(ROUND, keeper.catalog.watermarks().read(id)).await.ok()?.ok()?;
+        (found < reached).then(|| {
+            format!(
+                "shard {id} has gone back in time, and lacks writes that were saved; put its \
+                 members' latest folders back, or give those writes up with `admin resume-collection`"
+            )
+        })
+    };
+    let serves = |id| shards.iter().any(|report| report.shard == id && report.serves);
+    let compared = watched(&survey.map).filter(|shard| !shard.accepted && serves(shard.id));
+    join_all(compared.map(compare)).await.into_iter().flatten().collect()
 }
 
 /// Why the move of a key range cannot go on, if that is for an operator to mend.

@@ -48,6 +48,9 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         probe_shards,
     );
     problems.extend(unserved);
+    let old_shards = agreement::old_shards(keeper, &survey, &shards).await;
+    let collection_held = map.restored.is_some() || !old_shards.is_empty();
+    problems.extend(old_shards);
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards));
     let warnings = warnings::all(&survey, &members, keeper.config.erasure_coding);
@@ -87,7 +90,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         lost_objects: listed(&map.lost_objects),
         unreachable_chunks: map.unreachable_chunks,
         unreachable_objects: listed(&map.unreachable_objects),
-        collection_held: map.restored.is_some(),
+        collection_held,
         problems,
         warnings,
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),

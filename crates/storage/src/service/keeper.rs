@@ -65,6 +65,7 @@ impl StorageService {
     }
 
     async fn status(&self, request: Status) -> Result<NodeStatus, Error> {
+        self.store.upkeep().raise_watermarks(request.watermarks);
         let mut digests = Vec::new();
         if request.digests {
             let skipped_ms = request.skip_from_ms..request.skip_to_ms;

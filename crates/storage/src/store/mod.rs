@@ -51,6 +51,7 @@ mod write;
 #[cfg(fuzzing)]
 pub use segment::fuzzing::disk as fuzz_disk;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -148,6 +149,8 @@ struct Core {
     tuning: Tuning,
     disk_id: u64,
     superblock: Mutex<Superblock>,
+    /// Ahead of those in the superblock, since they rise every second.
+    watermarks: Mutex<BTreeMap<u32, u64>>,
     files: Files,
     space: Space,
     index: RwLock<Index>,
@@ -172,6 +175,7 @@ impl Store {
             tuning: options.tuning,
             disk_id: superblock.disk_id,
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
+            watermarks: Mutex::new(superblock.watermarks.clone()),
             superblock: Mutex::new(superblock),
             files: Files::new(disk),
             space: Space::new(options.capacity_bytes),

@@ -40,6 +40,9 @@ pub(super) struct Superblock {
     /// The node has read a cluster map, so a catalog that has none is not new, but lost.
     #[prost(bool, tag = "5")]
     pub(super) has_served: bool,
+    /// The watermark that each catalog shard had reached, by shard id, when this was last saved.
+    #[prost(btree_map = "uint32, uint64", tag = "6")]
+    pub(super) watermarks: BTreeMap<u32, u64>,
 }
 
 impl Superblock {

@@ -19,7 +19,8 @@ use super::heap::HeapSlot;
 use super::index::Sealed;
 use super::read::mismatch;
 use super::record::{self, Head};
-use super::{Core, Error, Store, Superblock, segment};
+use super::{Core, Error, SUPERBLOCK, Store, Superblock, segment};
+use crate::disk::Mode;
 
 const MAX_DAMAGE_LISTED: usize = 1000;
 
@@ -59,6 +60,7 @@ impl Upkeep<'_> {
         NodeStatus {
             disk_id: core.disk_id,
             has_served: core.superblock.lock().has_served,
+            watermarks: core.watermarks.lock().clone(),
             map_epoch: core.epochs.map_epoch().unwrap_or_default(),
             capacity_bytes: core.space.limit(),
             used_bytes: core.space.used(),
@@ -160,6 +162,21 @@ impl Upkeep<'_> {
         self.0.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
     }
 
+    /// Remembers how far the catalog's shards have come, for a keeper to compare them with.
+    pub(crate) fn raise_watermarks(self, reached: BTreeMap<u32, u64>) {
+        let mut watermarks = self.0.core.watermarks.lock();
+        for (shard, mark) in reached {
+            let known = watermarks.entry(shard).or_default();
+            *known = mark.max(*known);
+        }
+    }
+
+    /// Makes that durable.
+    pub(crate) async fn save_watermarks(self) -> Result<(), Error> {
+        let watermarks = self.0.core.watermarks.lock().clone();
+        self.0.blocking(|core| core.edit_superblock(|next| next.watermarks = watermarks)).await
+    }
+
     /// Raises a group's minimum epoch and deletes its chunks, for as long as `epoch` is its latest.
     pub(crate) async fn drop_group(self, column: ColumnId, epoch: Epoch) -> Result<(), Error> {
         self.0.core.epochs.check(column.group(), epoch)?;
@@ -229,6 +246,8 @@ impl Core {
         let mut next = current.clone();
         edit(&mut next);
         if next != current {
+            // A folder that has been emptied must stay so, for the node to notice.
+            self.noting_failure(self.files.disk.open(SUPERBLOCK, Mode::Existing))?;
             self.noting_failure(next.save(&*self.files.disk))?;
             *self.superblock.lock() = next;
         }

@@ -1,0 +1,68 @@
+//! Tells whether a catalog shard has gone back in time, as when all its members are put on old
+//! copies of their folders. To such a shard the chunks of all later objects look like garbage.
+//!
+//! The leader raises a number in each shard, its *watermark*, once a round, and then tells the
+//! storage nodes. So a shard's watermark is never below one that was learnt before it was read,
+//! unless the shard has lost a write that it had committed.
+
+use std::collections::BTreeMap;
+
+use keelhaul_model::ShardId;
+use keelhaul_model::cluster::{ClusterMap, Shard};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::survey::Survey;
+
+/// What this keeper knows of the watermarks.
+#[derive(Default)]
+pub(crate) struct Witness {
+    /// The highest that each shard is known to have reached, by shard id.
+    reached: Mutex<BTreeMap<u32, u64>>,
+    /// This keeper has compared the shards with those since it began to lead, and none is behind.
+    is_trusted: watch::Sender<bool>,
+}
+
+impl Witness {
+    /// Takes in what the storage nodes remember.
+    pub(crate) fn hear(&self, survey: &Survey) {
+        let remembered = survey.statuses.values().flatten().flat_map(|it| &it.watermarks);
+        remembered.for_each(|(&shard, &mark)| self.record(ShardId(shard), mark));
+    }
+
+    pub(crate) fn record(&self, shard: ShardId, mark: u64) {
+        let mut reached = self.reached.lock();
+        let known = reached.entry(shard.0).or_default();
+        *known = mark.max(*known);
+    }
+
+    pub(crate) fn reached(&self, shard: ShardId) -> u64 {
+        self.reached.lock().get(&shard.0).copied().unwrap_or(0)
+    }
+
+    /// For the storage nodes to remember.
+    pub(crate) fn all(&self) -> BTreeMap<u32, u64> {
+        self.reached.lock().clone()
+    }
+
+    /// Whether the catalog may be taken at its word that a chunk is garbage.
+    pub(crate) fn trusts_catalog(&self) -> bool {
+        *self.is_trusted.borrow()
+    }
+
+    pub(crate) fn set_trust(&self, is_trusted: bool) {
+        self.is_trusted.send_if_modified(|was| std::mem::replace(was, is_trusted) != is_trusted);
+    }
+
+    pub(crate) async fn until_trust_is(&self, wanted: bool) {
+        // `self` holds the sender, so the wait cannot fail.
+        let _ = self.is_trusted.subscribe().wait_for(|it| *it == wanted).await;
+    }
+}
+
+/// The shards that have keys to lose. A restored catalog is known to be old, and its watermarks are
+/// left alone until an operator has accepted it, so that the folders from before it still pass.
+pub(crate) fn watched(map: &ClusterMap) -> impl Iterator<Item = &Shard> {
+    let has_keys = |shard: &&Shard| map.ranges.iter().any(|range| range.shard == shard.id);
+    map.shards.iter().filter(has_keys).filter(|_| map.restored.is_none())
+}
