@@ -58,6 +58,20 @@ pub(crate) async fn tidy(store: &Store, config: &Config) {
     }
 }
 
+/// Returns once somebody else has removed a data file.
+pub(crate) async fn until_files_are_lost(store: &Store) {
+    let mut rest = TIDY_EVERY;
+    loop {
+        sleep(rest).await;
+        let started = Instant::now();
+        if store.has_lost_files().await.is_ok_and(|has_lost| has_lost) {
+            return;
+        }
+        // To list a very large folder takes a while, and is kept to a hundredth of a core.
+        rest = (100 * started.elapsed()).clamp(TIDY_EVERY, 10 * TIDY_EVERY);
+    }
+}
+
 /// Returns only if scrubbing is off.
 pub(crate) async fn scrub(store: &Store, config: &Config) {
     let bytes_a_second = config.scrub_rate.0;

@@ -56,6 +56,9 @@ pub enum Error {
     /// Its data folder was removed, emptied or replaced while it ran.
     #[error("the data folder {} has gone; start the node again to refill it", .0.display())]
     FolderGone(PathBuf),
+    /// Some of its data files were removed while it ran.
+    #[error("files have gone from {}; start the node again to have them repaired", .0.display())]
+    FilesGone(PathBuf),
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
     NoCatalog,
@@ -173,7 +176,7 @@ impl Storage {
     }
 
     /// Files that have been removed can still be written and synced, so a node that has lost its
-    /// folder would go on passing for a copy.
+    /// folder, or part of it, would go on passing for a copy.
     async fn serve_while_disk_lasts(
         self,
         catalog: &Catalog,
@@ -181,16 +184,16 @@ impl Storage {
     ) -> Result<(), Error> {
         let path = self.config.data_dir.to_path_buf();
         let gone = self.lock.as_ref().map(|lock| lock.until_gone(&path, store::SUPERBLOCK));
-        let stop = shutdown.child_token();
+        let (store, stop) = (Arc::clone(&self.store), shutdown.child_token());
         let mut serving = pin!(self.serve(catalog.watch_map(), stop.clone()));
-        tokio::select! {
-            () = &mut serving => Ok(()),
-            Some(()) = OptionFuture::from(gone) => {
-                stop.cancel();
-                serving.await;
-                Err(Error::FolderGone(path))
-            }
-        }
+        let error = tokio::select! {
+            () = &mut serving => return Ok(()),
+            Some(()) = OptionFuture::from(gone) => Error::FolderGone(path),
+            () = chores::until_files_are_lost(&store) => Error::FilesGone(path),
+        };
+        stop.cancel();
+        serving.await;
+        Err(error)
     }
 }
 

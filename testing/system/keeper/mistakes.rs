@@ -1,4 +1,4 @@
-//! An operator's mistakes with the catalog's folders. They lose nothing, and the report shows them.
+//! An operator's mistakes with data folders. They lose nothing, and the report shows them.
 
 use std::fs;
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::process::Command;
 
 use keelhaul_lab::{Cluster, keelhaul, wait_until};
 
-use crate::harness::{Harness, has_problem};
+use crate::harness::{Harness, files_under, has_problem};
 
 /// Ends the members of a shard, does `change` to the data folder of each, and starts them again.
 fn change_folders(cluster: &Cluster, shard: u32, change: impl Fn(&Path)) {
@@ -154,4 +154,21 @@ fn p1_h_an_old_root_is_noticed_after_every_node_has_stopped_and_is_used_only_onc
 
     cluster.run(&["admin", "resume-collection"]);
     cluster.wait_status("the newer chunks go", |it| it["chunks"] == 40 && it["healthy"] == true);
+}
+
+#[test]
+fn p1_h_a_storage_node_stops_when_a_data_file_is_removed_while_it_runs() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.fill("kept", 40);
+    for (node, kind) in cluster.names("storage").iter().zip(["heap", "large", "small"]) {
+        cluster.wait_healthy();
+        let mut files = files_under(&cluster.node(node).data_dir);
+        files.retain(|file| file.extension().is_some_and(|it| it == kind));
+        fs::remove_file(files.iter().min().unwrap()).unwrap();
+        wait_until("the node has stopped", || cluster.node(node).pid.is_none());
+        cluster.start_node(node);
+    }
+    cluster.wait_healthy();
+    cluster.restart_all();
+    cluster.verify();
 }

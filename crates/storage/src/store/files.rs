@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::process::{Resource, getrlimit};
 
 use crate::disk::{Disk, File, Mode, Reach};
@@ -56,6 +56,8 @@ impl FileId {
 pub(super) struct Files {
     pub(super) disk: Arc<dyn Disk>,
     next_number: AtomicU32,
+    /// The files that the folder should have.
+    expected: Mutex<FxHashSet<FileId>>,
     handles: RwLock<FxHashMap<FileId, Arc<dyn File>>>,
     max_handles: usize,
     /// Held to open or remove a file, so that the cache never keeps a removed file's space in use.
@@ -63,11 +65,13 @@ pub(super) struct Files {
 }
 
 impl Files {
-    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
+    /// `found` are the files that are there.
+    pub(super) fn new(disk: Arc<dyn Disk>, found: &[FileId]) -> Self {
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Self {
             disk,
             next_number: AtomicU32::new(1),
+            expected: Mutex::new(found.iter().copied().collect()),
             handles: RwLock::default(),
             max_handles: (allowed / 4).min(MAX_HANDLES) as usize,
             turnover: Mutex::default(),
@@ -87,7 +91,18 @@ impl Files {
     pub(super) fn create(&self, id: FileId, mode: Mode) -> io::Result<Arc<dyn File>> {
         let file = self.disk.open(&id.name(), mode)?;
         self.disk.sync()?;
+        self.expected.lock().insert(id);
         Ok(file)
+    }
+
+    /// Whether somebody else has removed a file. Its handles would still work, until a restart.
+    pub(super) fn is_any_gone(&self) -> io::Result<bool> {
+        let mut missing = self.expected.lock().clone();
+        for id in self.disk.names()?.iter().filter_map(|name| FileId::parse(name)) {
+            missing.remove(&id);
+        }
+        // This process may have removed some meanwhile.
+        Ok(!missing.is_disjoint(&self.expected.lock()))
     }
 
     /// A handle of the caller's own, which it may sync.
@@ -134,6 +149,7 @@ impl Files {
         let _last_handle = self.writer(id);
         let _turnover = self.turnover.lock();
         self.replace_handle(id, None);
+        self.expected.lock().remove(&id);
         match self.disk.remove(&id.name()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
@@ -152,7 +168,7 @@ mod tests {
     #[test]
     fn p5_e_a_cached_read_does_not_wait_for_another_file_to_close() {
         let disk = SimulatedDisk::new(0);
-        let files = Files { max_handles: 1, ..Files::new(Arc::new(disk.clone())) };
+        let files = Files { max_handles: 1, ..Files::new(Arc::new(disk.clone()), &[]) };
         let ids = [(); 2].map(|()| files.next_id(Kind::Small));
         ids.iter().for_each(|&id| drop(files.create(id, Mode::Create).unwrap()));
         let evict = || files.reader(ids[1], Reach::Device).map(drop);

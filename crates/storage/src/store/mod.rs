@@ -177,7 +177,7 @@ impl Store {
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
             watermarks: Mutex::new(superblock.watermarks.clone()),
             superblock: Mutex::new(superblock),
-            files: Files::new(disk),
+            files: Files::new(disk, &files),
             space: Space::new(options.capacity_bytes),
             index: RwLock::default(),
             heap: Heap::default(),
@@ -214,6 +214,11 @@ impl Store {
 
     pub(crate) fn upkeep(&self) -> Upkeep<'_> {
         Upkeep(self)
+    }
+
+    /// Whether any of its data files has been removed from under it.
+    pub(crate) async fn has_lost_files(&self) -> Result<bool, Error> {
+        self.blocking(|core| Ok(core.files.is_any_gone()?)).await
     }
 
     pub(crate) fn is_full(&self) -> bool {
