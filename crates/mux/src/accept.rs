@@ -52,9 +52,19 @@ pub fn accept(
     permits: u32,
     timeout: Duration,
 ) -> impl Stream<Item = Incoming> + Send {
+    accept_within(listener, MAX_SILENT, permits, timeout)
+}
+
+/// Like [`accept`], for a listener at which at most `silent` connections may wait without a byte.
+pub fn accept_within(
+    listener: TcpListener,
+    silent: u32,
+    permits: u32,
+    timeout: Duration,
+) -> impl Stream<Item = Incoming> + Send {
     // Silent connections must leave the process enough files for its work.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let silent = Limit::new((files / 4).min(MAX_SILENT.into()) as u32);
+    let silent = Limit::new((files / 4).min(silent.into()) as u32);
     let speaking = Limit::new(permits);
     let accepted = stream::unfold((listener, silent), |(listener, silent)| async {
         let (socket, address) = next_socket(&listener).await;

@@ -30,7 +30,7 @@ mod state;
 mod stream;
 pub mod task;
 
-pub use accept::{Incoming, Permit, accept};
+pub use accept::{Incoming, Permit, accept, accept_within};
 pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage, trim_free_pages};
 pub use config::Config;
 pub use dial::{Connection, Dialer};

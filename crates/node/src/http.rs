@@ -16,11 +16,13 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use keelhaul_env::net::TcpListener;
-use keelhaul_mux::{Incoming, Permit, accept};
+use keelhaul_mux::{Incoming, Permit, accept_within};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 const MAX_CONNECTIONS: u32 = 64;
+/// So many more may have sent nothing yet. Each takes a file descriptor from the node's real work.
+const MAX_SILENT: u32 = 128;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_PAGE_BYTES: u64 = 64 << 20;
 
@@ -38,7 +40,7 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     lifetime: Duration,
     answer: impl Fn(Request, Arc<Permit>) -> F + Clone + Send + 'static,
 ) {
-    let mut incoming = pin!(accept(listener, MAX_CONNECTIONS, lifetime));
+    let mut incoming = pin!(accept_within(listener, MAX_SILENT, MAX_CONNECTIONS, lifetime));
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {

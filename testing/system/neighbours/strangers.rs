@@ -138,6 +138,23 @@ async fn p6_b_strangers_do_not_keep_monitoring_from_a_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p6_b_silent_strangers_at_the_monitoring_port_take_few_file_descriptors() {
+    let (_alone, farm) = farm().await;
+    let node = farm.cluster.node("storage-0");
+    let address = node.metrics.split('/').nth(2).unwrap();
+    let open_files =
+        || std::fs::read_dir(format!("/proc/{}/fd", node.pid.unwrap())).unwrap().count();
+    let (before, mut strangers) = (open_files(), Vec::new());
+    keelhaul_node::process::raise_file_limit();
+    for _ in 0..1000 {
+        strangers.push(TcpStream::connect(address).await.unwrap());
+    }
+    // Connections are accepted in order, so by now all the strangers have been.
+    assert!(node.is_ready());
+    assert!(open_files() < before + 300, "{before}, and then {}", open_files());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p6_b_strangers_do_not_keep_an_operator_from_the_status_page() {
     let (_alone, farm) = farm().await;
     assert_http_is_answered(&Front::start(&farm, &["status-page"]).1, "/").await;

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use keelhaul_model::{Epoch, ErrorKind, GroupId};
+use rustix::io::Errno;
 
 /// Why a data folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +69,9 @@ pub(crate) enum Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
+        if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
+            return Self::Busy("this node has too many files open");
+        }
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::Disk(Arc::new(error)),
@@ -91,5 +95,16 @@ impl From<Error> for keelhaul_model::Error {
             Error::Closed => ErrorKind::Draining,
         };
         Self::new(kind, error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn p1_h_a_lack_of_file_descriptors_is_no_failure_of_the_disk() {
+        assert!(matches!(io::Error::from(Errno::MFILE).into(), Error::Busy(_)));
+        assert!(matches!(io::Error::from(Errno::IO).into(), Error::Disk(_)));
     }
 }

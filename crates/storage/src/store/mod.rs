@@ -274,6 +274,8 @@ impl Core {
     fn note_failure(&self, error: &Error) {
         if matches!(error, Error::Full) {
             self.space.note_refusal();
+        } else if let Error::Busy(reason) = error {
+            tracing::warn!(reason, "cannot write to the disk just now");
         } else {
             tracing::error!(%error, "cannot write to the disk");
             self.metrics.disk_failures.inc();
