@@ -6,14 +6,17 @@
 //! again meanwhile is spared, however long the keeper is paused.
 //!
 //! The rules take turns, a page each, so a rule that has many objects or that keeps failing does not
-//! hold up the others.
+//! hold up the others. All the rules of one owner share one pace, so that more rules are each
+//! followed less often, and cost the catalog no more.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::{self as catalog, AgedPage, BucketName, WriteKey};
-use keelhaul_model::cluster::ExpiryRule;
+use keelhaul_model::Epoch;
+use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, IdempotencyKey, List};
 use tokio::time::Instant;
@@ -25,9 +28,43 @@ use crate::{Error, Keeper};
 /// More expires objects sooner, and clients' commands wait behind more of them.
 const PARALLEL_DELETES: usize = 64;
 
+/// What a walk counts for in its owner's pace, apart from the objects that it spares.
+const LEAST_COST: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(super) struct Expiry {
     walks: Vec<Walk>,
+    /// Of the map whose rules those are.
+    epoch: Epoch,
+}
+
+impl Expiry {
+    /// Takes up the map's rules. A new one waits its turn behind its owner's others.
+    fn follow(&mut self, map: &ClusterMap) {
+        self.epoch = map.epoch;
+        self.walks.retain(|walk| map.expiry_rules.contains(&walk.rule));
+        let mut counts = HashMap::<_, u32>::new();
+        let rules = map.expiry_rules.iter().filter(|rule| !rule.disabled);
+        let (known, new): (Vec<_>, Vec<_>) =
+            rules.partition(|rule| self.walks.iter().any(|walk| walk.rule == **rule));
+        known.into_iter().for_each(|rule| *counts.entry(owner(rule)).or_default() += 1);
+        for rule in new {
+            let earlier = counts.entry(owner(rule)).or_default();
+            self.walks.push(Walk::new(rule.clone(), Instant::now() + LEAST_COST * *earlier));
+            *earlier += 1;
+        }
+    }
+
+    /// How long a rule rests after its last page.
+    fn rest(&self, rule: &ExpiryRule) -> Duration {
+        let of_owner = self.walks.iter().filter(|walk| owner(&walk.rule) == owner(rule));
+        rest_for(Duration::from_millis(rule.after_ms)).max(of_owner.map(|walk| walk.cost).sum())
+    }
+}
+
+/// A tenant, or `None` for the operator, whose rules have no id.
+fn owner(rule: &ExpiryRule) -> Option<&str> {
+    (!rule.id.is_empty()).then_some(&rule.tenant)
 }
 
 /// How far one rule has got through its objects.
@@ -39,6 +76,8 @@ struct Walk {
     cursor: Vec<u8>,
     /// How many objects have been too young since the start.
     spared: u64,
+    /// The rest that its last whole walk calls for.
+    cost: Duration,
 }
 
 impl Job for Expiry {
@@ -50,19 +89,26 @@ impl Job for Expiry {
         if map.restored.is_some() {
             return Ok(ROUND / 2);
         }
-        self.walks.retain(|walk| map.expiry_rules.contains(&walk.rule));
-        for rule in map.expiry_rules.iter().filter(|rule| !rule.disabled) {
-            if self.walks.iter().all(|walk| walk.rule != *rule) {
-                self.walks.push(Walk::new(rule.clone(), Duration::ZERO));
-            }
+        if map.epoch != self.epoch {
+            self.follow(&map);
         }
         let mut has_failed = false;
-        for walk in self.walks.iter_mut().filter(|walk| walk.due <= Instant::now()) {
-            if let Err(error) = walk.step(keeper).await {
-                let ExpiryRule { tenant, bucket, .. } = &walk.rule;
-                tracing::warn!(tenant, bucket, %error, "an expiry rule failed");
-                (walk.due, has_failed) = (Instant::now() + RETRY_AFTER, true);
+        for index in 0..self.walks.len() {
+            let walk = &mut self.walks[index];
+            if walk.due > Instant::now() {
+                continue;
             }
+            let rest = match walk.step(keeper).await {
+                Ok(()) if !walk.cursor.is_empty() => Duration::ZERO,
+                Ok(()) => self.rest(&self.walks[index].rule),
+                Err(error) => {
+                    let ExpiryRule { tenant, bucket, .. } = &walk.rule;
+                    tracing::warn!(tenant, bucket, %error, "an expiry rule failed");
+                    has_failed = true;
+                    RETRY_AFTER
+                }
+            };
+            self.walks[index].due = Instant::now() + rest;
         }
         // Returning the error would make every rule rest.
         keeper.metrics.failures.get_or_create(&[("task", Self::NAME)]).inc_by(has_failed.into());
@@ -72,17 +118,16 @@ impl Job for Expiry {
 }
 
 impl Walk {
-    fn new(rule: ExpiryRule, rest: Duration) -> Self {
-        Self { rule, due: Instant::now() + rest, cursor: Vec::new(), spared: 0 }
+    fn new(rule: ExpiryRule, due: Instant) -> Self {
+        Self { rule, due, cursor: Vec::new(), spared: 0, cost: LEAST_COST }
     }
 
-    /// Goes through one page. After the last, it rests, and then starts again.
+    /// Goes through one page. After the last, it is at the start again.
     async fn step(&mut self, keeper: &Keeper) -> Result<(), Error> {
         let (spared, next) = apply(keeper, &self.rule, self.cursor.clone()).await?;
         (self.spared, self.cursor) = (self.spared + spared, next);
         if self.cursor.is_empty() {
-            let rest = rest_for(Duration::from_millis(self.rule.after_ms));
-            *self = Self::new(self.rule.clone(), rest.max(rest_after_scan(self.spared)));
+            self.cost = LEAST_COST + rest_after_scan(std::mem::take(&mut self.spared));
         }
         Ok(())
     }
@@ -145,4 +190,31 @@ async fn delete(
         Err(error) => return Err(error.into()),
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn s_7_a_tenants_many_rules_share_one_pace_and_slow_nobody_elses() {
+        let rule = |tenant: &str, id: String| ExpiryRule {
+            tenant: tenant.into(),
+            id,
+            after_ms: 1,
+            ..ExpiryRule::default()
+        };
+        let mut expiry_rules = Vec::from_iter((0..1600).map(|n| rule("rude", n.to_string())));
+        expiry_rules.extend([rule("modest", "only".into()), rule("rude", String::new())]);
+        let (mut expiry, map) =
+            (Expiry::default(), ClusterMap { expiry_rules, ..ClusterMap::default() });
+        // They come a bucket at a time.
+        expiry.follow(&ClusterMap { expiry_rules: map.expiry_rules[..200].into(), ..map.clone() });
+        expiry.follow(&map);
+
+        let (rude, others) = expiry.walks.split_at(1600);
+        assert!(rude.windows(2).all(|pair| pair[1].due >= pair[0].due + LEAST_COST));
+        assert_eq!(expiry.rest(&rude[0].rule), 1600 * LEAST_COST);
+        assert!(others.iter().all(|it| it.due <= Instant::now() && expiry.rest(&it.rule) < ROUND));
+    }
 }
