@@ -212,6 +212,22 @@ fn p1_b_generate_and_apply_both_refuse_to_give_a_shard_other_members() {
     assert!(refusal(cluster.command().args(["admin", "apply", dir])).contains(reason));
 }
 
+#[test]
+fn p1_h_changes_that_are_made_at_once_take_turns_and_a_refused_one_leaves_no_trace() {
+    let cluster = Cluster::builder().gateways(1).storage(7).start();
+    let remove = |name| {
+        let mut command = cluster.command();
+        command.args(["cluster", "remove"]).arg(cluster.dir()).arg(name).spawn().unwrap()
+    };
+    // The coded groups need six of the seven.
+    let removals = ["storage-0", "storage-1", "storage-2"].map(remove);
+    let successes = removals.map(|mut removal| removal.wait().unwrap().success());
+    assert_eq!(successes.iter().filter(|it| **it).count(), 1);
+    assert_eq!(cluster.names("storage").len(), 6);
+    cluster.run(&["cluster", "apply", cluster.dir().to_str().unwrap()]);
+    cluster.wait_healthy();
+}
+
 /// Three machines, which are addresses of the loopback network that no other test has.
 const THREE_MACHINES: &str = r#"
     nodes = [

@@ -2,11 +2,13 @@
 //!
 //! Each change is an edit of the topology file, and then [`Cluster::apply`], which makes the
 //! cluster match that file from any state. So a command that was cut short can be run again.
+//! Commands take turns, since each judges what is safe from a cluster that no other is changing.
 
-use std::fs;
+use std::fs::{self, File};
+use std::path::Path;
 
 use anyhow::{Context, ensure};
-use keelhaul_client::{Client, Config};
+use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_model::ShardId;
 use keelhaul_node::{Role, Shutdown, files};
 use rustix::process::Signal;
@@ -30,7 +32,23 @@ pub enum Part {
     Shard,
 }
 
+/// The file whose lock a command holds for the whole of its change.
+const TURN: &str = "change.lock";
+
 impl Cluster {
+    /// Does `work` to the cluster in `dir`, once no other command is changing it.
+    pub async fn change(
+        dir: &Path,
+        work: impl AsyncFnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let turn = File::create(Self::open(dir)?.dir.join(TURN)).context(TURN)?;
+        if turn.try_lock().is_err() {
+            eprintln!("waiting: another command is changing this cluster");
+            turn.lock().context(TURN)?;
+        }
+        work(&mut Self::open(dir)?).await
+    }
+
     /// Adds `count` new parts to the topology, and gives their nodes' names.
     pub fn add(&mut self, part: Part, count: usize) -> anyhow::Result<Vec<String>> {
         self.edit(|dir, topology| {
@@ -58,21 +76,31 @@ impl Cluster {
         })
     }
 
-    /// Marks a node, or `shard-N`, as one that is to be left with no work and no data.
-    pub fn drain(&mut self, name: &str) -> anyhow::Result<()> {
+    /// Leaves a node, or `shard-N`, with no work and no data.
+    pub async fn drain(&mut self, name: &str) -> anyhow::Result<()> {
+        let before = self.topology.clone();
         self.edit(|_, topology| {
             let mut nodes =
                 topology.nodes.iter_mut().filter(|node| is_part_of(node, name)).peekable();
             ensure!(nodes.peek().is_some(), "there is no node or shard {name:?}");
             nodes.for_each(|node| node.drain = true);
             Ok(())
-        })
+        })?;
+        let applied = self.apply(true).await;
+        let kind = |error: &anyhow::Error| error.downcast_ref().map(keelhaul_client::Error::kind);
+        if applied.as_ref().is_err_and(|error| kind(error) == Some(ErrorKind::Invalid)) {
+            // Left in the topology, it would have every later change refused too.
+            self.edit(|_, topology| {
+                *topology = before;
+                Ok(())
+            })?;
+        }
+        applied
     }
 
     /// Drains a node or a shard, stops it, and deletes its folder.
     pub async fn remove(&mut self, name: &str) -> anyhow::Result<()> {
-        self.drain(name)?;
-        self.apply(true).await?;
+        self.drain(name).await?;
         let leaving =
             || self.topology.nodes.iter().zip(&self.units).filter(|(n, _)| is_part_of(n, name));
         let folders: Vec<_> =
@@ -145,7 +173,7 @@ impl Cluster {
     /// Changes the topology file, and then all that is generated from it.
     fn edit<T>(
         &mut self,
-        edit: impl FnOnce(&std::path::Path, &mut Topology) -> anyhow::Result<T>,
+        edit: impl FnOnce(&Path, &mut Topology) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let _lock = lock(&self.dir)?;
         let mut topology = Self::open(&self.dir)?.topology;

@@ -100,10 +100,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             cluster.add(part, count)?.iter().for_each(|name| println!("{name}"));
             cluster.apply(!no_wait).await
         }),
-        Command::Drain { dir, name } => change(&dir, async |cluster| {
-            cluster.drain(&name)?;
-            cluster.apply(true).await
-        }),
+        Command::Drain { dir, name } => change(&dir, async |cluster| cluster.drain(&name).await),
         Command::Remove { dir, name } => change(&dir, async |cluster| cluster.remove(&name).await),
         Command::Replace { dir, name } => change(&dir, async |cluster| {
             cluster.replace(&name)?;
@@ -121,7 +118,7 @@ fn change(
     dir: &Path,
     work: impl AsyncFnOnce(&mut Cluster) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    runtime::block_on(Some(1), work(&mut Cluster::open(dir)?))
+    runtime::block_on(Some(1), Cluster::change(dir, work))
 }
 
 fn up(mut args: Up) -> anyhow::Result<()> {
