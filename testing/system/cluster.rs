@@ -60,6 +60,7 @@ fn a_cluster_goes_down_and_comes_up_with_its_addresses_and_its_data() {
     cluster.run(&["cluster", "up", dir, "--detach"]);
     assert!(cluster.nodes().iter().zip(&before).all(|(now, then)| now.address == then.address));
     assert_eq!(cluster.run(&["cat", "kh://notes/note.txt"]), "kept");
+    assert!(!fs::read_to_string(cluster.node("catalog-0-0").log).unwrap().contains("Corruption"));
 }
 
 #[test]
@@ -287,12 +288,24 @@ fn each_machine_starts_its_nodes_from_its_bundle_alone() {
 
     machines.run("machine down bundles/m1 --force");
     assert_eq!(machines.run("machine status bundles/m1").matches("down").count(), 3);
-    refusal(&mut machines.command("machine up bundles/m1 --create --detach"));
+    let said = refusal(&mut machines.command("machine up bundles/m1 --create --detach"));
+    assert!(said.contains("created only once") && !said.contains("starting"), "{said}");
     // Bundles that are written again keep their data.
     fs::rename(path("elsewhere"), path("farm/nodes")).unwrap();
     machines.run("generate topology.toml farm --bundles bundles");
     machines.run("machine up bundles/m1 --detach");
     wait_until("the cluster is healthy again", is_healthy);
+    assert!(machines.run("cat kh://notes/topology.toml").contains(&subnet));
+
+    let shard = r#"{ name = "new-{0..2}", role = "catalog", shard = 1, machine = "m{1..3}", port = 7422 },"#;
+    let grown = THREE_MACHINES
+        .replace("SUBNET", &subnet)
+        .replace("nodes = [", &format!("nodes = [{shard}"));
+    fs::write(path("topology.toml"), grown).unwrap();
+    let advice = machines.run("generate topology.toml farm --bundles bundles");
+    assert!(advice.contains("--create") && advice.contains("m1, m2, m3"), "{advice}");
+    (1..=3).for_each(|n| drop(machines.run(&format!("machine up bundles/m{n} --create --detach"))));
+    machines.run("admin apply farm");
     assert!(machines.run("cat kh://notes/topology.toml").contains(&subnet));
 }
 

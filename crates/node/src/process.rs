@@ -17,7 +17,10 @@ pub type Shutdown = tokio_util::sync::CancellationToken;
 /// `KEELHAUL_LOG_FORMAT=json` makes each line a JSON object.
 pub fn init_logging(default: Level) {
     let chosen = std::env::var("KEELHAUL_LOG").ok().and_then(|text| text.parse().ok());
-    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(default));
+    // At each start raft-engine warns of "corruption" where the used part of its last file ends.
+    // A catalog member has its own check for real damage there.
+    let usual = || Targets::new().with_default(default).with_target("raft_engine", Level::ERROR);
+    let filter = chosen.unwrap_or_else(usual);
     // The S3 library logs presigned URLs, and the signature that a forged request should have had.
     let filter = filter.with_target("s3s", LevelFilter::OFF);
     // A full disk under the log must not take the node down with it.

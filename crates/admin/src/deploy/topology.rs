@@ -204,12 +204,19 @@ impl Topology {
     pub(crate) fn check_nodes(&self) -> anyhow::Result<()> {
         let mut names = HashSet::new();
         let mut ports = BTreeMap::new();
-        for Node { name, role, machine, port, shard, .. } in &self.nodes {
+        let mut folders = BTreeMap::new();
+        for Node { name, role, machine, port, shard, data_dir, .. } in &self.nodes {
             keelhaul_node::pki::check_name(name)?;
             ensure!(names.insert(name), "two nodes are called {name}");
             ensure!(self.machines.contains_key(machine), "{name}: there is no machine {machine:?}");
             ensure!(shard.is_none() || *role == Role::Catalog, "{name}: a {role} has no shard");
             ensure!((1..=u16::MAX - PORTS_PER_NODE).contains(port), "{name}: bad port {port}");
+            // A relative one is inside the node's own folder.
+            if let Some(folder) = data_dir.as_ref().filter(|it| it.is_absolute())
+                && let Some(other) = folders.insert((machine, folder), name)
+            {
+                bail!("{other} and {name} both keep their data in {}", folder.display());
+            }
             for port in *port..port + PORTS_PER_NODE {
                 if let Some(other) = ports.insert((machine, port), name) {
                     bail!("{other} and {name} both use port {port}; each takes {PORTS_PER_NODE}");
@@ -266,6 +273,13 @@ mod tests {
         assert!(storage.contains("3 failure domains, not 2"), "{storage}");
         let root = problem(|t| t.nodes.iter_mut().for_each(|n| n.drain = n.role == Role::Catalog));
         assert!(root.contains("shard 0 cannot be drained"), "{root}");
+    }
+
+    #[test]
+    fn two_nodes_of_one_machine_cannot_share_a_data_folder() {
+        let shared =
+            problem(|t| t.nodes.iter_mut().for_each(|n| n.data_dir = Some("/disk".into())));
+        assert!(shared.contains("both keep their data in /disk"), "{shared}");
     }
 
     #[test]

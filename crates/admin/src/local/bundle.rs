@@ -20,10 +20,13 @@ impl Cluster {
         Ok(Self { units, dir, topology, topology_text: String::new() })
     }
 
-    /// Prepares the data folders of the catalog members. One that has ever served is refused.
+    /// Prepares the data folders of the catalog members that have never been started here. If all
+    /// have been, perhaps too early, it prepares them all, but one that has ever served is refused.
     pub fn create_members(&self) -> anyhow::Result<()> {
         let _lock = lock(&self.dir)?;
-        self.units.iter().filter(|unit| unit.role == Role::Catalog).try_for_each(Unit::create)
+        let members = || self.units.iter().filter(|unit| unit.role == Role::Catalog);
+        let has_new = members().any(|member| !member.has_run());
+        members().filter(|member| !(has_new && member.has_run())).try_for_each(Unit::create)
     }
 
     /// Starts whichever nodes are down. They may not serve until other machines have done the same.

@@ -5,6 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, anyhow};
 use keelhaul_model::ShardId;
@@ -31,6 +32,8 @@ pub struct Unit {
     metrics: String,
     folder: PathBuf,
     pub(super) data_dir: PathBuf,
+    /// Where in its log the run begins that this process last started.
+    log_start: AtomicU64,
 }
 
 /// An entry of `cluster status`.
@@ -79,6 +82,7 @@ impl Unit {
             shard: is_member.then(|| node.shard.unwrap_or(ShardId(0))),
             pid: PidFile::new(folder.join("pid")),
             arguments: vec![node.role.as_str().into(), "--config".into(), config],
+            log_start: AtomicU64::new(0),
             address: topology.address(node),
             metrics: topology.machine(node).address(node.metrics_port()),
             data_dir: folder.join(node.data_dir()),
@@ -153,6 +157,7 @@ impl Unit {
 
     fn command(&self) -> anyhow::Result<Command> {
         let log = File::options().create(true).append(true).open(self.log())?;
+        self.log_start.store(log.metadata()?.len(), Ordering::Relaxed);
         let mut command = Command::new(std::env::current_exe()?);
         command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
@@ -181,7 +186,8 @@ impl Unit {
     pub(super) fn failure(&self, what: &str) -> anyhow::Error {
         let read_tail = || -> io::Result<String> {
             let mut log = File::open(self.log())?;
-            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+            let start = log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES);
+            log.seek(SeekFrom::Start(start.max(self.log_start.load(Ordering::Relaxed))))?;
             let mut tail = Vec::new();
             log.read_to_end(&mut tail)?;
             Ok(String::from_utf8_lossy(tail.trim_ascii_end()).into_owned())

@@ -1,10 +1,11 @@
 //! `keelhaul generate`
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use keelhaul_node::{Role, config};
 
-use keelhaul_admin::deploy::{self, Setting, Shards, Topology};
+use keelhaul_admin::deploy::{self, Node, Setting, Shards, Topology};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -29,6 +30,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     args.set.iter().try_for_each(|setting| topology.set(setting))?;
     let last = deploy::roster(&args.dir)?.filter(|_| !args.new_catalog);
     let known_shards = last.map_or(0, |roster| roster.shards.len());
+    let is_new = |node: &&Node| {
+        let shard = node.shard.unwrap_or_default().0 as usize;
+        node.role == Role::Catalog && shard >= known_shards && !node.drain
+    };
     let shards = if args.new_catalog { Shards::MadeAnew } else { Shards::Kept };
     deploy::generate(&topology, &args.dir, shards)?;
 
@@ -42,6 +47,12 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         println!("Copy each folder in {} to its machine, and there run", out.display());
         let create = if known_shards == 0 { " --create    # --create only this once" } else { "" };
         println!("    keelhaul machine up FOLDER{create}");
+        let hosts =
+            BTreeSet::from_iter(topology.nodes.iter().filter(is_new).map(|it| &*it.machine));
+        if known_shards > 0 && !hosts.is_empty() {
+            let hosts = Vec::from_iter(hosts).join(", ");
+            println!("Add --create, only this once, where a new shard has members: {hosts}");
+        }
         return Ok(());
     }
     println!("Copy each node's folder to its machine, and start the nodes in any order.");
@@ -51,8 +62,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         for node in topology.nodes.iter().filter(|node| node.machine == *name) {
             let config = deploy::config_path(&args.dir, &node.name);
             let command = format!("keelhaul {} --config {}", node.role, config.display());
-            let is_new = node.shard.unwrap_or_default().0 as usize >= known_shards && !node.drain;
-            if node.role == Role::Catalog && is_new {
+            if is_new(&node) {
                 println!("    {command} --create    # only this once");
             }
             println!("    {command}");
