@@ -25,7 +25,7 @@ use crate::domains::Domains;
 use crate::own_status::OwnStatus;
 use crate::placement::{self, NodeState};
 use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
-use crate::survey::Survey;
+use crate::survey::{GroupSurvey, Survey};
 use crate::timers::ROUND;
 use crate::{Keeper, roster};
 
@@ -63,23 +63,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         problems.push("no keeper leads, so nothing is repaired or audited".to_owned());
     }
     problems.extend(audit_problems(&survey));
-    let domains = Domains::of(&map);
-    if let crowded @ 1.. = domains.crowded_groups(&map) {
-        problems.push(format!(
-            "{crowded} groups have members that share a failure domain; they move apart while \
-             every storage node answers, and other domains have room"
-        ));
-    }
-
     let group_surveys = survey.group_surveys();
-    let (short, unverified) =
-        short::count(keeper, &domains, &group_surveys, !problems.is_empty()).await;
-    if short > 0 {
-        problems.push(format!("{short} chunks are short of copies or pieces"));
-    }
-    if unverified > 0 {
-        problems.push(format!("{unverified} groups could not be compared"));
-    }
+    let short = check_chunks(keeper, &map, &group_surveys, &mut problems).await;
     let mut changes = roster::changes_under_way(&map, groups_are_due(keeper, &survey));
     changes.extend(agreement::refused_move(keeper, &shards).await);
     let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
@@ -110,6 +95,32 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         shards,
         nodes,
     }
+}
+
+/// Adds to `problems` what is wrong with the copies and pieces. Gives how many chunks are short of any.
+async fn check_chunks(
+    keeper: &Keeper,
+    map: &ClusterMap,
+    group_surveys: &[GroupSurvey],
+    problems: &mut Vec<String>,
+) -> u64 {
+    let domains = Domains::of(map);
+    if let crowded @ 1.. = domains.crowded_groups(map) {
+        problems.push(format!(
+            "{crowded} groups have members that share a failure domain; they move apart while \
+             every storage node answers, and other domains have room"
+        ));
+    }
+
+    let (short, unverified) =
+        short::count(keeper, &domains, group_surveys, !problems.is_empty()).await;
+    if short > 0 {
+        problems.push(format!("{short} chunks are short of copies or pieces"));
+    }
+    if unverified > 0 {
+        problems.push(format!("{unverified} groups could not be compared"));
+    }
+    short
 }
 
 fn listed(objects: &[cluster::LostObject]) -> Vec<LostObject> {
