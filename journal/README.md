@@ -126,6 +126,7 @@ than the times.
 | [A range of keys is copied while it is written, and no process locks the move](range-moves.md) | Pausing writes for the whole copy took 11 s for 100,000 objects. |
 | [A key range moves as files and a log of changes](moves-by-files.md) | Copying row by row would have taken hours. |
 | [A move of a key range is called off by removing its destination](calling-off-a-move.md) | A lost destination had left a move that could never end. |
+| [A shard's members are fixed, and keys move only to a place that is empty](fixed-shards.md) | Old rows had brought deleted objects back. |
 | [A restore writes the catalog's records anew, and holds back collection](restore.md) | An image of its files would repeat versions, and have later uploads deleted. |
 
 ## Operations on objects and buckets
@@ -159,9 +160,12 @@ than the times.
 | [A storage node paces its own repairs, and gives way to clients](pacing-repair.md) | Repair had multiplied the wait of small puts. |
 | [The health report is made afresh for each request](health-report.md) | Scripts wipe the next node as soon as they see "healthy". |
 | [A report that is true in both directions](true-health-report.md) | Lost means known to be gone, and garbage is never taken for a lack of copies. |
+| [The health report reads every key range, and compares storage nodes' epochs with the map](health-by-observation.md) | A shard that had been made anew passed for healthy. |
+| [A node stops when its files are removed](removed-files.md) | Writes had been saved into files that no start would find. |
 | [The keeper keeps checking that the disks have every chunk that the catalog names](audit-of-the-disks.md) | 200 of 300 objects were unreadable while the cluster called itself healthy. |
 | [When failure domains change, copies move until they are apart](failure-domains.md) | Losing one rack had lost objects. |
 | [An upload is stopped from committing before its chunks are deleted](collection.md) | So no clock decides whether a deletion is safe. |
+| [Storage nodes remember how far each shard has come](watermarks.md) | An old copy of a shard had made the sweep delete newer objects. |
 | [Orphaned chunks are found with a Bloom filter of the catalog](finding-orphans.md) | Asking about each chunk would add three reads to every write. |
 | [A replaced version is collected with no fence](collecting-old-versions.md) | Its upload has committed, and cannot do so again. |
 | [A fence is removed within minutes, unless an older upload is still running](removing-old-fences.md) | They had piled up for a day. |

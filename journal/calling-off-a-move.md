@@ -5,6 +5,7 @@ that owns no keys yet, is given up. There is no command for it. The source keeps
 move was called off, which every later step of that move checks.
 
 **Status:** decided in the first version, and still in force.
+[Any destination with old rows](fixed-shards.md) is now refused.
 
 ## The problem
 

@@ -35,3 +35,11 @@ of gateways, and a time in the map would have needed their clocks to agree. Inst
 waits 100 ms between its read and its compare-and-swap. It succeeds only if nobody changed the map
 meanwhile, so the whole cluster makes at most ten a second, and keepers and operators, who do not
 wait, always win.
+
+## Keeping tenants from crowding the catalog
+
+Each rule used to rest by itself. An auditor gave one tenant 1,600 rules of a millisecond, on empty
+buckets, and the keeper then sent the catalog 17,700 queries a second for ever. A least age for a
+rule would have broken short rules that are useful, and not bounded a tenant whose rules all cover
+one large bucket. So a rule now rests for the sum of what all its tenant's rules cost: a tenth of a
+second each, and a second for every 2,000 objects that they spared.

@@ -63,6 +63,10 @@ from cooperative scheduling. The test then passed 20 runs of 20. **A wrong guess
 a semaphore which was only yielding had been taken for a full one. A unit test of that passed
 without its fix.
 
+A monitoring port allows only 128 silent connections. An auditor's had used up a storage node's file
+descriptors, after the limit on those was lowered, and the node had taken that for a failing disk.
+It now answers `Busy`.
+
 ## Limits
 
 - Strangers that send a byte, or finish TLS, still delay a new client by up to about two seconds for

@@ -1,0 +1,47 @@
+# Storage nodes remember how far each shard has come, so an old copy of one deletes nothing
+
+Once a second the keeper raises a number in each shard, its *watermark*, and tells the storage
+nodes. A shard whose watermark is lower than they remember has gone back in time. The keeper then
+reports it, and deletes nothing on the catalog's word until an operator has acted.
+
+**Status:** decided in the second version, and still in force.
+
+## The problem
+
+[Collection](collection.md) is safe if a shard never forgets a commit. An auditor started all the
+members of a shard on old copies of their folders, and later put the real ones back. Meanwhile the
+sweep had deleted the chunks of 21 of 96 objects, and 31 when the shard was the root. That is
+outside the promises, but it turned a mistake that could have been undone into a loss.
+
+## The options
+
+We chose by argument, and built only the last.
+
+| The evidence | Verdict |
+|---|---|
+| The chunks themselves: spare those that were written while the shard, by its own account, was down | Real orphans are made at just such times, and would stay for ever. |
+| The storage nodes' minimum epochs | They show only an old root, and only if a group has moved since. |
+| The shard's logical clock, or its place in the log | An old copy goes on counting, and passes the mark if no keeper looks in time. |
+| A mark in the cluster map | Every node would fetch a new map each second, and the root cannot be checked against itself. |
+| **A number that only the keeper raises, kept by the storage nodes** | It cannot catch up by itself. It travels with the status request that is sent each second anyway. |
+
+It costs one read and one write for each shard each second, and two syncs on each storage node each
+minute.
+
+## No state to clear
+
+"Behind" is worked out anew each time, and is not recorded. So putting the real folders back ends it
+with no command. To keep the old ones, the operator runs `resume-collection`, which marks every
+shard as *accepted*, and the keeper raises each above what is remembered. A new shard begins as
+accepted, since an earlier one may have had its number.
+
+Watermarks are not raised while a [restore](restore.md) holds collection. The folders from before
+the restore therefore still pass, and the runbook's way back needs no command either.
+
+## Limits
+
+- An old shard still answers clients, with old answers. To stop that, every commit would need a
+  record outside its shard.
+- A copy from the last second or two passes. After every keeper and storage node has crashed, so
+  does one from the last minute.
+- The keeper notices within about a second. A chunk that falls due in that second can still go.
