@@ -104,7 +104,7 @@ pub async fn run(
         map_edits: Default::default(),
         moved: Default::default(),
         audit_progress: Default::default(),
-        witness: Default::default(),
+        watermarks: Default::default(),
     });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
@@ -128,7 +128,7 @@ struct Keeper {
     /// The epoch of each group's latest move that this keeper has seen to its end.
     moved: parking_lot::Mutex<HashMap<GroupId, Epoch>>,
     audit_progress: own_status::AuditProgress,
-    witness: watermarks::Witness,
+    watermarks: watermarks::KnownWatermarks,
 }
 
 impl Keeper {

@@ -90,8 +90,8 @@ impl Roster {
         } else if self.shards.iter().any(Vec::is_empty) {
             "a shard has no members".to_owned()
         } else {
-            self.check_members(&map.shards)?;
-            return self.check_shards().map_err(Error::Roster);
+            self.check_shards().map_err(Error::Roster)?;
+            return self.check_members(&map.shards);
         };
         Err(Error::Roster(problem))
     }

@@ -73,6 +73,8 @@ pub enum WarningKind {
     MemberFull,
     /// New uploads get a narrower code than the cluster once had, or none.
     NarrowerCoding,
+    /// The reporting keeper's config gives clients no time for something.
+    ZeroTime,
     /// A kind that a later version has added.
     #[serde(other)]
     Other,

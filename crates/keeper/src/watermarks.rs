@@ -16,14 +16,14 @@ use crate::survey::Survey;
 
 /// What this keeper knows of the watermarks.
 #[derive(Default)]
-pub(crate) struct Witness {
+pub(crate) struct KnownWatermarks {
     /// The highest that each shard is known to have reached, by shard id.
     reached: Mutex<BTreeMap<u32, u64>>,
     /// This keeper has compared the shards with those since it began to lead, and none is behind.
     is_trusted: watch::Sender<bool>,
 }
 
-impl Witness {
+impl KnownWatermarks {
     /// Takes in what the storage nodes remember.
     pub(crate) fn hear(&self, survey: &Survey) {
         let remembered = survey.statuses.values().flatten().flat_map(|it| &it.watermarks);

@@ -1,4 +1,4 @@
-//! An operator's mistakes with data folders. They lose nothing, and the report shows them.
+//! An operator's mistakes with data folders and settings. They lose nothing, and the report shows them.
 
 use std::fs;
 use std::path::Path;
@@ -171,4 +171,10 @@ fn p1_h_a_storage_node_stops_when_a_data_file_is_removed_while_it_runs() {
     cluster.wait_healthy();
     cluster.restart_all();
     cluster.verify();
+}
+
+#[test]
+fn p3_g_a_retention_of_no_time_gets_a_warning() {
+    let cluster = Cluster::builder().gateways(1).storage(3).set("keeper.retention=0s").start();
+    cluster.wait_status("it warns", |status| status["warnings"][0]["kind"] == "zero_time");
 }

@@ -34,13 +34,13 @@ trait Job {
 /// Runs every job, until it is dropped.
 pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
     let (watch, observations) = watch::Watch::new();
-    keeper.witness.set_trust(false);
+    keeper.watermarks.set_trust(false);
     let while_trusted = async {
         loop {
-            keeper.witness.until_trust_is(true).await;
+            keeper.watermarks.until_trust_is(true).await;
             tokio::select! {
                 biased;
-                () = keeper.witness.until_trust_is(false) => {}
+                () = keeper.watermarks.until_trust_is(false) => {}
                 () = run_on_catalog(keeper) => {}
             }
         }

@@ -67,7 +67,7 @@ impl Job for Watch {
             digests: true,
             skip_from_ms: now_ms.saturating_sub(UNSETTLED_MS),
             skip_to_ms: now_ms + UNSETTLED_MS,
-            watermarks: keeper.witness.all(),
+            watermarks: keeper.watermarks.all(),
             ..Status::default()
         };
         let survey = Survey::take(&keeper.storage, keeper.map(), &settled).await;

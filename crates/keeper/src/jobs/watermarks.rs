@@ -38,10 +38,10 @@ impl Watermarks {
         may_raise: bool,
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
-        let reached = keeper.witness.reached(id);
+        let reached = keeper.watermarks.reached(id);
         let found = watermarks.read(id).await?;
         if found < reached && !shard.accepted {
-            keeper.witness.set_trust(false);
+            keeper.watermarks.set_trust(false);
             if self.behind.lock().insert(id) {
                 tracing::error!(shard = %id, found, reached, "a shard has gone back in time");
             }
@@ -50,7 +50,7 @@ impl Watermarks {
         self.behind.lock().remove(&id);
         let next = found.max(reached).saturating_add(if shard.accepted { LEAP } else { 1 });
         let is_raised = may_raise && watermarks.raise(id, found, next).await?;
-        keeper.witness.record(id, if is_raised { next } else { found });
+        keeper.watermarks.record(id, if is_raised { next } else { found });
         Ok(is_raised)
     }
 }
@@ -60,7 +60,7 @@ impl Job for Watermarks {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let (seen, map) = (self.observations.next().await, keeper.map());
-        keeper.witness.hear(&seen.survey);
+        keeper.watermarks.hear(&seen.survey);
         // With nobody to compare it with, an old shard would be raised until it passed.
         let may_raise = seen.survey.statuses.values().any(Result::is_ok);
         let compare = async |shard: &Shard| {
@@ -72,7 +72,7 @@ impl Job for Watermarks {
 
         let behind = self.behind.get_mut();
         behind.retain(|id| watched(&map).any(|shard| shard.id == *id));
-        keeper.witness.set_trust(behind.is_empty());
+        keeper.watermarks.set_trust(behind.is_empty());
         if !leapt.is_empty() {
             let update = keeper.edit_map(|map| {
                 map.shards.iter_mut().for_each(|it| it.accepted &= !leapt.contains(&it.id));

@@ -33,9 +33,9 @@ pub(super) async fn old_shards(
     survey: &Survey,
     shards: &[ShardReport],
 ) -> Vec<String> {
-    keeper.witness.hear(survey);
+    keeper.watermarks.hear(survey);
     let compare = async |&Shard { id, .. }: &Shard| {
-        let reached = keeper.witness.reached(id);
+        let reached = keeper.watermarks.reached(id);
         let found = timeout(ROUND, keeper.catalog.watermarks().read(id)).await.ok()?.ok()?;
         (found < reached).then(|| {
             format!(

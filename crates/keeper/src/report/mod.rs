@@ -53,7 +53,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     problems.extend(old_shards);
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards));
-    let warnings = warnings::all(&survey, &members, keeper.config.erasure_coding);
+    let warnings = warnings::all(&survey, &members, &keeper.config);
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
     problems

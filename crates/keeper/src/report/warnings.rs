@@ -5,14 +5,14 @@ use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 
 use super::member_name;
-use crate::placement;
 use crate::status::{Warning, WarningKind};
 use crate::survey::Survey;
+use crate::{Config, placement};
 
 pub(super) fn all(
     survey: &Survey,
     members: &[(ShardId, MemberStatus)],
-    is_coding: bool,
+    config: &Config,
 ) -> Vec<Warning> {
     let mut warnings = of_disks(survey);
     for (shard, member) in members.iter().filter(|(_, member)| member.is_full) {
@@ -23,7 +23,8 @@ pub(super) fn all(
             "its disk or its quota is nearly used up",
         ));
     }
-    warnings.extend(of_coding(&survey.map).filter(|_| is_coding));
+    warnings.extend(of_coding(&survey.map).filter(|_| config.erasure_coding));
+    warnings.extend(of_times(config));
     warnings
 }
 
@@ -53,6 +54,21 @@ fn of_coding(map: &ClusterMap) -> Option<Warning> {
     let widest = map.groups.iter().map(|group| group.scheme()).max_by_key(|it| it.pieces())?;
     let message = placement::narrowing(widest, map.scheme())?;
     Some(Warning { kind: WarningKind::NarrowerCoding, node: None, message })
+}
+
+/// No time makes the cluster unsafe, so none is refused. But these leave clients no time at all.
+fn of_times(config: &Config) -> impl Iterator<Item = Warning> {
+    let times = [
+        ("abandon_after", config.abandon_after),
+        ("multipart_expiry", config.multipart_expiry),
+        ("retry_window", config.retry_window),
+        ("retention", config.retention),
+        ("feed_retention", config.feed_retention),
+    ];
+    times.into_iter().filter(|(_, time)| time.0.is_zero()).map(|(field, _)| {
+        let message = format!("its `{field}` is 0, so some requests will fail for no other reason");
+        about(&config.node.name, WarningKind::ZeroTime, &message)
+    })
 }
 
 fn about(node: &str, kind: WarningKind, message: &str) -> Warning {
