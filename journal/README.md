@@ -157,6 +157,7 @@ than the times.
 | [A storage node answers for its status on threads of their own](status-threads.md) | Busy nodes had been taken for dead. |
 | [The keeper finds what to repair by comparing nodes, and keeps no queue](repair.md) | A queue is wrong after a wiped disk or a lost message. |
 | [Moving a placement group is a repair](moving-a-group.md) | So there is no progress to record or recover. |
+| [A storage node that is removed while it is dead counts as an empty disk](giving-up-dead-nodes.md) | Two dead nodes could never be removed. |
 | [A storage node paces its own repairs, and gives way to clients](pacing-repair.md) | Repair had multiplied the wait of small puts. |
 | [The health report is made afresh for each request](health-report.md) | Scripts wipe the next node as soon as they see "healthy". |
 | [A report that is true in both directions](true-health-report.md) | Lost means known to be gone, and garbage is never taken for a lack of copies. |

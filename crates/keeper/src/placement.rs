@@ -120,14 +120,20 @@ pub(crate) fn begin_moves(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> Nod
 
 fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, state_of: impl Fn(NodeId) -> NodeState) {
     let mut loads = Loads::of(map, scheme);
+    let given_up = crate::roster::given_up(map);
     let mut groups: Vec<_> = map.groups.iter_mut().filter(|it| it.scheme() == scheme).collect();
     let answers = |node| !matches!(state_of(node), NodeState::Silent | NodeState::Dead);
     let fit = |node| state_of(node) == NodeState::Fit;
     // When half the nodes seem gone, the trouble is more likely with the network or the keeper.
-    if 2 * map.storage_nodes.iter().filter(|node| answers(node.id)).count() <= loads.groups.len() {
+    let expected = loads.groups.keys().filter(|node| !given_up.contains(node)).count();
+    if 2 * map.storage_nodes.iter().filter(|node| answers(node.id)).count() <= expected {
         return;
     }
-    for group in groups.iter_mut().filter(|group| group.members.iter().any(|&m| answers(m))) {
+    // A group with nothing to copy from waits for its members, unless they will never be back.
+    let may_move = |members: &[NodeId]| {
+        members.iter().any(|&it| answers(it)) || members.iter().all(|it| given_up.contains(it))
+    };
+    for group in groups.iter_mut().filter(|group| may_move(&group.members)) {
         for dead in group.members.clone().into_iter().filter(|&m| state_of(m) == NodeState::Dead) {
             if let Some(newcomer) = loads.best_partner(&others(group, dead), fit) {
                 loads.replace(group, dead, newcomer);

@@ -192,7 +192,9 @@ impl Roster {
         }
         for node in &mut map.storage_nodes {
             let listed = self.storage.get(&node.name);
-            (node.leaving, node.draining) = (listed.is_none(), listed.is_none_or(|it| it.drain));
+            let is_draining = listed.is_none_or(|it| it.drain);
+            node.silent_since_drain = is_draining && (node.silent_since_drain || !node.draining);
+            (node.leaving, node.draining) = (listed.is_none(), is_draining);
             if let Some(listed) = listed {
                 node.address.clone_from(&listed.address);
                 node.domain.clone_from(&listed.domain);
@@ -237,6 +239,12 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
         }
     }
     changes
+}
+
+/// The storage nodes that an operator drained or removed when they were already dead, and so does
+/// not expect back. One that fails while it drains is not among them: it may only be restarting.
+pub(crate) fn given_up(map: &ClusterMap) -> HashSet<NodeId> {
+    map.storage_nodes.iter().filter(|it| it.silent_since_drain && it.down).map(|it| it.id).collect()
 }
 
 /// The storage nodes that have a part in any group.

@@ -9,6 +9,7 @@ use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::{Column, Holder};
 use keelhaul_model::{Epoch, Error, GroupId, NodeId};
 
+use crate::roster;
 use crate::storage_admin::StorageAdmin;
 
 pub(crate) struct Survey {
@@ -28,6 +29,8 @@ pub(crate) struct GroupSurvey {
     /// moved, or have come back with an old disk. A member is a stray too, if it still holds the
     /// pieces of a position that it had before.
     pub(crate) strays: Vec<(Holder, GroupDigest)>,
+    /// How many leavers did not answer, and are [given up](roster::given_up).
+    pub(crate) given_up: usize,
 }
 
 impl Survey {
@@ -98,11 +101,21 @@ impl Survey {
 
     /// One for each group, in order.
     pub(crate) fn group_surveys(&self) -> Vec<GroupSurvey> {
+        let mut given_up = roster::given_up(&self.map);
+        given_up.retain(|node| self.status(*node).is_none());
         let survey_group = |(number, group): (GroupId, &Group)| {
             let digest = |it: Holder| Some((it, digest_of(self.status(it.node)?, it.column)));
             let members = group.members_of(number).filter_map(digest).collect();
             let leavers = group.leavers_of(number).filter_map(digest).collect();
-            GroupSurvey { number, group: group.clone(), members, leavers, strays: Vec::new() }
+            let given_up = group.leavers.iter().filter(|node| given_up.contains(node)).count();
+            GroupSurvey {
+                number,
+                group: group.clone(),
+                members,
+                leavers,
+                strays: Vec::new(),
+                given_up,
+            }
         };
         let mut group_surveys: Vec<_> = self.map.groups_by_id().map(survey_group).collect();
         for (&node, status) in &self.statuses {
@@ -142,10 +155,12 @@ impl GroupSurvey {
     ///
     /// A coded chunk is saved on all members but one. So with as many unheard as there are pieces of
     /// parity, enough refuse old epochs to stop any write, and enough are heard to show every chunk.
+    ///
+    /// A node that is given up counts as one that was heard, and holds nothing.
     pub(crate) fn can_finish_move(&self) -> bool {
         let unheard = self.group.scheme().parity().max(1);
         self.members.len() == self.group.members.len()
-            && self.leavers.len() + unheard >= self.group.leavers.len()
+            && self.leavers.len() + self.given_up + unheard >= self.group.leavers.len()
     }
 
     /// The members, then the leavers, then the strays.

@@ -78,6 +78,13 @@ impl Harness {
         }
     }
 
+    /// Deletes one object.
+    pub(crate) fn forget(&self, name: &str) {
+        self.saved.lock().expect("no panic").remove(name);
+        let delete = self.client.delete(BUCKET, name, Default::default());
+        assert!(self.runtime.block_on(delete).expect("a delete").is_some());
+    }
+
     /// Runs `faults` while new objects are saved without a break. Every write must succeed.
     pub fn under_load<T>(&self, faults: impl FnOnce() -> T) -> T {
         /// Ends the load even if `faults` panics.

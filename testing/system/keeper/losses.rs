@@ -256,3 +256,37 @@ fn p1_h_a_keeper_takes_office_and_collects_while_the_root_shard_is_full() {
     cluster.delete("kept");
     cluster.wait_exact();
 }
+
+/// Deletes the first storage nodes from the topology, and gives the cluster its new roster.
+fn begin_to_remove(cluster: &Harness, count: usize) {
+    let path = cluster.dir().join("roster.json");
+    let mut roster: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    roster["revision"] = 2.into();
+    let storage = roster["storage"].as_object_mut().unwrap();
+    (0..count).for_each(|n| drop(storage.remove(&format!("storage-{n}"))));
+    let id = fs::read_to_string(cluster.dir().join("cluster-id")).unwrap();
+    let json = serde_json::to_vec(&roster).unwrap();
+    cluster.runtime.block_on(cluster.client.admin_apply(id.trim(), &json)).unwrap();
+}
+
+fn is_settled(status: &Value) -> bool {
+    status["changes"].as_array().is_some_and(Vec::is_empty)
+}
+
+#[test]
+fn p1_c_several_dead_nodes_can_be_removed_and_what_only_they_had_is_named() {
+    let cluster = Harness::start(Cluster::builder().storage(6).set("keeper.dead_after=3s"));
+    cluster.fill("objects", 200);
+    cluster.wait_healthy();
+    (0..3).for_each(|n| cluster.kill(&format!("storage-{n}")));
+    begin_to_remove(&cluster, 3);
+    let status = cluster.wait_status("they have gone, and the rest is audited", |status| {
+        is_settled(status) && status["unreachable_chunks"] == 0 && !has_problem(status, "the audit")
+    });
+    // One group in twenty had all three, if they are spread evenly.
+    let lost = names_in(&status["lost_objects"]);
+    assert!(lost.len() < 50, "{status:#}");
+    lost.iter().for_each(|name| cluster.forget(name));
+    cluster.wait_healthy();
+    cluster.verify();
+}

@@ -1,6 +1,6 @@
 //! Keeps the cluster map true to the roster, and to what the watch has seen.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,8 +40,12 @@ impl Placement {
         for (number, epoch) in seen.survey.refused_epochs(map) {
             map.groups[number.index()].epoch = epoch.next();
         }
+        let answered = |it: &&StorageNode| it.draining && seen.survey.status(it.id).is_some();
+        let draining_alive: HashSet<_> =
+            seen.survey.map.storage_nodes.iter().filter(answered).map(|it| it.id).collect();
         let mut states = HashMap::new();
         for node in &mut map.storage_nodes {
+            node.silent_since_drain &= !draining_alive.contains(&node.id);
             // A new leader has heard little silence yet. That is no reason to say a node is up.
             let silence = seen.silences.get(&node.id);
             // A round adds two `ROUND`s of silence at most, so one late answer changes nothing.
@@ -100,5 +104,46 @@ impl Job for Placement {
         keeper.metrics.storage_nodes_down.set(down as i64);
         keeper.metrics.groups_moving.set(moving as i64);
         Ok(Duration::ZERO)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::ErrorKind;
+    use keelhaul_model::chunk::NodeStatus;
+
+    use super::*;
+    use crate::jobs::watch::Watch;
+    use crate::roster::tests::roster;
+    use crate::survey::Survey;
+
+    /// Makes a round in which only the nodes up to `last` answer.
+    fn round(map: &mut ClusterMap, last: u32) {
+        let answers = |id: NodeId| id.0 <= last;
+        let ids = || map.storage_nodes.iter().map(|node| node.id);
+        let status =
+            |id| answers(id).then(NodeStatus::default).ok_or(ErrorKind::Unavailable.into());
+        let statuses = ids().map(|id| (id, status(id))).collect();
+        let silences = ids().filter(|id| !answers(*id)).map(|id| (id, Duration::MAX)).collect();
+        let seen = Observation {
+            survey: Survey { map: map.clone().into(), statuses },
+            silences,
+            edition: 0,
+        };
+        let example = include_str!("../../../../deploy/config/keeper.toml");
+        let mut config: Config =
+            keelhaul_node::config::parse(example, "keeper.toml".as_ref(), &[]).unwrap();
+        config.roster = roster(4, 6);
+        Placement::new(Watch::new().1).update(map, &seen, &config);
+    }
+
+    #[test]
+    fn p1_c_only_a_node_that_has_not_answered_since_its_removal_is_given_up() {
+        let mut map = placement::first_map("c", &roster(6, 6)).unwrap();
+        // This survey is from before the removal, which the round then takes up.
+        round(&mut map, 6);
+        round(&mut map, 5);
+        round(&mut map, 4);
+        assert_eq!(crate::roster::given_up(&map), [NodeId(6)].into());
     }
 }

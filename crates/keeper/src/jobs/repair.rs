@@ -120,7 +120,7 @@ mod tests {
             leavers: ids[3..].into(),
             ..Group::default()
         };
-        GroupSurvey { number: GroupId(0), group, members, leavers, strays: Vec::new() }
+        GroupSurvey { number: GroupId(0), group, members, leavers, strays: Vec::new(), given_up: 0 }
     }
 
     #[test]

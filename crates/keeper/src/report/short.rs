@@ -168,7 +168,14 @@ mod tests {
                 (vec![holds(1, 9), holds(2, 9), holds(3, 0)], vec![holds(leaver.0, 9)]);
             estimate_short(
                 &domains,
-                &GroupSurvey { number: GroupId(0), group, members, leavers, strays: vec![] },
+                &GroupSurvey {
+                    number: GroupId(0),
+                    group,
+                    members,
+                    leavers,
+                    strays: vec![],
+                    given_up: 0,
+                },
             )
         };
         assert_eq!((short_with(NodeId(6)), short_with(NodeId(4))), (0, 9));

@@ -1,0 +1,36 @@
+# A storage node that is removed while it is dead counts as an empty disk
+
+A group's move ends only when enough of its old members have been heard. A node that has not
+answered since an operator drained or removed it, and that is down, is now *given up*: it counts as
+heard, with nothing on its disk. A node that fails in the middle of its drain is still waited for.
+
+**Status:** decided in the second version, and still in force. It adds to
+[moving a group](moving-a-group.md).
+
+## The problem
+
+A write is saved on two nodes, so a move may not end while two of its leavers are silent. An auditor
+killed two nodes of six for good, and removed them. Every object could be read, but each group that
+had had both stayed in its move. So `apply` never returned, and the cluster was never healthy again,
+which blocks every rolling restart. The only way out was to start empty nodes under the dead ones'
+names. Our own tests had never removed more than one dead node.
+
+## The options
+
+We chose by argument, and built only the last.
+
+| Option | Verdict |
+|---|---|
+| Give up any leaver after `dead_after` | A timeout would decide safety. |
+| Give up any node that is both removed and dead | Three old machines that lose power for a minute, hours into their drain, would take coded objects with them. |
+| A new command | The operator has already said that the node is to go, and the runbook already says that this gives up its objects. |
+| **Give up a node that has not answered since its drain began** | The operator chose it when it was dead. The cost is one flag in the map. |
+
+Such nodes are also left out of the count by which the keeper stops moving groups when half of the
+cluster seems to be gone. And a group whose members are all given up gets new ones, where it used to
+wait for something to copy from.
+
+## Limits
+
+A node that was only cut off when it was removed is given up too. If two such nodes have the only
+copies of a chunk, the chunk is lost, and the audit reports it.
