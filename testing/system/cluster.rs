@@ -301,11 +301,17 @@ fn each_machine_starts_its_nodes_from_its_bundle_alone() {
     let grown = THREE_MACHINES
         .replace("SUBNET", &subnet)
         .replace("nodes = [", &format!("nodes = [{shard}"));
+    // Meanwhile gateway-1 is removed.
+    let grown = grown.replace("gateway-{0..1}", "gateway-0").replace("m{1..2}", "m1");
     fs::write(path("topology.toml"), grown).unwrap();
     let advice = machines.run("generate topology.toml farm --bundles bundles");
     assert!(advice.contains("--create") && advice.contains("m1, m2, m3"), "{advice}");
     (1..=3).for_each(|n| drop(machines.run(&format!("machine up bundles/m{n} --create --detach"))));
     machines.run("admin apply farm");
+    assert!(machines.run("machine status bundles/m2").contains("gateway-1 has been removed"));
+    machines.run("machine down bundles/m2 --removed");
+    let status = machines.run("machine status bundles/m2");
+    assert!(!status.contains("gateway-1") && !status.contains("down"), "{status}");
     assert!(machines.run("cat kh://notes/topology.toml").contains(&subnet));
 }
 

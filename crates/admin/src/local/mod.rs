@@ -225,7 +225,33 @@ impl Cluster {
             let units = self.units.iter().filter(|unit| roles.contains(&unit.role));
             stop(&units.map(|unit| &unit.pid).collect::<Vec<_>>(), signal)?;
         }
-        Ok(())
+        self.stop_removed(signal)
+    }
+
+    /// Stops only the nodes that were started from this folder, and have since left its topology.
+    pub fn down_removed(&self, force: bool) -> anyhow::Result<()> {
+        let _lock = lock(&self.dir)?;
+        self.stop_removed(if force { Signal::KILL } else { Signal::TERM })
+    }
+
+    fn stop_removed(&self, signal: Signal) -> anyhow::Result<()> {
+        let pids = Vec::from_iter(self.removed().iter().map(|name| self.pid_file(name)));
+        stop(&Vec::from_iter(&pids), signal)
+    }
+
+    /// The nodes that have left the topology, and still run.
+    pub fn removed(&self) -> Vec<String> {
+        let folders = fs::read_dir(self.dir.join("nodes")).into_iter().flatten().flatten();
+        let mut names = Vec::from_iter(folders.filter_map(|it| it.file_name().into_string().ok()));
+        names.retain(|name| {
+            self.topology.nodes.iter().all(|node| node.name != *name)
+                && self.pid_file(name).state() != State::Gone
+        });
+        names
+    }
+
+    fn pid_file(&self, name: &str) -> PidFile {
+        PidFile::new(deploy::node_dir(&self.dir, name).join("pid"))
     }
 
     fn supervisor(&self) -> PidFile {

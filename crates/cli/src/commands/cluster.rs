@@ -154,6 +154,10 @@ pub(super) fn print_status(cluster: &Cluster, json: bool) -> anyhow::Result<()> 
         println!("{}", serde_json::json!({ "nodes": nodes, "fronts": fronts }));
     } else {
         print_table(&nodes);
+        cluster
+            .removed()
+            .iter()
+            .for_each(|name| println!("{name} has been removed, and still runs"));
     }
     Ok(())
 }

@@ -36,6 +36,9 @@ pub(crate) enum Command {
         /// Kill them at once, with no drain
         #[arg(long)]
         force: bool,
+        /// Stop only those that have been removed from the bundle
+        #[arg(long)]
+        removed: bool,
     },
 }
 
@@ -52,6 +55,9 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             if detach { Ok(()) } else { machine.supervise(&shutdown) }
         }),
         Command::Status { bundle, json } => print_status(&Cluster::open_bundle(&bundle)?, json),
-        Command::Down { bundle, force } => Cluster::open_bundle(&bundle)?.down(force),
+        Command::Down { bundle, force, removed } => {
+            let machine = Cluster::open_bundle(&bundle)?;
+            if removed { machine.down_removed(force) } else { machine.down(force) }
+        }
     }
 }
