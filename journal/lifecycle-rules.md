@@ -36,6 +36,11 @@ waits 100 ms between its read and its compare-and-swap. It succeeds only if nobo
 meanwhile, so the whole cluster makes at most ten a second, and keepers and operators, who do not
 wait, always win.
 
+That alone was unfair between gateways. The winner of one race began its next wait first, and so won
+again, and an auditor's flood made another tenant's change time out. Deleting a bucket also changed
+the map without waiting in its gateway's fair queue. It now waits there, and a gateway rests for
+250 ms after each change, which is long enough for another's whole attempt.
+
 ## Keeping tenants from crowding the catalog
 
 Each rule used to rest by itself. An auditor gave one tenant 1,600 rules of a millisecond, on empty

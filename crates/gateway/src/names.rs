@@ -66,7 +66,7 @@ pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answe
         settings => !settings?.documents.is_empty(),
     };
     catalog.buckets().delete(bucket, key).await?;
-    let forgotten = settings::copy_rules_to_map(&catalog, bucket, &[]).await;
+    let forgotten = settings::forget_rules(call, bucket).await;
     forgotten.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.to_string()))?;
     if has_documents {
         // They must not make public the objects of a later bucket of this name (O-122).

@@ -39,6 +39,10 @@ const MAX_TENANT_RULE_BYTES: usize = MAX_POLICY_BYTES / 4;
 /// Shorter lets them change rules faster, and has every node fetch the map more often.
 const MAP_EDIT_SPACING: Duration = Duration::from_millis(100);
 
+/// A gateway that has changed lifecycle rules rests for this long before its next change. It would
+/// otherwise begin its wait first, and win, every time. In this time any other's attempt fits.
+const TURN_REST: Duration = Duration::from_millis(250);
+
 pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answer {
     let bucket = authorize(call, &request)?;
     let catalog = call.catalog();
@@ -51,8 +55,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
                 _ => None,
             };
             apply(&catalog, bucket, revision, change).await?;
-            drop(permit);
-            sleep(SETTINGS_LEASE).await;
+            tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
         }
         (None, Some(_)) => return Err(invalid("a change needs a revision")),
         (Some(_), None) => {
@@ -102,6 +105,23 @@ async fn queue_for_lifecycle(call: Call<'_>) -> Result<Permit, Error> {
     }
 }
 
+async fn end_turn(permit: Option<Permit>) {
+    if let Some(_held) = permit {
+        sleep(TURN_REST).await;
+    }
+}
+
+/// Takes a deleted bucket's lifecycle rules out of the map. That is a change like any other.
+pub(crate) async fn forget_rules(call: Call<'_>, bucket: BucketName<'_>) -> Result<(), Error> {
+    let catalog = call.catalog();
+    if catalog.refresh_map().await?.expiry_rules.iter().any(|rule| is_lifecycle_of(bucket, rule)) {
+        let permit = queue_for_lifecycle(call).await?;
+        copy_rules_to_map(&catalog, bucket, &[]).await?;
+        end_turn(Some(permit)).await;
+    }
+    Ok(())
+}
+
 async fn apply(
     catalog: &Catalog,
     bucket: BucketName<'_>,
@@ -145,7 +165,7 @@ fn check_rule(rule: &LifecycleRule) -> Result<(), Error> {
 
 /// Makes the map's lifecycle rules for the bucket those of its settings, and those that are
 /// `proposed` for it. It may be repeated at any time.
-pub(crate) async fn copy_rules_to_map(
+async fn copy_rules_to_map(
     catalog: &Catalog,
     bucket: BucketName<'_>,
     proposed: &[LifecycleRule],

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use keelhaul_client::{Config, ErrorKind, Key, LifecycleRule, PutOptions};
 use keelhaul_lab::eventually;
-use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_model::cluster::policy_change::Change;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -186,4 +186,30 @@ async fn o_123_all_gateways_together_change_lifecycles_at_most_ten_times_a_secon
     assert!(began.elapsed() >= Duration::from_millis(2400), "took {:?}", began.elapsed());
     let rules = farm.client.admin_policy(None).await.unwrap().expiry_rules;
     assert_eq!(rules.len(), buckets.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_7_a_gateway_that_keeps_changing_lifecycles_lets_another_change_one() {
+    let farm = Farm::on(keelhaul_lab::Cluster::builder().gateways(2).start(), |_| {}).await;
+    let [busy, other] = ["gateway-0", "gateway-1"].map(|name| {
+        let gateways = vec![farm.cluster.node(name).address];
+        connect(&farm.cluster, |it| (it.gateways, it.discover) = (gateways, false)).0
+    });
+    let buckets = Vec::from_iter((0..8).map(|number| format!("bucket-{number}")));
+    for bucket in &buckets {
+        busy.create_bucket(bucket).await.unwrap();
+    }
+    let (rules, count) = (
+        || vec![lifecycle_rule("tmp/", 1000)],
+        async || other.admin_policy(None).await.unwrap().expiry_rules.len(),
+    );
+    let flood = try_join_all(buckets.iter().map(|bucket| busy.set_lifecycle(bucket, rules())));
+    let (flooded, ()) = tokio::join!(flood, async {
+        eventually("the flood has begun", async || count().await > 0).await;
+        other.set_lifecycle(BUCKET, rules()).await.unwrap();
+    });
+    flooded.unwrap();
+    // The map has the rules in the order in which they were added.
+    let added = other.admin_policy(None).await.unwrap().expiry_rules;
+    assert_ne!(added.last().unwrap().bucket, BUCKET);
 }
