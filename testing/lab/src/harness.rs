@@ -79,7 +79,7 @@ impl Harness {
     }
 
     /// Deletes one object.
-    pub(crate) fn forget(&self, name: &str) {
+    pub fn forget(&self, name: &str) {
         self.saved.lock().expect("no panic").remove(name);
         let delete = self.client.delete(BUCKET, name, Default::default());
         assert!(self.runtime.block_on(delete).expect("a delete").is_some());

@@ -4,9 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use keelhaul_lab::{Cluster, keelhaul, wait_until};
-
-use crate::harness::{Harness, files_under, has_problem};
+use keelhaul_lab::harness::{Harness, has_problem};
+use keelhaul_lab::{Cluster, files_under, keelhaul, wait_until};
 
 /// Ends the members of a shard, does `change` to the data folder of each, and starts them again.
 fn change_folders(cluster: &Cluster, shard: u32, change: impl Fn(&Path)) {
