@@ -6,6 +6,7 @@ mod endpoint;
 mod error;
 pub mod files;
 pub mod http;
+mod link_threads;
 pub mod machine;
 pub mod metrics;
 mod monitor;
@@ -18,6 +19,7 @@ pub mod token;
 
 pub use config::{CatalogConfig, Config, ConfigPath};
 pub use error::Error;
+pub use link_threads::{LinkThread, LinkThreads};
 pub use monitor::Monitor;
 pub use node::{Node, listen};
 pub use pki::Pem;

@@ -5,7 +5,6 @@ mod keeper;
 mod metrics;
 mod rate_limiter;
 mod rebuild;
-mod threads;
 mod transfer;
 
 use std::sync::Arc;
@@ -18,7 +17,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, ServerStream, Service};
-use keelhaul_node::{Node, Peer, Role, Shutdown};
+use keelhaul_node::{LinkThread, LinkThreads, Node, Peer, Role, Shutdown};
 use keelhaul_queue::{FairQueue, RequestContext, Tenant};
 use parking_lot::Mutex;
 use prost::Message;
@@ -28,7 +27,6 @@ use tracing::{Instrument, Span};
 
 use self::metrics::Metrics;
 use self::rate_limiter::RateLimiter;
-use self::threads::{ThreadHandle, Threads};
 use crate::store::{Blocks, Buffer, Draft, Store};
 
 /// The settings of a storage node's end of a link.
@@ -51,7 +49,7 @@ pub(crate) fn link_config() -> keelhaul_mux::Config {
 pub(crate) struct Session {
     role: Role,
     is_bulk: bool,
-    thread_handle: Option<ThreadHandle>,
+    thread: Option<LinkThread>,
 }
 
 impl Session {
@@ -65,8 +63,10 @@ impl Session {
 }
 
 pub(crate) struct StorageService {
-    small_threads: Threads,
-    bulk_threads: Threads,
+    small_threads: LinkThreads,
+    /// These are apart, or a small request would wait at every step for a round of everyone's
+    /// encrypting and copying.
+    bulk_threads: LinkThreads,
     store: Arc<Store>,
     incarnation: u64,
     /// For finding the nodes to fetch from.
@@ -81,8 +81,8 @@ impl StorageService {
     /// Its threads end at `stop`.
     pub(crate) fn new(node: &Node, store: Arc<Store>, stop: &Shutdown) -> Self {
         Self {
-            small_threads: Threads::new("small", stop.clone()),
-            bulk_threads: Threads::new("bulk", stop.clone()),
+            small_threads: LinkThreads::new("small", stop.clone()),
+            bulk_threads: LinkThreads::new("bulk", stop.clone()),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
             store,
             incarnation: rand::random(),
@@ -143,12 +143,11 @@ impl Service for StorageService {
                 name,
             })) => {
                 let threads = if is_bulk { &self.bulk_threads } else { &self.small_threads };
-                let thread_handle =
-                    (role == Role::Gateway).then(|| threads.thread_handle()).flatten();
+                let thread = (role == Role::Gateway).then(|| threads.assign()).flatten();
                 // Each node has its own share of the memory, however many links it opens.
                 Ok(Admitted {
                     tenant: format!("{name}.{role}"),
-                    session: Session { role, is_bulk, thread_handle },
+                    session: Session { role, is_bulk, thread },
                     welcome: Bytes::new(),
                 })
             }
@@ -160,7 +159,7 @@ impl Service for StorageService {
     }
 
     fn runtime(caller: &Session) -> Option<&Handle> {
-        caller.thread_handle.as_deref()
+        caller.thread.as_deref()
     }
 
     async fn serve(self: Arc<Self>, caller: Arc<Session>, request: Bytes, stream: ServerStream) {
