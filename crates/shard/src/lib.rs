@@ -31,7 +31,7 @@ pub use self::disk::RocksStore;
 use self::engine::{Engine, Log};
 pub use self::error::Error;
 use self::member::{DiskError, Store};
-use self::server::{CLOSED_POLL, Server, open_folder, start_raft_thread};
+use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
 
 /// Prepares the data folder of a member of a shard that has never run, and returns its empty store.
 ///
@@ -81,13 +81,23 @@ pub async fn run(
     config_file: Option<PathBuf>,
     shutdown: Shutdown,
 ) -> Result<(), Error> {
-    let (raft_thread, _ends_it) = start_raft_thread().map_err(DiskError::from)?;
-    run_on(raft_thread, config, config_file, shutdown).await
+    let (threads, _ends_them) = start_threads().map_err(DiskError::from)?;
+    run_on_threads(threads, config, config_file, shutdown).await
 }
 
-/// Like [`run`], but Raft runs on the caller's `raft_thread`, which a test can then pause.
+/// Like [`run`], but Raft runs on `raft_thread`, and all clients are served by the caller's runtime.
+/// A test can then pause the member.
 pub async fn run_on(
     raft_thread: Handle,
+    config: Config,
+    config_file: Option<PathBuf>,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
+    run_on_threads(Threads { raft: raft_thread, links: None }, config, config_file, shutdown).await
+}
+
+async fn run_on_threads(
+    threads: Threads,
     config: Config,
     config_file: Option<PathBuf>,
     shutdown: Shutdown,
@@ -113,7 +123,7 @@ pub async fn run_on(
         reload::follow("members' addresses", listed, read, apply).await;
     };
     tokio::select! {
-        result = Server::new(config, node, following, raft_thread)?.serve(open_folder, &shutdown) => result,
+        result = Server::new(config, node, following, threads)?.serve(open_folder, &shutdown) => result,
         () = follow => Ok(()),
     }
 }
@@ -125,8 +135,8 @@ pub async fn run_with(
     engine: impl Engine + Clone,
     shutdown: Shutdown,
 ) -> Result<(), Error> {
-    let (raft_thread, _ends_it) = start_raft_thread().map_err(DiskError::from)?;
+    let (threads, _ends_them) = start_threads().map_err(DiskError::from)?;
     let (_, members) = watch::channel(config.sorted_members());
-    let server = Server::new(config, node, members, raft_thread)?;
+    let server = Server::new(config, node, members, threads)?;
     server.serve(|_| Ok(Arc::new(engine.clone())), &shutdown).await
 }

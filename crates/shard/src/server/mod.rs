@@ -1,9 +1,10 @@
 //! The server, which drives a [`Member`](crate::member::Member) with real sockets, disks
 //! and clocks.
 //!
-//! It has three kinds of thread. The caller's runtime serves clients, and does all that can be done
-//! in parallel: TLS, reads and prefetching. One thread runs the member and the links to the other
-//! members, so that Raft's messages cross no thread and wait for no client. One more syncs the log.
+//! It has four kinds of thread. Each gateway's connection stays on one of several *link threads*,
+//! which do all that can be done in parallel: TLS, reads and prefetching. The caller's runtime does
+//! the same for other nodes. One thread runs the member and the links to the other members, so that
+//! Raft's messages cross no thread and wait for no client. One more syncs the log.
 //! When either of those two has nothing else to do, it sends the replies that its work has made due.
 
 mod driver;
@@ -21,7 +22,7 @@ use bytes::Bytes;
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_env::runtime::start_thread;
 use keelhaul_mux::task;
-use keelhaul_node::{Node, Shutdown};
+use keelhaul_node::{LinkThreads, Node, Shutdown};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -68,7 +69,14 @@ pub(crate) struct Server {
     members: watch::Receiver<Vec<MemberConfig>>,
     metrics: Metrics,
     workers: Handle,
-    raft_thread: Handle,
+    threads: Threads,
+}
+
+/// The threads that have a runtime each, beside the caller's.
+pub(crate) struct Threads {
+    pub(crate) raft: Handle,
+    /// With none, the caller's runtime serves gateways too.
+    pub(crate) links: Option<LinkThreads>,
 }
 
 /// What lasts from one opening of the data folder until its disk fails or the member stops. Each
@@ -91,11 +99,11 @@ impl Server {
         config: Config,
         node: Node,
         members: watch::Receiver<Vec<MemberConfig>>,
-        raft_thread: Handle,
+        threads: Threads,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
         let workers = Handle::current();
-        Ok(Arc::new(Self { config, settings, node, members, metrics, workers, raft_thread }))
+        Ok(Arc::new(Self { config, settings, node, members, metrics, workers, threads }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again. When its folder
@@ -178,25 +186,26 @@ impl Server {
             transport.serve(listener, service, std::future::pending::<()>()).await;
         });
         let link = |(peer, outbox)| {
-            task::spawn_on(self.raft_thread.clone(), run.clone().keep_link(peer, outbox))
+            task::spawn_on(self.threads.raft.clone(), run.clone().keep_link(peer, outbox))
         };
         let _links = Vec::from_iter(outboxes.into_iter().map(link));
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
 
         let driver = Driver::new(run, member)?.drive(events, shutdown.clone());
-        let result = task::spawn_on(self.raft_thread.clone(), driver).await;
+        let result = task::spawn_on(self.threads.raft.clone(), driver).await;
         let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
         Ok(result?)
     }
 }
 
-pub(crate) fn start_raft_thread() -> std::io::Result<(Handle, DropGuard)> {
+/// They end, with all their tasks, when the guard is dropped.
+pub(crate) fn start_threads() -> std::io::Result<(Threads, DropGuard)> {
     let ended = Shutdown::new();
-    let handle =
-        start_thread("catalog-raft", task::EVENT_INTERVAL, ended.clone().cancelled_owned())?;
-    Ok((handle, ended.drop_guard()))
+    let raft = start_thread("catalog-raft", task::EVENT_INTERVAL, ended.clone().cancelled_owned())?;
+    let links = Some(LinkThreads::new("catalog-link", ended.clone()));
+    Ok((Threads { raft, links }, ended.drop_guard()))
 }
 
 pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {

@@ -115,7 +115,7 @@ impl<E: Engine> Run<E> {
         let caller = MemberConfig { name: name.to_owned(), address };
         let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
         let id = id.ok_or_else(|| format!("{name} at {} is not listed here", caller.address))?;
-        Ok(Session::Member(id, caller, (!is_for_copy).then(|| self.server.raft_thread.clone())))
+        Ok(Session::Member(id, caller, (!is_for_copy).then(|| self.server.threads.raft.clone())))
     }
 
     pub(super) async fn dial(

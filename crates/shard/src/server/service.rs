@@ -12,7 +12,7 @@ use keelhaul_catalog::transport::remote::protocol::{
     self, Found, Operation, Query, Read, Request, Response,
 };
 use keelhaul_mux::{Admitted, Code, Hello, ServerStream, Service};
-use keelhaul_node::{Peer, Role};
+use keelhaul_node::{LinkThread, LinkThreads, Peer, Role};
 use prost::Message as _;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -28,8 +28,8 @@ const THREADS_PER_BATCH: usize = 4;
 
 /// Who is at the other end of a connection, by its certificate.
 pub(super) enum Session {
-    /// A gateway or a keeper.
-    Writer,
+    /// A gateway, with the thread that is to serve it, or a keeper.
+    Writer(Option<LinkThread>),
     /// A storage node, which only follows the cluster map.
     Reader,
     /// Another member. If the connection is its link, this has the thread that is to serve it.
@@ -49,7 +49,10 @@ impl<E: Engine> Service for Run<E> {
             _ if !protocol::Hello::decode(&*hello.payload).is_ok_and(|it| it.shard == own) => {
                 return Err(refuse(format!("this is a member of shard {own}")));
             }
-            Role::Gateway | Role::Keeper => Session::Writer,
+            Role::Gateway => {
+                Session::Writer(self.server.threads.links.as_ref().and_then(LinkThreads::assign))
+            }
+            Role::Keeper => Session::Writer(None),
             Role::Storage => Session::Reader,
             Role::S3 => return Err(refuse("an S3 front is a client of the gateways".into())),
         };
@@ -59,7 +62,8 @@ impl<E: Engine> Service for Run<E> {
     fn runtime(session: &Session) -> Option<&Handle> {
         match session {
             Session::Member(.., raft_thread) => raft_thread.as_ref(),
-            _ => None,
+            Session::Writer(thread) => thread.as_deref(),
+            Session::Reader => None,
         }
     }
 
@@ -73,7 +77,7 @@ impl<E: Engine> Service for Run<E> {
             (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
                 return self.send_store(*at_least, &stream).await;
             }
-            (Some(Operation::Subscribe(())), Session::Writer) => {
+            (Some(Operation::Subscribe(())), Session::Writer(_)) => {
                 // It joins first, since the driver dismisses subscribers after the leader changes.
                 let subscriber = self.subscribers.join();
                 if self.status.read().leader.is_some() {
@@ -86,7 +90,7 @@ impl<E: Engine> Service for Run<E> {
             }
             (
                 Some(Operation::Read(_) | Operation::Execute(_)),
-                Session::Writer | Session::Member(..),
+                Session::Writer(_) | Session::Member(..),
             ) => self.carry_out(request).await,
             _ => Err(Fault::Unavailable("this node's role does not allow that request".into())),
         };
