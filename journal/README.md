@@ -187,6 +187,7 @@ than the times.
 | [A storage node serves bulk on threads of its own](bulk-threads.md) | Small requests had waited while bulk was encrypted. |
 | [A read that the page cache can serve stays on its thread](cached-reads.md) | Handing it to another thread cost over three times as much. |
 | [A catalog member gives Raft one thread, clients a pool, and its log's syncs another](shard-threads.md) | It had the highest peak, and keeps heartbeats away from the disk. |
+| [A gateway keeps its shard busy, and sends it fewer batches of commands](catalog-round-trips.md) | Small gets had slowed down by waiting for the catalog. About a third of the loss is back. |
 | [Our own code frames TLS records, and rustls does the handshake](tls-records.md) | It saves three copies of four, and a sixth of a download's CPU. |
 | [Benchmarks compare Keelhaul with a bare relay](bare-relay.md) | Keelhaul could go below the "limit" that they used before. |
 

@@ -6,7 +6,8 @@ ends. No small operation waits for another to join it.
 **Status:** decided in the second version, and still in force. The rule covers a connection's
 writes, a chunk's appends, a storage node's syncs, the batches to a shard, Raft's entries and the
 syncs of its log. Waiting was tried earlier, [for etcd](etcd-batching.md) and [for storage nodes'
-syncs](direct-writes.md#what-gained-nothing).
+syncs](direct-writes.md#what-gained-nothing). Later, a batch of commands was made to
+[wait for those in flight unless it is as large as they are](catalog-round-trips.md).
 
 ## The two waits that remain
 

@@ -6,7 +6,8 @@ flight. This had the highest peak of the arrangements that we tried, and it keep
 from both clients and the disk.
 
 **Status:** decided in the second version, and still in force. Later, the log's thread and Raft's
-were made to [send their replies themselves](replies-after-a-sync.md).
+were made to [send their replies themselves](replies-after-a-sync.md), and each gateway's connection
+was [kept on one thread](catalog-round-trips.md).
 
 ## The problem
 

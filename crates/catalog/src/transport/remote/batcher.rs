@@ -1,5 +1,5 @@
 //! Sends operations to a shard in batches. There is one rule: what has queued while the earlier
-//! batches were under way goes together. Nothing ever waits for company.
+//! batches were under way goes together. With none under way, an operation leaves at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
