@@ -243,6 +243,7 @@ than the times.
 | [The tests run side by side, apart from the fault suite](test-time.md) | Most of them wait, and the fault suite computes. |
 | [The load generator is cheap, and counts time from when an operation was due](load-generator.md) | Its own faults would become our published figures. |
 | [The farm was tested on many small machines, and in parts on a few](separate-machines.md) | Only a slow gateway or a slow catalog leader was felt. |
+| [The farm was run once, at the load that its network could carry](the-large-run.md) | It stayed correct through twelve faults, and our short runs had counted bytes that never left the clients. |
 
 ## The servers' code
 
@@ -276,3 +277,4 @@ figures and their mistakes, and each links to its successor.
 | [Tenants were served round-robin at each shard and storage node](round-robin-tenants.md) | Fair queues, and pacing the CPU |
 | [A client gathered eight blocks of a slow upload before it sent them](gathering-blocks.md) | Bursts of a whole stripe |
 | [A client left a gateway whose pings were late](leaving-a-slow-gateway.md) | One measure of a peer's health |
+| [The first version's runs at scale were too slow, and left puts unanswered](first-version-at-scale.md) | The large run |

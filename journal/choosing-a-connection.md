@@ -5,12 +5,12 @@ requests, and sends no small operation where that cost is over twice the least. 
 follow the cost. A connection that the application names is only preferred, so no call waits long
 beside a free slot.
 
-**Status:** decided in the second version, and still in force. It adds to [the measure of a peer's
-health](peer-health.md), which still decides when a connection is replaced.
+**Status:** decided in the second version, and still in force. It adds to
+[the measure of a peer's health](peer-health.md), which still decides when a connection is replaced.
 
 ## The problems
 
-[Runs on separate machines](../docs/testing/audit.md#under-the-farms-load) left three findings.
+[Runs on separate machines](the-large-run.md#the-rehearsal) left three findings.
 
 1. With no fault, a range of 4 MiB sometimes waited up to 20 s.
 2. Small operations stayed slow for 8 to 12 s when a gateway was cut off, or its link was slow.
@@ -46,10 +46,11 @@ connection, and gave those that they displaced nowhere to go (P5.j). Now a trans
 after half a second asks the other connections. And a download whose read-ahead is limited, or the
 large rest of one that resumes, no longer counts as small.
 
-**This is not why `farm-full` [fell behind on one gateway](../docs/scale.md#on-one-gateway).** A pool
-with one gateway ejects nothing. With 200 of its clients on eight cores, both builds delivered 99.9%
-or more of every class. On three cores both collapsed alike, and ranges most of all, to 1.1% and
-1.3%. That is how a shortage of CPU looks.
+**This is not why `farm-full` [fell behind on one
+gateway](../docs/benchmarks/overload.md#the-whole-farm-on-one-gateway).** A pool with one gateway
+ejects nothing. With 200 of its clients on eight cores, both builds delivered 99.9% or more of every
+class. On three cores both collapsed alike, and ranges most of all, to 1.1% and 1.3%. That is how a
+shortage of CPU looks.
 
 ## The rule
 
@@ -73,8 +74,8 @@ We changed four things in the usual rule.
   decide among them. That keeps the balance, and no gateway gets all that another loses.
 
 The two functions that chose a connection, with their special cases for named connections and
-retries, became one that gives each connection a delay. Ejection stays: it takes back what is already
-waiting on a slow gateway, and leads to a new connection.
+retries, became one that gives each connection a delay. Ejection stays: it takes back what is
+already waiting on a slow gateway, and leads to a new connection.
 
 ## Figures
 
@@ -104,8 +105,8 @@ the fault began until its end, and with no fault it was 4 to 5. No call failed.
 - **The Go client** has the same rule. With the first fault above, its p99 was 21 and 7 ms before,
   and 5 and 6 after. It gained less, since with few streams open their number was already a guide.
 
-Even loads lost nothing that these runs can show. The first two rows were taken at a load average
-of 41 to 63, so they are rough.
+Even loads lost nothing that these runs can show. The first two rows were taken at a load average of
+41 to 63, so they are rough.
 
 | | Before | After |
 |---|---|---|

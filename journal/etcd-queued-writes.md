@@ -5,8 +5,9 @@ name, only one succeeded in each round trip. A gateway that had failed twice the
 writes in the catalog, as an *offer*, and the maker of the oldest offer committed them all in one
 transaction. We then found four ways in which that still starved writers.
 
-**Status:** decided in the first version. **Replaced** by [rules that run in the
-shard](rules-in-the-shard.md), which removed the race that this entry is about.
+**Status:** decided in the first version. **Replaced** by
+[rules that run in the shard](rules-in-the-shard.md), which removed the race that this entry is
+about.
 
 ## The problem
 
@@ -85,9 +86,9 @@ The next run gave 179 ms, though the table shows how much that varies.
 
 Someone who had not written it read it against the guarantees P2.e, P3 and P4, and against moves and
 collection, and found no wrong answer. Three things made it safe. A write counted as having an
-unknown outcome from before its offer was sent. An offer did not keep chunks alive, so [the
-collector's fence](collection.md) stopped it like any commit (which then got a test). And an offer's
-key lay in its name's range, so a move of the range carried it along.
+unknown outcome from before its offer was sent. An offer did not keep chunks alive, so
+[the collector's fence](collection.md) stopped it like any commit (which then got a test). And an
+offer's key lay in its name's range, so a move of the range carried it along.
 
 Three lesser things were fixed:
 
@@ -151,11 +152,11 @@ writes in one changed nothing (94.5%).
 
 ## A busy shard
 
-Then the whole farm ran on [separate machines](../docs/scale.md#faults-on-the-whole-farm). Puts kept
-up, narrowly, until a fault put them behind, and then 143,000 of them never finished. A gateway's
-commits took 170 ms on average, though an entry of the shard's log took 7 to 36 ms, and a member
-spent 3 ms applying one. So commits were queueing for room in an entry, which was limited to 1,024
-operations on keys, or about 120 puts.
+Then the whole farm ran on [separate machines](first-version-at-scale.md#faults-on-the-whole-farm).
+Puts kept up, narrowly, until a fault put them behind, and then 143,000 of them never finished. A
+gateway's commits took 170 ms on average, though an entry of the shard's log took 7 to 36 ms, and a
+member spent 3 ms applying one. So commits were queueing for room in an entry, which was limited to
+1,024 operations on keys, or about 120 puts.
 
 That makes itself worse. A slower commit is a longer time in which to lose a race, and a lost race
 costs the shard as much as a won one. We modelled such a shard on a simulated clock, with forty
@@ -205,8 +206,8 @@ turns. Under the same faults, 7,856 puts had timed out before, and none did afte
 ## Limits at the time
 
 - The farm's most popular name was near the limit on a slow network, so a backlog [took half a
-  minute to clear](../docs/scale.md#recovery-from-each-fault). The last changes were not run on the
-  whole farm.
+  minute to clear](first-version-at-scale.md#recovery-from-each-fault). The last changes were not
+  run on the whole farm.
 - Offers were ordered by when they were made, not by when they were stored, so one that arrived late
   could begin a joint commit while another was under way. In a trace, one joint commit in seven of
   the most popular name was lost.

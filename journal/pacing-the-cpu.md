@@ -1,9 +1,9 @@
 # A gateway starts work only as fast as its cores can run it
 
 A gateway measures how long a ready task waits for a core, and limits the rate at which it starts
-work so that this wait stays short. Tenants share that rate through [a fair
-queue](one-fair-queue.md). Beside a greedy tenant, it took the p99 of a modest tenant's small gets
-from 1.5 s or more to about 30 ms.
+work so that this wait stays short. Tenants share that rate through
+[a fair queue](one-fair-queue.md). Beside a greedy tenant, it took the p99 of a modest tenant's
+small gets from 1.5 s or more to about 30 ms.
 
 **Status:** decided in the second version, and still in force. It replaces the *door*, a fixed limit
 on new requests that came with [the round robin](round-robin-tenants.md).
@@ -59,8 +59,8 @@ The rate falls by between a tenth and a half after a measurement of over 3 ms, a
 any other, but never falls below a floor. A tenant that would be served next may borrow from the
 permits that are about to be made, which took its median wait for one from 1.1 ms to nothing. With
 that, and a floor that is half as high again, the p99 was 30 to 34 ms in three runs. It was 1,475 to
-2,851 ms in the first version, and is 7 to 10 ms with no greedy tenant. [The
-tables](../docs/scale.md#overload) have each kind of operation.
+2,851 ms in the first version, and is 7 to 10 ms with no greedy tenant.
+[The tables](../docs/benchmarks/overload.md) have each kind of operation.
 
 The price is that a greedy tenant with only one kind of operation gets about a quarter less, since
 short queues leave the cores idle at times.

@@ -5,8 +5,9 @@ charged 4 KiB in place of 12. The memory that a request needs only while the cat
 nodes work for it is charged apart, for just that long. A request waits for that memory, and is
 never refused it.
 
-**Status:** decided in the second version, and still in force. [Another
-entry](threads-for-a-full-gateway.md) is about running all the farm's streams on one gateway.
+**Status:** decided in the second version, and still in force.
+[Another entry](threads-for-a-full-gateway.md) is about running all the farm's streams on one
+gateway.
 
 ## The problem
 
@@ -67,8 +68,8 @@ that the holders need.
 
 A parked stream could have no task at all, and be only a record in its connection. That might halve
 the figure, but every operation would have to be written as a state machine by hand. The farm's
-streams are now charged 1.2 GiB on [one gateway](../docs/scale.md#on-one-gateway), so there was no
-need.
+streams are now charged 1.2 GiB on [one
+gateway](../docs/benchmarks/overload.md#the-whole-farm-on-one-gateway), so there was no need.
 
 ## Limits
 

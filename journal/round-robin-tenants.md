@@ -58,9 +58,10 @@ own. That left 260 a second.
 
 ## What it gained, and cost
 
-[The tables](../docs/scale.md#overload) have three alternating runs of each. Beside a greedy tenant
-with any one kind of operation, the modest tenant got all its bytes, and its small gets waited 0.2 s
-at worst in place of 4.3 s. At four times its capacity, the cluster moved a third more than before.
+[The tables](../docs/benchmarks/overload.md) have three alternating runs of each. Beside a greedy
+tenant with any one kind of operation, the modest tenant got all its bytes, and its small gets
+waited 0.2 s at worst in place of 4.3 s. At four times its capacity, the cluster moved a third more
+than before.
 
 **`small-get` cost 5% more CPU:** 138 us against 131, in six runs of each, and 74,000 a second
 against 78,000. We put that down to shared counters, which each permit touches several times. Our

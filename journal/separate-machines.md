@@ -5,15 +5,15 @@ network that we could get. Smaller runs kept either the number of gateways or th
 Those runs showed that only a slow gateway or a slow catalog leader is felt by clients, and that
 writes to popular names held the farm back.
 
-**Status:** decided in the first version. What they found has been dealt with since: by [leaving a
-slow gateway](peer-health.md), [a slow leader's hand-over](slow-leader.md), and [rules that run in
-the shard](rules-in-the-shard.md).
+**Status:** decided in the first version. What they found has been dealt with since: by
+[leaving a slow gateway](peer-health.md), [a slow leader's hand-over](slow-leader.md), and
+[rules that run in the shard](rules-in-the-shard.md).
 
 ## The machines
 
-[docs/scale.md](../docs/scale.md#on-separate-machines) has the figures. The plan was about 150
-machines. We could have seven the first time, then sixteen, then 137 for a quarter of an hour, and
-then nine.
+[Another entry](first-version-at-scale.md#on-separate-machines) has the figures. The plan was about
+150 machines. We could have seven the first time, then sixteen, then 137 for a quarter of an hour,
+and then nine.
 
 ## Which part of the farm to run
 
@@ -40,8 +40,8 @@ we slowed seven parts in turn. Storage nodes and followers hardly showed: reads 
 second node, and writes need only a majority. A slow link at a gateway held small operations for
 10 s, the catalog leader's slow disk for 7 s, and its slow link for 2.6 s.
 
-We then tried [rules for leaving a slow gateway](leaving-a-slow-gateway.md), and [a change for
-popular names](etcd-shared-log-entries.md).
+We then tried [rules for leaving a slow gateway](leaving-a-slow-gateway.md), and
+[a change for popular names](etcd-shared-log-entries.md).
 
 ## Repair could fail an upload
 
