@@ -80,7 +80,7 @@ fn p1_h_it_is_not_healthy_while_a_shard_that_was_created_again_lacks_its_keys() 
 
 #[test]
 fn p1_h_a_cluster_that_goes_back_from_a_restore_to_its_old_folders_takes_writes() {
-    let cluster = Harness::start(Cluster::builder().storage(4));
+    let cluster = Harness::start(Cluster::builder().storage(3));
     let dir = cluster.dir().to_str().unwrap();
     let (backup, config) = (format!("{dir}/backup"), format!("{dir}/nodes/keeper-0/config.toml"));
     cluster.fill("before the backup", 40);
@@ -91,13 +91,16 @@ fn p1_h_a_cluster_that_goes_back_from_a_restore_to_its_old_folders_takes_writes(
     change_folders(&cluster, 0, set_aside_and_create);
     cluster.run(&["catalog", "restore", &backup, "--keeper-config", &config]);
     cluster.start_all();
-    // The groups that move get epochs far above any that the old folders know.
+    // Every group moves, and so gets an epoch far above any that the old folders know.
+    cluster.run(&["cluster", "add", dir, "storage", "--no-wait"]);
     cluster.run(&["cluster", "drain", dir, "storage-0"]);
 
     cluster.kill_all();
     change_folders(&cluster, 0, exchange);
     cluster.start_all();
-    cluster.wait_healthy();
+    cluster.wait_status("the drain has been done again", |status| {
+        status["healthy"] == true && status["changes"].as_array().is_some_and(Vec::is_empty)
+    });
     cluster.fill("afterwards", 40);
     cluster.verify();
 }
