@@ -212,4 +212,10 @@ async fn s_7_a_gateway_that_keeps_changing_lifecycles_lets_another_change_one() 
     // The map has the rules in the order in which they were added.
     let added = other.admin_policy(None).await.unwrap().expiry_rules;
     assert_ne!(added.last().unwrap().bucket, BUCKET);
+
+    // Deletes take turns too, and after each the gateway leaves 250 ms to the others.
+    let began = Instant::now();
+    try_join_all(buckets.iter().map(|bucket| busy.delete_bucket(bucket))).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(8 * 350), "took {:?}", began.elapsed());
+    assert_eq!(count().await, 1);
 }
