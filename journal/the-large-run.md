@@ -112,6 +112,23 @@ None of these broke a guarantee, and none has been changed.
 - **One noisy client machine decides a p99.** It makes 2.5% of the calls. A client can avoid a slow
   gateway, but not its own machine.
 
+## A thousand storage nodes
+
+We had meant to run 1,000 machines. Starting 316 took 12 minutes, and 1,000 would have cost more
+than we had left, so we put five storage nodes on each of 200 machines.
+
+**Waiting for that cluster to become healthy kept it from saying so.** Ten machines polled
+`keelhaul admin status --timeout 1s` for two minutes. We had assumed that a report would take under
+a second, as it does in a small cluster, but here it took about 1.9 s. Gateways went on asking the
+keepers for reports whose callers had left, so a backlog formed. The leading keeper used 70% of a
+core, and a later request that allowed 15 s got no answer either. The backlog had cleared by itself
+when we next asked, two minutes after the polling ended. So the time to the first healthy report was
+not measured. The remedy is for a gateway to give up a report when its caller leaves, and it has not
+been tried on these machines.
+
+We had expected the connections to be less even with over 64 gateways, and they were: one gateway
+had none and another 17, where the mean was 8. That has not been changed.
+
 ## The rehearsal
 
 Three fortieths of `farm-cluster.toml` ran through faults, twice: 45 clients with 180 connections,
