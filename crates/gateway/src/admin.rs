@@ -13,7 +13,7 @@ use keelhaul_node::{Node, Role};
 use prost::Message;
 use tokio::time::timeout;
 
-use crate::call::{Answer, Call};
+use crate::call::{Answer, Call, gone};
 use crate::timers::PEER_TIMEOUT;
 use crate::{body, observe, policy, validate};
 
@@ -29,7 +29,12 @@ const NO_KEEPER: &str =
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
     body::send_report(call, (&call.gateway.status_memory, MAX_REPORT_BYTES as u64), async {
-        Ok(ask_any_keeper(call, &[]).await.unwrap_or_else(|_| NO_KEEPER.into()))
+        // A keeper makes few reports at a time. If it made those that nobody waits for, callers
+        // that time out and ask again would keep it from ever answering in time.
+        tokio::select! {
+            report = ask_any_keeper(call, &[]) => Ok(report.unwrap_or_else(|_| NO_KEEPER.into())),
+            error = call.stream.closed() => Err(gone(error)),
+        }
     })
     .await
 }

@@ -8,7 +8,7 @@ use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_chunks::StorageClient;
 use keelhaul_lab::{eventually, files_under, http_get};
 use keelhaul_model::chunk::{Chunk, Layout};
-use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode};
 use keelhaul_model::object::Hello;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{Epoch, NodeId};
@@ -41,6 +41,7 @@ pub(crate) struct Plan {
     pub(crate) memory: Size,
     pub(crate) max_chunk_age: Time,
     pub(crate) replica_lag: Time,
+    pub(crate) keepers: Vec<Keeper>,
 }
 
 impl Default for Plan {
@@ -52,6 +53,7 @@ impl Default for Plan {
             memory,
             max_chunk_age,
             replica_lag: Time::secs(2),
+            keepers: Vec::new(),
         }
     }
 }
@@ -134,6 +136,7 @@ impl Cluster {
             Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
         let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
         let map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect());
+        let map = ClusterMap { keepers: plan.keepers, ..map };
         storage_map.send_replace(catalog.create_map(map).await.unwrap());
         for (storage, _) in nodes {
             tokio::spawn(

@@ -1,7 +1,9 @@
 //! Each operation does what `docs/spec/requests.md` says, on a healthy cluster.
 
+use futures::FutureExt;
 use keelhaul_lab::eventually;
 use keelhaul_model::checksum::BlockPosition;
+use keelhaul_model::cluster::Keeper;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::range::{Bounded, Kind};
@@ -11,7 +13,9 @@ use keelhaul_model::object::{
     Metadata, ObjectInfo, Put, Written,
 };
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_mux::Credit;
 use prost::Message;
+use tokio::net::TcpListener;
 
 use crate::cluster::{Cluster, Plan};
 use crate::peer::{BUCKET, MIB, Peer, fresh_key, get, put, random_bytes, sum};
@@ -239,6 +243,28 @@ async fn with_no_keeper_the_cluster_is_not_healthy() {
     let (_cluster, peer) = Cluster::start(Plan::default()).await;
     let report = peer.page(Operation::AdminStatus(AdminStatus {})).await.unwrap();
     assert!(report.starts_with(br#"{"healthy":false"#));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_d_no_keeper_is_asked_for_a_report_whose_caller_has_left() {
+    // Keepers that never answer are asked in turn, so the last is reached only after many seconds.
+    let first = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let last = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let keepers = [&first; 10].into_iter().chain([&last]).enumerate().map(|(n, listener)| Keeper {
+        name: format!("keeper-{n}"),
+        address: listener.local_addr().unwrap().to_string(),
+    });
+    let (cluster, peer) =
+        Cluster::start(Plan { keepers: keepers.collect(), ..Plan::default() }).await;
+
+    let request = peer.open(Operation::AdminStatus(AdminStatus {}), Credit::Window).await;
+    let _asked = first.accept().await.unwrap();
+    let open = async || cluster.metric(r#"open_requests{operation="admin"}"#).await;
+    assert_eq!(open().await, 1.0);
+    drop(request);
+
+    eventually("the request ends", async || open().await == 0.0).await;
+    assert!(last.accept().now_or_never().is_none(), "the gateway went on asking");
 }
 
 #[tokio::test(flavor = "multi_thread")]
