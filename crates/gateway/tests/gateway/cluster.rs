@@ -135,8 +135,7 @@ impl Cluster {
         let inspector =
             Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
         let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
-        let map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect());
-        let map = ClusterMap { keepers: plan.keepers, ..map };
+        let map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect(), plan.keepers);
         storage_map.send_replace(catalog.create_map(map).await.unwrap());
         for (storage, _) in nodes {
             tokio::spawn(
@@ -279,7 +278,7 @@ async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
 }
 
-fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {
+fn map_of(storage_nodes: Vec<StorageNode>, keepers: Vec<Keeper>) -> ClusterMap {
     let count = storage_nodes.len() as u32;
     let mut groups = Vec::new();
     for a in 0..count {
@@ -293,7 +292,14 @@ fn map_of(storage_nodes: Vec<StorageNode>) -> ClusterMap {
         }
     }
     let cluster_id = "test".to_owned();
-    ClusterMap { cluster_id, storage_nodes, groups, write_quorum: 2, ..ClusterMap::default() }
+    ClusterMap {
+        keepers,
+        cluster_id,
+        storage_nodes,
+        groups,
+        write_quorum: 2,
+        ..ClusterMap::default()
+    }
 }
 
 /// On a loopback address of its own, so that no other test can take the port meanwhile.
