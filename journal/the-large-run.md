@@ -123,7 +123,8 @@ a second, as it does in a small cluster, but here it took about 1.9 s. Gateways 
 keepers for reports whose callers had left, so a backlog formed. The leading keeper used 70% of a
 core, and a later request that allowed 15 s got no answer either. The backlog had cleared by itself
 when we next asked, two minutes after the polling ended. So the time to the first healthy report was
-not measured. The remedy is for a gateway to give up a report when its caller leaves, and it has not
+not measured. A gateway now gives up a report when its caller leaves. The test
+`p6_d_no_keeper_is_asked_for_a_report_whose_caller_has_left` fails without that change, which has not
 been tried on these machines.
 
 We had expected the connections to be less even with over 64 gateways, and they were: one gateway
