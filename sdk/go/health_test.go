@@ -35,13 +35,9 @@ func spread(addresses []string) bool { return len(addresses) == 2 && addresses[0
 
 func TestDownloadsLeaveAGatewayThatStaysSlow(t *testing.T) {
 	var isSlow atomic.Bool
-	var heads atomic.Int64
 	var relay string
 	s, data := newStore(t, func(c *keelhaul.Config) {
-		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, f *frame.Frame) bool {
-			if f.Type == frame.Head {
-				heads.Add(1)
-			}
+		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, _ *frame.Frame) bool {
 			if !fromClient && isSlow.Load() {
 				time.Sleep(200 * time.Millisecond) // too short for it to seem silent
 			}
@@ -51,12 +47,8 @@ func TestDownloadsLeaveAGatewayThatStaysSlow(t *testing.T) {
 	}), random(24*mib)
 	s.put("a", data)
 	s.workUntil("both gateways are used", spread)
-	// Any get may go to either connection, and one of them must be through the relay.
-	var downloads []*keelhaul.Reader
-	for len(downloads) < 2 || heads.Load() == 0 {
-		downloads = append(downloads, must(s.Get(t.Context(), s.bucket, "a", nil)))
-		time.Sleep(100 * time.Millisecond)
-	}
+	// Each goes to the connection with fewer streams.
+	downloads := []*keelhaul.Reader{must(s.Get(t.Context(), s.bucket, "a", nil)), must(s.Get(t.Context(), s.bucket, "a", nil))}
 	isSlow.Store(true)
 	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
 	for _, download := range downloads { // through the relay, this would take five minutes
@@ -65,6 +57,25 @@ func TestDownloadsLeaveAGatewayThatStaysSlow(t *testing.T) {
 			t.Errorf("got %d bytes: %v", len(got), err)
 		}
 	}
+}
+
+func TestAGatewayThatStaysSlowIsLeftThoughItsConnectionIsIdle(t *testing.T) {
+	var isSlow atomic.Bool
+	var relay string
+	s := newStore(t, func(c *keelhaul.Config) {
+		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, _ *frame.Frame) bool {
+			if !fromClient && isSlow.Load() {
+				time.Sleep(200 * time.Millisecond)
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery, c.Connections = []string{c.Gateways[0], relay}, true, 2
+	})
+	s.put("a", nil)
+	s.workUntil("both gateways are used", spread)
+	isSlow.Store(true)
+	// After their first slow answers, the stats pass it over.
+	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
 }
 
 func TestP6cAGatewayThatReturnsGetsItsShareBack(t *testing.T) {

@@ -53,6 +53,9 @@ func (p *pool) judge(now time.Time) {
 		if lag, ok := c.Lag(pollPeriod); ok {
 			lags[c.gateway] = max(lags[c.gateway], lag)
 			c.load.Record(lag, now) // so that no request has to find out that it is still slow
+			if lag > lateLag {
+				c.Probe() // small operations now pass it over, and an idle one has too few pings to be judged
+			}
 		}
 	}
 	least, ejections := time.Duration(math.MaxInt64), 0

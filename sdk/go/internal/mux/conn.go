@@ -111,7 +111,7 @@ type Conn struct {
 	unsettled     uint64 // T-28
 
 	pingSent, pingAnswered   uint64
-	pingDue                  bool
+	pingDue, probeDue        bool
 	pongDue                  uint64
 	pingedAt, pongedAt       time.Time // pingedAt is zero unless a timed ping is out
 	roundTrip, bestRoundTrip time.Duration
@@ -157,6 +157,13 @@ func (c *Conn) Lag(within time.Duration) (lag time.Duration, known bool) {
 		return c.roundTrip - c.bestRoundTrip, time.Since(c.pongedAt) <= within
 	}
 	return max(c.roundTrip, time.Since(c.pingedAt)) - c.bestRoundTrip, !c.pongedAt.IsZero()
+}
+
+// Probe asks for one more ping as soon as a busy connection would have it, even if this one is idle.
+func (c *Conn) Probe() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.probeDue = true
 }
 
 // GiveUp cancels the small streams, and perhaps the downloads, so that they are repeated elsewhere.
@@ -230,7 +237,7 @@ func (c *Conn) refuseUnopened(err error) {
 	}
 }
 
-// watch pings a gateway that has work or is quiet, and gives up on one that does not answer (T-52).
+// watch pings a gateway that has work, is quiet or is probed, and gives up on one that does not answer (T-52).
 func (c *Conn) watch() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -247,7 +254,7 @@ func (c *Conn) watch() {
 			if c.silentTicks++; c.silentTicks >= deadTicks {
 				c.fail(errSilent, codeTimedOut)
 			}
-		case c.quietTicks >= idlePingTicks, c.load() > 0:
+		case c.quietTicks >= idlePingTicks, c.load() > 0, c.probeDue:
 			c.timePing()
 		}
 		c.mu.Unlock()
@@ -255,7 +262,7 @@ func (c *Conn) watch() {
 }
 
 func (c *Conn) timePing() {
-	c.pingDue, c.pingedAt = true, time.Now()
+	c.pingDue, c.probeDue, c.pingedAt = true, false, time.Now()
 	signal(c.wake)
 }
 

@@ -43,7 +43,11 @@ func Dial(ctx context.Context, address string, roots *x509.CertPool, hello []byt
 		raw.Close()
 		return nil, nil, err
 	}
-	return newConn(link, memory), welcome, nil
+	c := newConn(link, memory)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.timePing() // Lag compares with the best round trip, so it needs one from before any trouble
+	return c, welcome, nil
 }
 
 // secureLink is a TLS connection on which one Write is one system call.
