@@ -171,6 +171,11 @@ impl Connection {
         self.shared().with(|state| state.liveness.lag(within, Instant::now()))
     }
 
+    /// Asks for one more ping as soon as a busy connection would have it, even if this one is idle.
+    pub fn probe(&self) {
+        self.shared().with(|state| state.probe());
+    }
+
     /// Whether the server says that it is cut off from what it needs for its work (T-53).
     pub fn is_cut_off(&self) -> bool {
         self.shared().with(|state| state.wire().is_cut_off())

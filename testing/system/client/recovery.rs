@@ -351,6 +351,32 @@ async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_stays_slow_is_left_though_its_connection_is_idle() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[1], delay) = relay(addresses[1].clone()).await;
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 2);
+    });
+    client.ready().await.unwrap();
+    let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
+    let own = client.on_connection(place);
+    // An answer shows that the first ping, which later ones are compared with, is back too.
+    while log.take_attempts().last().is_none_or(|last| &*last.gateway != "gateway-1") {
+        own.head(BUCKET, "thumb", None).await.unwrap();
+    }
+    delay.send_replace(Duration::from_millis(200));
+    // After one slow answer, these pass it over.
+    eventually("the place has left", async || {
+        own.head(BUCKET, "thumb", None).await.unwrap();
+        log.gateway_at(place) == "gateway-0"
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn small_operations_go_round_a_gateway_that_lags_a_little_and_its_connection_stays() {
     let farm = Farm::replicated(|_| {}).await;
     farm.put("thumb", &"x".into()).await;

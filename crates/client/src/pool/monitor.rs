@@ -55,7 +55,12 @@ pub(super) async fn run(pool: Arc<Pool>) {
         slow_since = since(judge_gateways(&links, now), &slow_since, now);
         for link in &links {
             // Pings keep a slow connection's cost up, so that no request has to find that out.
-            link.load.record(link.connection.lag(POLL_PERIOD).unwrap_or_default(), now);
+            let lag = link.connection.lag(POLL_PERIOD).unwrap_or_default();
+            link.load.record(lag, now);
+            if lag > LATE_LAG {
+                // Small operations now pass it over, and an idle one has too few pings to be judged.
+                link.connection.probe();
+            }
             let status = if link.connection.silence() >= SILENT_AFTER {
                 Status::Silent
             } else if link.connection.is_cut_off() {
@@ -114,7 +119,7 @@ fn judge_gateways(links: &[Arc<Link>], now: Instant) -> impl Iterator<Item = &Ad
         let (_, lag) = gateways.entry(&link.address).or_insert((&link.health, None));
         *lag = link.connection.lag(POLL_PERIOD).max(*lag);
     }
-    // A gateway with no work is not pinged, and counts as prompt.
+    // A gateway with no work is seldom pinged, and counts as prompt.
     let usual =
         |health: &keelhaul_mux::Health| health.latency(SETTLE_TIME, now).unwrap_or_default();
     let lags = gateways.values().map(|(health, lag)| usual(health).max(lag.unwrap_or_default()));

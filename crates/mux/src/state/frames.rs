@@ -100,7 +100,7 @@ impl State {
         if self.liveness.is_dead(now) {
             return Err(Loss::Silent);
         }
-        if self.liveness.should_ping(now, self.wire.open_streams() > 0) {
+        if self.liveness.should_ping(now, self.is_watched()) {
             self.ping(now);
         }
         if now - self.ticked_at >= TICK {
@@ -112,11 +112,19 @@ impl State {
 
     /// How soon [`on_timer`](Self::on_timer) should be called again.
     pub(crate) fn timer_period(&self) -> Duration {
-        match self.wire.open_streams() {
-            // Only the allowance and the routine ping depend on it, and most connections are idle.
-            0 => 4 * TICK,
-            _ => TICK.min(self.liveness.ping_after / 2),
-        }
+        // Otherwise only the allowance and the routine ping depend on it, and most connections are idle.
+        if self.is_watched() { TICK.min(self.liveness.ping_after / 2) } else { 4 * TICK }
+    }
+
+    /// Has the next ping sent as soon as it would be if streams were open.
+    pub(crate) fn probe(&mut self) {
+        self.liveness.is_probed = true;
+        self.wakers.wake_driver();
+    }
+
+    /// Whether the peer gets more than the routine pings.
+    fn is_watched(&self) -> bool {
+        self.wire.open_streams() > 0 || self.liveness.is_probed
     }
 
     /// Steps the credit policy's clock, and takes back the credit that it finds idle.

@@ -22,6 +22,8 @@ pub(crate) struct Liveness {
     dead_after: Duration,
     heard_at: Instant,
     pinged_at: Instant,
+    /// The next ping is due as if streams were open.
+    pub(super) is_probed: bool,
     /// Since when an answer has been owed.
     waiting_since: Option<Instant>,
     /// The shortest round trip so far.
@@ -39,6 +41,7 @@ impl Liveness {
             dead_after,
             heard_at: now,
             pinged_at: now,
+            is_probed: false,
             waiting_since: None,
             round_trip: None,
             latest: None,
@@ -50,7 +53,7 @@ impl Liveness {
     }
 
     pub(super) fn pinged(&mut self, now: Instant) {
-        self.pinged_at = now;
+        (self.pinged_at, self.is_probed) = (now, false);
         self.waiting_since.get_or_insert(now);
     }
 
@@ -64,11 +67,11 @@ impl Liveness {
         self.waiting_since = more.then_some(now);
     }
 
-    pub(super) fn should_ping(&self, now: Instant, has_streams: bool) -> bool {
+    pub(super) fn should_ping(&self, now: Instant, is_watched: bool) -> bool {
         self.waiting_since.is_none()
             && (now - self.pinged_at >= ROUTINE_PING
-                || (has_streams && now - self.pinged_at >= self.ping_every)
-                || (has_streams && now - self.heard_at >= self.ping_after))
+                || (is_watched && now - self.pinged_at >= self.ping_every)
+                || (is_watched && now - self.heard_at >= self.ping_after))
     }
 
     /// Counted from the ping, so a process that was itself paused does not blame its peers.
