@@ -123,6 +123,31 @@ now runs from the welcome of the transfer's own connection, if that is later. No
 and the time was 7 s in two runs, against 6 and 9 s before this work. For about 4 s of that, no
 server answers.
 
+## A mistake: we changed a test that was right
+
+With the new rule, the Go client failed `TestDownloadsLeaveAGatewayThatStaysSlow`, which delays each
+frame from one gateway by 200 ms. `11d9b87` changed the test's scene, and added pauses of 100 ms to it,
+when it should have changed the client. A review ran the old scene, which failed seven times of seven,
+and found that the new one still failed one time in three. The test is now as it was.
+
+The rule had uncovered two faults. A trace of the monitor's samples showed the first, which we had
+not guessed.
+
+1. **The Go client took the slowness for the usual round trip.** A ping's lag is its time less the
+   best that the connection has seen, and the first ping was sent only after 250 ms. If the gateway
+   was slow by then, the best was 200 ms, and the lag under 1 ms. Before the rule, small operations
+   kept arriving, and pings were late because they queued behind the answers. Now the client pings as
+   soon as it is welcomed, as the Rust client always has.
+2. **In both clients, a connection that was passed over had too few pings to be judged.** One with no
+   streams is pinged every 3 s in Go and 5 s in Rust, but a gateway must be seen to be slow for 2 s on
+   end. Now a ping that lags by 50 ms is followed by another, at the pace of a busy connection.
+
+| Runs that passed | The restored test | A new one with no download, in Go | The same in Rust |
+|---|---|---|---|
+| With only the first ping | 3 of 3 | 0 of 3 | 0 of 3 |
+| With only the further pings | 2 of 3, in 13 s | 0 of 3 | |
+| With both | 20 of 20, in about 3 s | 20 of 20 | 5 of 5 |
+
 ## What is left
 
 - **When transfers leave a gateway that is cut off,** about 4 s after the cut, they all go at once,
@@ -134,3 +159,5 @@ server answers.
 - A get of a large object goes where small operations do, unless its read-ahead is limited. Many
   slow ones can thus fill the quick connections, and leave small operations only the reserved slots.
 - The Go client asks one connection for a slot, and waits there.
+- A gateway that is already slow when a connection is made shows no lag on it. Small operations pass
+  it over, but the connection is not replaced.
