@@ -1,8 +1,9 @@
 # A storage node that is removed while it is dead counts as an empty disk
 
 A group's move ends only when enough of its old members have been heard. A node that has not
-answered since an operator drained or removed it, and that is down, is now *given up*: it counts as
-heard, with nothing on its disk. A node that fails in the middle of its drain is still waited for.
+answered since an operator drained or removed it, and that is down, is now *given up*, and a move may
+also end when every old member that is silent has been given up. Towards any other node, such as one
+that fails in the middle of its drain, a move is as patient as it was before.
 
 **Status:** decided in the second version, and still in force. It adds to
 [moving a group](moving-a-group.md).
@@ -30,7 +31,27 @@ Such nodes are also left out of the count by which the keeper stops moving group
 cluster seems to be gone. And a group whose members are all given up gets new ones, where it used to
 wait for something to copy from.
 
+## The first rule lost data
+
+We first counted a node that is given up as one that had been heard. A reader saw that this left the
+move its whole allowance of silent leavers: one, or as many as a coded group has pieces of parity.
+That allowance rests on a heard node having the other copy, and a dead node has taken its copy with
+it. So if dead A and live B were removed together, and B rebooted, the move ended, B left the map,
+and a chunk that was saved on only those two was lost. A 4+2 group lost every chunk in the same way,
+if two nodes beside A were out for longer than `dead_after`.
+
+| Silent leavers | Copies | 4+2 |
+|---|---|---|
+| Any number, all given up | ends | ends |
+| One given up, and one other | waits | ends, since four positions are heard |
+| One given up and two others, or two and one | waits | waits |
+
 ## Limits
 
 A node that was only cut off when it was removed is given up too. If two such nodes have the only
 copies of a chunk, the chunk is lost, and the audit reports it.
+
+A coded chunk may be saved with one piece missing. If repair has not yet made that piece, and two
+other nodes of a 4+2 group are silent leavers, the move ends with three pieces heard. The chunk is
+whole again when one of the two returns, unless it was removed as well. The allowance has always had
+this gap.

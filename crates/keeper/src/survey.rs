@@ -156,11 +156,13 @@ impl GroupSurvey {
     /// A coded chunk is saved on all members but one. So with as many unheard as there are pieces of
     /// parity, enough refuse old epochs to stop any write, and enough are heard to show every chunk.
     ///
-    /// A node that is given up counts as one that was heard, and holds nothing.
+    /// A node that is given up is unheard like any other, since its copies have gone with it. But if
+    /// all that are unheard are given up, there is nobody left to wait for.
     pub(crate) fn can_finish_move(&self) -> bool {
-        let unheard = self.group.scheme().parity().max(1);
+        let allowed = self.group.scheme().parity().max(1);
+        let unheard = self.group.leavers.len() - self.leavers.len();
         self.members.len() == self.group.members.len()
-            && self.leavers.len() + self.given_up + unheard >= self.group.leavers.len()
+            && (unheard <= allowed || unheard == self.given_up)
     }
 
     /// The members, then the leavers, then the strays.
@@ -187,6 +189,8 @@ pub(crate) fn ids<'a>(digests: impl IntoIterator<Item = &'a (Holder, GroupDigest
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_model::chunk::Scheme;
+
     use super::*;
     use crate::placement::first_map;
     use crate::roster::tests::roster;
@@ -205,5 +209,49 @@ mod tests {
         assert_eq!(events(&map, &[7, 8, 7, 7]), ["s0001 has started"]);
         map.storage_nodes.pop();
         assert_eq!(events(&map, &[7, 7, 7]), ["a storage node was removed"]);
+    }
+
+    /// Whether a move can end that has a leaver for each letter: one that is `h`eard, `s`ilent, or
+    /// silent and `g`iven up.
+    fn can_finish(scheme: Scheme, leavers: &str) -> bool {
+        let mut map = first_map("c", &roster(12, 12)).unwrap();
+        let (members, width) = ((1..).map(NodeId), (scheme.data() + scheme.parity()).max(3));
+        let leavers = BTreeMap::from_iter(members.clone().skip(width).zip(leavers.chars()));
+        let positions = (0..).take(if scheme == Scheme::Copies { 0 } else { leavers.len() });
+        map.groups = vec![Group {
+            scheme: scheme.into(),
+            members: members.take(width).collect(),
+            leavers: leavers.keys().copied().collect(),
+            leaver_positions: positions.collect(),
+            ..Group::default()
+        }];
+        let mut statuses = BTreeMap::new();
+        for node in &mut map.storage_nodes {
+            let state = leavers.get(&node.id).copied().unwrap_or('h');
+            (node.down, node.silent_since_drain) = (state != 'h', state == 'g');
+            let status = (!node.down).then(NodeStatus::default);
+            statuses.insert(node.id, status.ok_or(keelhaul_model::ErrorKind::Unavailable.into()));
+        }
+        Survey { map: Arc::new(map), statuses }.group_surveys()[0].can_finish_move()
+    }
+
+    #[test]
+    fn p1_c_a_move_of_copies_waits_for_a_silent_leaver_beside_one_that_is_given_up() {
+        for leavers in ["s", "sh", "gh", "gg", "ggh", "ggg"] {
+            assert!(can_finish(Scheme::Copies, leavers), "{leavers}");
+        }
+        for leavers in ["ss", "gs", "gsh", "ggs"] {
+            assert!(!can_finish(Scheme::Copies, leavers), "{leavers}");
+        }
+    }
+
+    #[test]
+    fn p1_c_a_leaver_that_is_given_up_counts_against_a_coded_group_s_parity() {
+        for leavers in ["ss", "gs", "gsh", "ggg", "gggh"] {
+            assert!(can_finish(Scheme::Rs4Plus2, leavers), "{leavers}");
+        }
+        for leavers in ["sss", "gss", "ggs", "gggs"] {
+            assert!(!can_finish(Scheme::Rs4Plus2, leavers), "{leavers}");
+        }
     }
 }
