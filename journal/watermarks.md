@@ -38,10 +38,22 @@ accepted, since an earlier one may have had its number.
 Watermarks are not raised while a [restore](restore.md) holds collection. The folders from before
 the restore therefore still pass, and the runbook's way back needs no command either.
 
+## No answer is not a good answer
+
+Our first version trusted the catalog unless it had found a shard behind, and its report took a
+watermark that it could not read for a good one. A reader saw what follows in a cold start on old
+folders: the first reads fail, so the jobs that delete are already running when the shard comes up.
+
+A new leader now starts those jobs only once it has compared every shard, with a storage node heard.
+The price is that it collects nothing while a shard has been down since it took office. A shard that
+falls silent later keeps its verdict, so that one slow read does not cut a long sweep short. In the
+report, a watermark that cannot be read is a problem.
+
 ## Limits
 
 - An old shard still answers clients, with old answers. To stop that, every commit would need a
   record outside its shard.
 - A copy from the last second or two passes. After every keeper and storage node has crashed, so
   does one from the last minute.
-- The keeper notices within about a second. A chunk that falls due in that second can still go.
+- A keeper that leads throughout notices within about a second. A chunk that falls due in that second
+  can still go.

@@ -1,12 +1,12 @@
 //! Compares each shard's [watermark](crate::watermarks) with what it had reached, and raises it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_model::ShardId;
-use keelhaul_model::cluster::Shard;
+use keelhaul_model::cluster::{ClusterMap, Shard};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -21,13 +21,40 @@ const LEAP: u64 = 1 << 20;
 
 pub(super) struct Watermarks {
     observations: Observations,
-    /// A shard that does not answer stays as it was last seen.
-    behind: Mutex<BTreeSet<ShardId>>,
+    verdicts: Mutex<Verdicts>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Current,
+    Behind,
+}
+
+/// What this leader last found of each shard. One that does not answer keeps its verdict, and one
+/// that has never been compared has none.
+#[derive(Default)]
+struct Verdicts(BTreeMap<ShardId, Verdict>);
+
+impl Verdicts {
+    /// Says whether that is news. Any shard seems current until a storage node is heard.
+    fn note(&mut self, shard: ShardId, verdict: Verdict, heard_storage: bool) -> bool {
+        (heard_storage || verdict == Verdict::Behind)
+            && self.0.insert(shard, verdict) != Some(verdict)
+    }
+
+    /// A shard that is watched again later may be another one of the same number.
+    fn forget_unwatched(&mut self, map: &ClusterMap) {
+        self.0.retain(|id, _| watched(map).any(|shard| shard.id == *id));
+    }
+
+    fn are_all_current(&self, map: &ClusterMap) -> bool {
+        watched(map).all(|shard| self.0.get(&shard.id) == Some(&Verdict::Current))
+    }
 }
 
 impl Watermarks {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, behind: Mutex::default() }
+        Self { observations, verdicts: Mutex::default() }
     }
 
     /// Says whether it raised the watermark.
@@ -35,21 +62,22 @@ impl Watermarks {
         &self,
         keeper: &Keeper,
         shard: &Shard,
-        may_raise: bool,
+        heard_storage: bool,
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
         let reached = keeper.watermarks.reached(id);
         let found = watermarks.read(id).await?;
         if found < reached && !shard.accepted {
             keeper.watermarks.set_trust(false);
-            if self.behind.lock().insert(id) {
+            if self.verdicts.lock().note(id, Verdict::Behind, heard_storage) {
                 tracing::error!(shard = %id, found, reached, "a shard has gone back in time");
             }
             return Ok(false);
         }
-        self.behind.lock().remove(&id);
+        self.verdicts.lock().note(id, Verdict::Current, heard_storage);
         let next = found.max(reached).saturating_add(if shard.accepted { LEAP } else { 1 });
-        let is_raised = may_raise && watermarks.raise(id, found, next).await?;
+        // With nobody to compare it with, an old shard would be raised until it passed.
+        let is_raised = heard_storage && watermarks.raise(id, found, next).await?;
         keeper.watermarks.record(id, if is_raised { next } else { found });
         Ok(is_raised)
     }
@@ -61,18 +89,17 @@ impl Job for Watermarks {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let (seen, map) = (self.observations.next().await, keeper.map());
         keeper.watermarks.hear(&seen.survey);
-        // With nobody to compare it with, an old shard would be raised until it passed.
-        let may_raise = seen.survey.statuses.values().any(Result::is_ok);
+        let heard_storage = seen.survey.statuses.values().any(Result::is_ok);
         let compare = async |shard: &Shard| {
-            let raised = timeout(2 * ROUND, self.compare(keeper, shard, may_raise)).await;
+            let raised = timeout(2 * ROUND, self.compare(keeper, shard, heard_storage)).await;
             (shard.accepted && matches!(raised, Ok(Ok(true)))).then_some(shard.id)
         };
         let leapt =
             Vec::from_iter(join_all(watched(&map).map(compare)).await.into_iter().flatten());
 
-        let behind = self.behind.get_mut();
-        behind.retain(|id| watched(&map).any(|shard| shard.id == *id));
-        keeper.watermarks.set_trust(behind.is_empty());
+        let verdicts = self.verdicts.get_mut();
+        verdicts.forget_unwatched(&map);
+        keeper.watermarks.set_trust(verdicts.are_all_current(&map));
         if !leapt.is_empty() {
             let update = keeper.edit_map(|map| {
                 map.shards.iter_mut().for_each(|it| it.accepted &= !leapt.contains(&it.id));
@@ -81,5 +108,30 @@ impl Job for Watermarks {
             update.await?;
         }
         Ok(Duration::ZERO)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::cluster::KeyRange;
+
+    use super::*;
+
+    #[test]
+    fn the_catalog_is_trusted_only_once_it_has_been_compared_with_a_storage_node() {
+        let (shards, ranges) = (vec![Shard::default()], vec![KeyRange::default()]);
+        let map = ClusterMap { shards, ranges, ..ClusterMap::default() };
+        let note_all = |verdicts: &mut Verdicts, verdict, heard_storage| {
+            for shard in watched(&map) {
+                verdicts.note(shard.id, verdict, heard_storage);
+            }
+            verdicts.are_all_current(&map)
+        };
+        let verdicts = &mut Verdicts::default();
+        assert!(!verdicts.are_all_current(&map), "no shard has answered");
+        assert!(!note_all(verdicts, Verdict::Current, false), "no storage node has answered");
+        assert!(note_all(verdicts, Verdict::Current, true));
+        assert!(note_all(verdicts, Verdict::Current, false), "a later silence changes nothing");
+        assert!(!note_all(verdicts, Verdict::Behind, false));
     }
 }

@@ -3,6 +3,7 @@
 //! A node can be well by its own account, and yet have been started on the wrong data.
 
 use futures::future::join_all;
+use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use tokio::time::timeout;
 
@@ -27,26 +28,41 @@ pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) ->
     join_all(led.map(probe)).await.into_iter().flatten().collect()
 }
 
-/// A problem for each shard that serves, but has lost writes that it had committed.
-pub(super) async fn old_shards(
+/// Why a shard that serves cannot be taken to have all the writes that it has committed.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(super) enum WatermarkProblem {
+    #[error(
+        "shard {0} has gone back in time, and lacks writes that were saved; put its members' latest \
+         folders back, or give those writes up with `admin resume-collection`"
+    )]
+    Behind(ShardId),
+    #[error("the watermark of shard {0} cannot be read, so it may lack writes that were saved")]
+    Unread(ShardId),
+}
+
+pub(super) async fn watermark_problems(
     keeper: &Keeper,
     survey: &Survey,
     shards: &[ShardReport],
-) -> Vec<String> {
+) -> Vec<WatermarkProblem> {
     keeper.watermarks.hear(survey);
-    let compare = async |&Shard { id, .. }: &Shard| {
-        let reached = keeper.watermarks.reached(id);
-        let found = timeout(ROUND, keeper.catalog.watermarks().read(id)).await.ok()?.ok()?;
-        (found < reached).then(|| {
-            format!(
-                "shard {id} has gone back in time, and lacks writes that were saved; put its \
-                 members' latest folders back, or give those writes up with `admin resume-collection`"
-            )
-        })
+    let compare = |&Shard { id, .. }: &Shard| {
+        compare_watermark(id, keeper.watermarks.reached(id), keeper.catalog.watermarks().read(id))
     };
     let serves = |id| shards.iter().any(|report| report.shard == id && report.serves);
     let compared = watched(&survey.map).filter(|shard| !shard.accepted && serves(shard.id));
     join_all(compared.map(compare)).await.into_iter().flatten().collect()
+}
+
+async fn compare_watermark(
+    shard: ShardId,
+    reached: u64,
+    read: impl Future<Output = Result<u64, keelhaul_catalog::Error>>,
+) -> Option<WatermarkProblem> {
+    match timeout(2 * ROUND, read).await {
+        Ok(Ok(found)) => (found < reached).then_some(WatermarkProblem::Behind(shard)),
+        Ok(Err(_)) | Err(_) => Some(WatermarkProblem::Unread(shard)),
+    }
 }
 
 /// Why the move of a key range cannot go on, if that is for an operator to mend.
@@ -70,4 +86,22 @@ pub(super) async fn refused_epochs(keeper: &Keeper, survey: &Survey) -> Option<S
     (count > 0).then(|| {
         format!("{count} groups take no writes, since their nodes have seen a later cluster map")
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_watermark_that_cannot_be_read_is_a_problem() {
+        let shard = ShardId(1);
+        let answered = |answer| compare_watermark(shard, 7, ready(answer));
+        assert_eq!(answered(Ok(7)).await, None);
+        assert_eq!(answered(Ok(6)).await, Some(WatermarkProblem::Behind(shard)));
+        let unread = Some(WatermarkProblem::Unread(shard));
+        assert_eq!(answered(Err(keelhaul_catalog::Error::Conflict)).await, unread);
+        assert_eq!(compare_watermark(shard, 7, pending()).await, unread);
+    }
 }

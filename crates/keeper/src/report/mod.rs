@@ -48,9 +48,10 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         probe_shards,
     );
     problems.extend(unserved);
-    let old_shards = agreement::old_shards(keeper, &survey, &shards).await;
-    let collection_held = map.restored.is_some() || !old_shards.is_empty();
-    problems.extend(old_shards);
+    let watermarks = agreement::watermark_problems(keeper, &survey, &shards).await;
+    let is_behind = |it| matches!(it, &agreement::WatermarkProblem::Behind(_));
+    let collection_held = map.restored.is_some() || watermarks.iter().any(is_behind);
+    problems.extend(watermarks.iter().map(ToString::to_string));
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards));
     let warnings = warnings::all(&survey, &members, &keeper.config);
