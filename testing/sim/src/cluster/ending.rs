@@ -117,7 +117,12 @@ impl Ending<'_> {
 
     /// What it has kept is then the only copy of some garbage, and may not even say whose it was.
     async fn delete_without_one_node(&self) {
-        let absent = [kernel::pick(&self.world.with_role(Some(Role::Storage)))];
+        let nodes = self.world.with_role(Some(Role::Storage));
+        if nodes.len() == 1 {
+            // The damage may hit the only copy of a part of an upload that is still open.
+            self.operator.expects_losses.set(true);
+        }
+        let absent = [kernel::pick(&nodes)];
         let delete = async {
             load::delete_everything(&self.operator.client).await;
             sleep(self.world.plan.settings.grace + 4 * POLL).await;

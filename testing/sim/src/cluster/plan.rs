@@ -119,11 +119,9 @@ impl Plan {
             },
             faults: match Faults::draw(dice) {
                 faults if storage_nodes > 1 => faults,
-                // Single copies bear no destructive fault.
                 faults => Faults {
                     destroy_chance: 0.0,
                     outage_chance: 0.0,
-                    hindrance: Hindrance::SlowDisk,
                     ends_in_disaster: dice.0.bool(),
                     ..faults
                 },
