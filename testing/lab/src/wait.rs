@@ -27,12 +27,25 @@ pub(crate) fn comes_true(mut condition: impl FnMut() -> bool) -> bool {
 }
 
 /// As [`wait_until`], for a test whose runtime must go on running its clients meanwhile.
-pub async fn eventually(what: &str, mut condition: impl AsyncFnMut() -> bool) {
-    eventually_some(what, async || condition().await.then_some(())).await;
+pub async fn eventually(what: &str, condition: impl AsyncFnMut() -> bool) {
+    eventually_within(TIMEOUT, what, condition).await;
+}
+
+/// As [`eventually`], where the limit is a part of what the test checks.
+pub async fn eventually_within(
+    limit: Duration,
+    what: &str,
+    mut condition: impl AsyncFnMut() -> bool,
+) {
+    repeat(limit, what, async || condition().await.then_some(())).await;
 }
 
 /// Repeats `attempt` until it gives something, and panics if it has not within [`TIMEOUT`].
-pub async fn eventually_some<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn eventually_some<T>(what: &str, attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    repeat(TIMEOUT, what, attempt).await
+}
+
+async fn repeat<T>(limit: Duration, what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let poll = async {
         loop {
             if let Some(found) = attempt().await {
@@ -41,6 +54,6 @@ pub async fn eventually_some<T>(what: &str, mut attempt: impl AsyncFnMut() -> Op
             tokio::time::sleep(FIRST_PAUSE).await;
         }
     };
-    let found = tokio::time::timeout(TIMEOUT, poll).await;
+    let found = tokio::time::timeout(limit, poll).await;
     found.unwrap_or_else(|_| panic!("gave up waiting until {what}"))
 }

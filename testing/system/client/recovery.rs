@@ -8,7 +8,7 @@ use keelhaul_client::{
     Attempt, AttemptOutcome, Condition, Config, ErrorKind, GetOptions, PutOptions,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect, keyed};
-use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes, wait_until};
+use keelhaul_lab::{Cluster, KIB, MIB, eventually, eventually_within, random_bytes, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -200,9 +200,10 @@ async fn p6_writes_take_effect_once_while_connections_keep_dropping() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_c_gateways_are_learned_of_and_get_their_share_back() {
+    const LIMIT: Duration = Duration::from_secs(60);
     let farm = Farm::replicated(|config| config.gateways.truncate(1)).await;
     let share = || (0..4).filter(|&place| farm.log.gateway_at(place) == "gateway-1").count();
-    eventually("the pool has spread", async || share() == 2).await;
+    eventually_within(LIMIT, "the pool has spread", async || share() == 2).await;
 
     // SIGTERM drains: the upload under way ends without an error, wherever it does so.
     let place = (0..4).find(|&place| farm.log.gateway_at(place) == "gateway-1").unwrap();
@@ -214,17 +215,18 @@ async fn p6_c_gateways_are_learned_of_and_get_their_share_back() {
     let finish = tokio::spawn(async move {
         let wait =
             move || wait_until("the place has moved", || log.gateway_at(place) == "gateway-0");
-        tokio::task::spawn_blocking(wait).await.unwrap();
+        let waited = tokio::time::timeout(LIMIT, tokio::task::spawn_blocking(wait)).await;
+        waited.expect("the place has not moved in time").unwrap();
         gate.open();
         put.await.unwrap().unwrap()
     });
     farm.cluster.terminate("gateway-1");
     finish.await.unwrap();
     farm.assert_holds("clip", &body).await;
-    eventually("every place has moved", async || share() == 0).await;
+    eventually_within(LIMIT, "every place has moved", async || share() == 0).await;
 
     farm.cluster.start_node("gateway-1");
-    eventually("the share is back", async || share() == 2).await;
+    eventually_within(LIMIT, "the share is back", async || share() == 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_client::{Client, Config, ErrorKind, GetOptions, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect};
-use keelhaul_lab::{KIB, MIB, eventually, random_bytes};
+use keelhaul_lab::{KIB, MIB, eventually, eventually_within, random_bytes};
 use keelhaul_node::files;
 
 async fn is_refused(client: &Client) -> bool {
@@ -24,10 +24,11 @@ async fn a_revoked_token_loses_its_open_streams_and_no_other_token_does() {
     let revoke = async {
         gate.reached().await;
         let open = || farm.cluster.metric("serve", "keelhaul_open_requests");
-        eventually("both streams are open", async || open() == 2.0).await;
+        let limit = Duration::from_secs(60);
+        eventually_within(limit, "both streams are open", async || open() == 2.0).await;
         farm.admin(&["revoke", &stolen]);
         eventually("the thief is refused", async || is_refused(&thief).await).await;
-        eventually("its streams end", async || open() == 0.0).await;
+        eventually_within(limit, "its streams end", async || open() == 0.0).await;
         gate.open();
     };
     let (upload, ()) =
