@@ -162,5 +162,9 @@ and a test of the catalog sets up that sequence. The source had changed by then,
 With that mended, at commit `61293d4`, `make sim SEEDS=2300 SEED=10000` had **1,126,676 faults and no violation**, in 45 simulated hours and nine minutes on 28 threads.
 Of those faults, 293,612 lasted 100 ms or more, and 23,513 a second or more.
 
-That run had the allowances above. Without them, and with the S3 front and the new endings, seeds 21000 to 21329 had **175,731 faults and no violation**, in 7.8 simulated hours. A million have not been run again.
+That run had the allowances above. Without them, and with the S3 front and the new endings, seeds 21000 to 21329 had **175,731 faults and no violation**, in 7.8 simulated hours.
 In the 150 seeds before those, one failure was the simulator's own: an ending had damaged the only copy of an unfinished upload, which the report rightly called lost.
+
+The million was then run again without those allowances, at commit `3e6508a`.
+`make sim SEEDS=2000 SEED=30000` had **1,007,943 faults and no violation**, in 47.7 simulated hours.
+It took 13 minutes on 28 threads, beside other work.
