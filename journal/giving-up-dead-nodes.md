@@ -46,6 +46,24 @@ if two nodes beside A were out for longer than `dead_after`.
 | One given up, and one other | waits | ends, since four positions are heard |
 | One given up and two others, or two and one | waits | waits |
 
+## The end of a move did not show that a node was empty
+
+A node used to leave the map as soon as no group listed it. A second reader saw that this lost data,
+because a move may end without hearing every leaver. Let a 4+2 chunk be saved with one piece missing.
+Live B is being removed and falls silent, while C's disk is destroyed. The move ends, and B left the
+map with the fourth piece, although nobody had given it up. `cluster remove` then deleted its folder.
+
+A draining node that no group lists is now marked as *drained* in the map on either of two grounds:
+
+- It answers, and holds no chunk. Repair empties it only after the members have all that it held.
+- An audit that began after its groups had moved has found nothing unreachable. The audit does not
+  count what such a node holds, so one that answers for a moment cannot supply its own clearance.
+
+A drain ends, and a removed node leaves the map, only when it is drained or given up. With only the
+first ground, a node that died in its drain would always need an operator. With only the second, every
+drain would wait for a whole audit. The mark is kept in the map because an operator may stop a drained
+node before removing it, and it can then no longer say that it is empty.
+
 ## Limits
 
 A node that was only cut off when it was removed is given up too. If two such nodes have the only
@@ -53,5 +71,7 @@ copies of a chunk, the chunk is lost, and the audit reports it.
 
 A coded chunk may be saved with one piece missing. If repair has not yet made that piece, and two
 other nodes of a 4+2 group are silent leavers, the move ends with three pieces heard. The chunk is
-whole again when one of the two returns, unless it was removed as well. The allowance has always had
-this gap.
+unreachable until one of the two returns. Neither leaves the map meanwhile, unless it is given up.
+
+The audit cannot tell which silent node has what it misses. So while any chunk is lost or
+unreachable, every node that died in its drain stays, until it returns or is given up.

@@ -194,6 +194,7 @@ impl Roster {
             let listed = self.storage.get(&node.name);
             let is_draining = listed.is_none_or(|it| it.drain);
             node.silent_since_drain = is_draining && (node.silent_since_drain || !node.draining);
+            node.drained &= is_draining;
             (node.leaving, node.draining) = (listed.is_none(), is_draining);
             if let Some(listed) = listed {
                 node.address.clone_from(&listed.address);
@@ -206,8 +207,8 @@ impl Roster {
 /// Takes off the map the storage nodes and shards that are leaving, once nothing is left on them.
 pub(crate) fn remove_departed(map: &mut ClusterMap) {
     if map.storage_nodes.iter().any(|node| node.leaving) {
-        let holders = holders(map);
-        map.storage_nodes.retain(|node| !node.leaving || holders.contains(&node.id));
+        let needed = still_needed(map);
+        map.storage_nodes.retain(|node| !node.leaving || needed.contains(&node.id));
     }
     let is_empty = |shard: &mut Shard| map.ranges.iter().all(|range| range.shard != shard.id);
     while map.range_move.is_none() && map.shards.pop_if(|it| it.leaving && is_empty(it)).is_some() {
@@ -217,9 +218,8 @@ pub(crate) fn remove_departed(map: &mut ClusterMap) {
 /// What remains to be done before the cluster is as its roster says, for people.
 pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<String> {
     let mut changes = Vec::new();
-    let holders = holders(map);
-    let draining =
-        |node: &&StorageNode| node.leaving || node.draining && holders.contains(&node.id);
+    let needed = still_needed(map);
+    let draining = |node: &&StorageNode| node.leaving || needed.contains(&node.id);
     changes
         .extend(map.storage_nodes.iter().filter(draining).map(|it| format!("{} drains", it.name)));
     if Domains::of(map).crowded_groups(map) > 0 {
@@ -245,6 +245,37 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
 /// not expect back. One that fails while it drains is not among them: it may only be restarting.
 pub(crate) fn given_up(map: &ClusterMap) -> HashSet<NodeId> {
     map.storage_nodes.iter().filter(|it| it.silent_since_drain && it.down).map(|it| it.id).collect()
+}
+
+/// The draining nodes that no group lists any more.
+///
+/// Such a node is not always empty. A move can end while a leaver is silent, and that leaver may have
+/// the last copy of a chunk, or a piece without which there are too few.
+pub(crate) fn retired(map: &ClusterMap) -> HashSet<NodeId> {
+    let mut draining: HashSet<_> =
+        map.storage_nodes.iter().filter(|it| it.draining).map(|it| it.id).collect();
+    if !draining.is_empty() {
+        let holders = holders(map);
+        draining.retain(|node| !holders.contains(node));
+    }
+    draining
+}
+
+/// Records that `nodes` hold nothing that is needed. They were [`retired`] in the `earlier` map, and
+/// have been looked at since. A later roster may have given them new data meanwhile.
+pub(crate) fn mark_drained(map: &mut ClusterMap, earlier: &ClusterMap, nodes: &HashSet<NodeId>) {
+    if map.roster_revision == earlier.roster_revision {
+        let retired = &retired(map) & nodes;
+        map.storage_nodes.iter_mut().for_each(|it| it.drained |= retired.contains(&it.id));
+    }
+}
+
+/// The draining nodes whose disks must not be taken away yet.
+pub(crate) fn still_needed(map: &ClusterMap) -> HashSet<NodeId> {
+    let (retired, given_up) = (retired(map), given_up(map));
+    let may_go =
+        |it: &StorageNode| retired.contains(&it.id) && (it.drained || given_up.contains(&it.id));
+    map.storage_nodes.iter().filter(|it| it.draining && !may_go(it)).map(|it| it.id).collect()
 }
 
 /// The storage nodes that have a part in any group.
@@ -330,6 +361,8 @@ pub(crate) mod tests {
         remove_departed(&mut map);
         assert_eq!(map.storage_nodes.len(), 4);
         map.groups[0].leavers.clear();
+        let earlier = map.clone();
+        mark_drained(&mut map, &earlier, &retired(&earlier));
         remove_departed(&mut map);
         roster(4, 4).enrol(&mut map);
         assert_eq!(

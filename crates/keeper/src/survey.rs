@@ -53,7 +53,7 @@ impl Survey {
     /// Whether every node answered both, and said nothing new that placement or repair looks at.
     pub(crate) fn repeats(&self, earlier: &Self) -> bool {
         fn gist(it: &NodeStatus) -> impl PartialEq {
-            (it.incarnation, it.health, it.map_epoch, &it.digests)
+            (it.incarnation, it.health, it.map_epoch, &it.digests, holds_nothing(it))
         }
         self.map.epoch == earlier.map.epoch
             && self.statuses.values().zip(earlier.statuses.values()).all(|pair| match pair {
@@ -78,6 +78,12 @@ impl Survey {
         }
         if map.unreachable_chunks > 0 && self.statuses.values().all(Result::is_ok) {
             events.push("the storage nodes that were down are back".to_owned());
+        }
+        // Only an audit can let these go. Once it has found that it cannot, there is no more hurry.
+        if map.unreachable_chunks == 0 {
+            let waiting = &roster::retired(map) & &roster::still_needed(map);
+            let silent = map.storage_nodes.iter().filter(|it| it.down && waiting.contains(&it.id));
+            events.extend(silent.map(|it| format!("{} fell silent while it drained", it.name)));
         }
         if map.restored.is_some_and(|restored| !restored.audited) {
             events.push("the catalog was restored".to_owned());
@@ -169,6 +175,10 @@ impl GroupSurvey {
     pub(crate) fn holders(&self) -> impl Iterator<Item = &(Holder, GroupDigest)> {
         self.members.iter().chain(&self.leavers).chain(&self.strays)
     }
+}
+
+pub(crate) fn holds_nothing(status: &NodeStatus) -> bool {
+    status.chunks + status.damaged_chunks == 0
 }
 
 /// A node leaves out the columns of which it holds nothing.

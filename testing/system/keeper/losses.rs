@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -121,6 +121,63 @@ fn p1_h_objects_that_a_silent_node_may_have_are_unreachable_and_not_lost() {
     cluster.start_node("storage-1");
     cluster.wait_healthy();
     cluster.verify();
+}
+
+/// Removes storage-1, which answers at first, and dies before any of its groups has moved.
+/// The other two old nodes are down until then. Gives the command, which is still running.
+fn remove_a_node_that_dies_in_mid_drain(cluster: &Harness) -> Child {
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "storage", "--no-wait"]);
+    let mut command = cluster.command();
+    let removal = command.args(["cluster", "remove"]).arg(cluster.dir()).arg("storage-1").spawn();
+    cluster.wait_status("it drains", |status| status.to_string().contains("storage-1 drains"));
+    let rounds = || cluster.keeper_metric(r#"passes_total{task="place"}"#);
+    let before = rounds();
+    wait_until("it has answered since, and so is not given up", || rounds() > before + 3.0);
+    cluster.kill("storage-1");
+    cluster.start_node("storage-0");
+    cluster.start_node("storage-2");
+    removal.unwrap()
+}
+
+fn wait_removed(cluster: &Harness, mut removal: Child) {
+    wait_until("the removal has ended", || removal.try_wait().unwrap().is_some());
+    assert!(removal.wait().unwrap().success());
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_c_a_node_that_dies_in_mid_drain_with_the_last_copies_is_not_removed() {
+    let cluster = healthy_cluster(Cluster::builder().set("keeper.dead_after=3s"));
+    cluster.kill("storage-0");
+    cluster.fill("away", 50);
+    cluster.wipe("storage-2");
+    let mut removal = remove_a_node_that_dies_in_mid_drain(&cluster);
+    let mut wait_for_it = |what, condition: &dyn Fn(&Value) -> bool| {
+        cluster.wait_status(what, |status| {
+            assert!(removal.try_wait().unwrap().is_none(), "it was removed: {status:#}");
+            condition(status)
+        })
+    };
+    wait_for_it("its groups have moved on without it", &|status| {
+        let has_copied = cluster.keeper_metric("repaired_chunks_total") >= 200.0;
+        has_copied && status["moving_groups"] == 0 && status["unreachable_chunks"] == 50
+    });
+    let audits = cluster.keeper_metric("audits_total");
+    wait_for_it("a whole audit has followed", &|_| {
+        cluster.keeper_metric("audits_total") > audits + 1.0
+    });
+
+    cluster.start_node("storage-1");
+    wait_removed(&cluster, removal);
+}
+
+#[test]
+fn p1_c_a_node_that_dies_in_mid_drain_with_nothing_that_is_needed_is_removed() {
+    let cluster = healthy_cluster(Cluster::builder().set("keeper.dead_after=3s"));
+    cluster.kill("storage-0");
+    cluster.kill("storage-2");
+    wait_removed(&cluster, remove_a_node_that_dies_in_mid_drain(&cluster));
 }
 
 /// The upload can still be completed, and its object then has a manifest that is not lost.

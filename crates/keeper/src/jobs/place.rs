@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Job;
 use super::watch::{Observation, Observations};
 use crate::placement::{self, NodeState};
+use crate::survey::holds_nothing;
 use crate::timers::ROUND;
 use crate::{Config, Error, Keeper, roster};
 
@@ -34,7 +35,6 @@ impl Placement {
         if config.roster.check(map).is_ok() {
             config.roster.enrol(map);
         }
-        roster::remove_departed(map);
         // The swap succeeds only on the latest map. So these epochs come from maps that the catalog
         // has gone back from, and no order that was given under one of those may count any more.
         for (number, epoch) in seen.survey.refused_epochs(map) {
@@ -52,6 +52,10 @@ impl Placement {
             node.down = silence.is_some_and(|&silence| node.down || silence >= ROUND * 5 / 2);
             states.insert(node.id, self.state_of(node, seen, config));
         }
+        let mut empty = roster::retired(&seen.survey.map);
+        empty.retain(|node| seen.survey.status(*node).is_some_and(holds_nothing));
+        roster::mark_drained(map, &seen.survey.map, &empty);
+        roster::remove_departed(map);
         let state_of = |id| *states.get(&id).unwrap_or(&NodeState::Silent);
         placement::choose_scheme(map, config.erasure_coding, state_of);
         placement::begin_moves(map, state_of);
@@ -119,10 +123,15 @@ mod tests {
 
     /// Makes a round in which only the nodes up to `last` answer.
     fn round(map: &mut ClusterMap, last: u32) {
+        round_with(map, last, 0);
+    }
+
+    /// Each node that answers holds so many `chunks`.
+    fn round_with(map: &mut ClusterMap, last: u32, chunks: u64) {
         let answers = |id: NodeId| id.0 <= last;
         let ids = || map.storage_nodes.iter().map(|node| node.id);
-        let status =
-            |id| answers(id).then(NodeStatus::default).ok_or(ErrorKind::Unavailable.into());
+        let answer = || NodeStatus { chunks, ..NodeStatus::default() };
+        let status = |id| answers(id).then(answer).ok_or(ErrorKind::Unavailable.into());
         let statuses = ids().map(|id| (id, status(id))).collect();
         let silences = ids().filter(|id| !answers(*id)).map(|id| (id, Duration::MAX)).collect();
         let seen = Observation {
@@ -145,5 +154,21 @@ mod tests {
         round(&mut map, 5);
         round(&mut map, 4);
         assert_eq!(crate::roster::given_up(&map), [NodeId(6)].into());
+    }
+
+    #[test]
+    fn p1_c_a_node_whose_groups_moved_on_without_it_stays_until_it_is_heard_to_be_empty() {
+        let mut map = placement::first_map("c", &roster(5, 6)).unwrap();
+        round_with(&mut map, 5, 1);
+        round_with(&mut map, 5, 1);
+        for group in &mut map.groups {
+            (group.members, group.leavers) = ([1, 2, 3].map(NodeId).into(), Vec::new());
+        }
+        round(&mut map, 4);
+        assert_eq!(map.storage_nodes.len(), 5, "it is silent, and not given up");
+        round_with(&mut map, 5, 1);
+        assert_eq!(map.storage_nodes.len(), 5, "repair has yet to use its chunk");
+        round(&mut map, 5);
+        assert_eq!(map.storage_nodes.len(), 4);
     }
 }

@@ -26,7 +26,7 @@ use super::watch::Observations;
 use super::{Job, pause_point};
 use crate::survey::Survey;
 use crate::timers::{RETRY_AFTER, ROUND};
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, roster};
 
 /// The rest between passes, unless an event cuts it short. Longer finds a loss later. While chunks are
 /// lost every pass is urgent, so the rest is also no shorter than the pass, which halves the load on
@@ -62,6 +62,10 @@ impl Job for Audit {
         let incarnations = incarnations(&map, &seen.survey);
         let record = |next: &mut ClusterMap| {
             next.audited_incarnations.clone_from(&incarnations);
+            // The search does not count what retired nodes hold.
+            if next.unreachable_chunks == 0 {
+                roster::mark_drained(next, &map, &roster::retired(&map));
+            }
             if map.restored.is_some() {
                 next.restored.iter_mut().for_each(|restored| restored.audited = true);
             }

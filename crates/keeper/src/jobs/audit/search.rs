@@ -13,8 +13,8 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
 
 use crate::storage_admin::{CHUNKS_PER_FIND, StorageAdmin};
-use crate::survey::{GroupSurvey, Survey, ids};
-use crate::{Error, Keeper};
+use crate::survey::{GroupSurvey, Survey, holds_nothing, ids};
+use crate::{Error, Keeper, roster};
 
 /// More ends an audit sooner, and takes more of the storage nodes' CPU at once.
 const PARALLEL_FINDS: usize = 32;
@@ -24,7 +24,7 @@ pub(super) enum Presence {
     Held,
     /// Every storage node has answered, and they have too little.
     Absent,
-    /// The nodes that are up have too little, and others are down.
+    /// The nodes that are up have too little, and others are down, or retired and not yet empty.
     Unreachable,
     /// The search must be made again, for this reason.
     Unknown(keelhaul_model::Error),
@@ -59,13 +59,19 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
 ///
 /// Any silent node may have what the others lack, whether or not the map lists it for that group: a
 /// group moves on without a dead member, and that keeps its chunks until it is heard again.
+///
+/// A [retired](roster::retired) node is not asked, so that a pass which finds every chunk has shown
+/// that the cluster can do without it.
 async fn ask_everywhere(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presence>, Error> {
     let digests = Status { digests: true, ..Status::default() };
     let survey = Survey::take(&keeper.storage, keeper.catalog.refresh_map().await?, &digests).await;
     // The members come last. A chunk leaves the others only when they have it, so one that moves
     // while they are asked is not missed.
-    let members_last =
-        |it: GroupSurvey| ids(it.strays.iter().chain(&it.leavers).chain(&it.members));
+    let retired = roster::retired(&survey.map);
+    let members_last = |it: GroupSurvey| {
+        let strays = it.strays.iter().filter(|(stray, _)| !retired.contains(&stray.node));
+        ids(strays.chain(&it.leavers).chain(&it.members))
+    };
     let holders: Vec<_> = survey.group_surveys().into_iter().map(members_last).collect();
     let holders = |it: &Chunk| holders.get(it.group.index()).cloned().unwrap_or_default();
     let mut presences = ask_in_turn(&keeper.storage, chunks, holders).await;
@@ -86,11 +92,14 @@ async fn ask_everywhere(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presenc
 /// What can be said of a chunk that the nodes which answered `survey` do not have. A node that has
 /// only just fallen silent is waited for, since it takes a whole pass to take back a finding.
 fn meaning_of_absence(survey: &Survey) -> Presence {
-    let mut presence = Presence::Absent;
+    let (mut presence, retired) = (Presence::Absent, roster::retired(&survey.map));
     for node in &survey.map.storage_nodes {
         match survey.statuses.get(&node.id) {
             Some(Err(_)) if node.down => presence = Presence::Unreachable,
             Some(Err(error)) => return Presence::Unknown(error.clone()),
+            Some(Ok(status)) if retired.contains(&node.id) && !holds_nothing(status) => {
+                presence = Presence::Unreachable;
+            }
             _ => {}
         }
     }
