@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_client::{Attempt, Client, Config, ErrorKind, Observer};
 use keelhaul_lab::faults::{Plan, Suite};
-use keelhaul_lab::{Cluster, Lab, keelhaul};
+use keelhaul_lab::{Cluster, Lab, keelhaul, wait_until};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
@@ -247,7 +247,12 @@ fn calls_for_a_shard_that_one_gateway_cannot_reach_are_retried_on_another() {
         let (first, mut members) = (runtime.block_on(gateways_tried(0)), lab.names("catalog"));
         members.retain(|name| name.starts_with("catalog-1-"));
         lab.network().partition(&[&first[0]], &Vec::from_iter(members.iter().map(String::as_str)));
-        let calls = runtime.block_on(join_all((0..120).map(gateways_tried)));
-        assert_eq!(calls.iter().map(Vec::len).max(), Some(2), "{calls:?}");
+        // A small call only prefers its own connection, so a whole round may miss that gateway.
+        wait_until("a call has met the gateway that is cut off", || {
+            let calls = runtime.block_on(join_all((0..120).map(gateways_tried)));
+            let most_attempts = calls.iter().map(Vec::len).max();
+            assert!(most_attempts <= Some(2), "{calls:?}");
+            most_attempts == Some(2)
+        });
     });
 }
