@@ -29,4 +29,4 @@ pub use cluster::{Cluster, NodeStatus, http_get};
 pub use data::{KIB, MIB, files_under, random_bytes};
 pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, skew_program};
 pub use programs::{checker, keelhaul};
-pub use wait::{TIMEOUT, eventually, eventually_some, eventually_within, wait_until};
+pub use wait::{TIMEOUT, eventually, eventually_some, eventually_within, one_minute, wait_until};

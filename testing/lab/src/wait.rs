@@ -45,6 +45,23 @@ pub async fn eventually_some<T>(what: &str, attempt: impl AsyncFnMut() -> Option
     repeat(TIMEOUT, what, attempt).await
 }
 
+/// The same waits with a limit of one minute, for suites in which that is a part of what is checked.
+pub mod one_minute {
+    use std::time::Duration;
+
+    const LIMIT: Duration = Duration::from_secs(60);
+
+    /// Waits until `condition` holds, and panics if it has not within a minute.
+    pub async fn eventually(what: &str, condition: impl AsyncFnMut() -> bool) {
+        super::eventually_within(LIMIT, what, condition).await;
+    }
+
+    /// Repeats `attempt` until it gives something, and panics if it has not within a minute.
+    pub async fn eventually_some<T>(what: &str, attempt: impl AsyncFnMut() -> Option<T>) -> T {
+        super::repeat(LIMIT, what, attempt).await
+    }
+}
+
 async fn repeat<T>(limit: Duration, what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let poll = async {
         loop {

@@ -11,7 +11,8 @@ use keelhaul_client::{
     PutOptions, Watch, WatchFrom,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
-use keelhaul_lab::{Builder, Cluster, MIB, eventually, random_bytes};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Builder, Cluster, MIB, random_bytes};
 use serde_json::Value;
 use tokio::time::timeout;
 

@@ -8,7 +8,8 @@ use keelhaul_client::{
     AttemptOutcome, Client, Config, Download, ErrorKind, GetOptions, PutOptions, ReaderSource,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, keyed};
-use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
 
 const SLOTS: usize = 128;
 

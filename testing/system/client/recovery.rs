@@ -8,7 +8,8 @@ use keelhaul_client::{
     Attempt, AttemptOutcome, Condition, Config, ErrorKind, GetOptions, PutOptions,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect, keyed};
-use keelhaul_lab::{Cluster, KIB, MIB, eventually, eventually_within, random_bytes, wait_until};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, KIB, MIB, eventually_within, random_bytes, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -67,11 +68,15 @@ async fn p6_a_a_pipe_leaves_a_paused_gateway() {
 
 /// Strikes the gateway of a download whose object has been replaced meanwhile.
 async fn download_through(fault: Fault) {
-    let farm = Farm::replicated(|config| config.memory = 16 << 20).await;
+    // A get begins as a small operation, which may take any connection. So there is only one.
+    let farm = Farm::replicated(|config| {
+        (config.memory, config.connections, config.discover) = (16 << 20, 1, false);
+    })
+    .await;
     let body = random_bytes(2, 40 * MIB);
     farm.put("master", &body).await;
     let options = GetOptions { range: Some((5..).into()), ..GetOptions::default() };
-    let mut download = farm.client.on_connection(0).get(BUCKET, "master", options).await.unwrap();
+    let mut download = farm.client.get(BUCKET, "master", options).await.unwrap();
     let mut read = Vec::new();
     while read.len() < MIB {
         read.extend_from_slice(&download.next().await.unwrap().unwrap());
@@ -107,19 +112,27 @@ async fn p4_g_a_download_cut_short_is_an_error_for_good() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again() {
-    let farm = Farm::replicated(|_| {}).await;
-    let (client, victim) = (farm.client.on_connection(0), farm.log.gateway_at(0));
+    // A small put may pass over any one connection of several. Without discovery, the gateway that
+    // is dialled first is also the one to which the connection returns.
+    let farm = Farm::replicated(|config| (config.connections, config.discover) = (1, false)).await;
+    let (client, victim) = (&farm.client, farm.log.gateway_at(0));
     farm.log.take_attempts();
     farm.cluster.pause(&victim);
     let first = client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await.unwrap();
     let attempts = farm.log.take_attempts();
+    assert!(*attempts[0].gateway == victim, "{attempts:?}");
     assert!(matches!(attempts[0].outcome, AttemptOutcome::Unknown(_)), "{attempts:?}");
     farm.put("thumb", &"second".into()).await;
 
     // The first attempt is still in its socket. A replay through it comes behind that.
     farm.cluster.resume(&victim);
     eventually("the place goes home", async || farm.log.gateway_at(0) == victim).await;
-    assert_eq!(client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await.unwrap(), first);
+    let replay = async || {
+        let written = client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await;
+        assert_eq!(written.unwrap(), first);
+        *farm.log.take_attempts().last().unwrap().gateway == victim
+    };
+    eventually("it has answered a replay", replay).await;
     farm.assert_holds("thumb", b"second").await;
 }
 
@@ -328,7 +341,9 @@ async fn a_slow_gateway_keeps_its_uploads_but_loses_other_work_for_a_while() {
     let (source, mut gate) = Gated::new(&body, false, MIB);
     let story = async {
         gate.reached().await;
-        let download = pinned.get(BUCKET, "master", GetOptions::default()).await.unwrap();
+        // With a read-ahead, even one that limits nothing, a get keeps to its own connection.
+        let reader = pinned.with_read_ahead(master.len() as u64);
+        let download = reader.get(BUCKET, "master", GetOptions::default()).await.unwrap();
         let version = download.info().version;
         // Too short for it to seem silent.
         delay.send_replace(Duration::from_millis(200));

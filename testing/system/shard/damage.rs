@@ -6,7 +6,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::Query;
-use keelhaul_lab::{eventually, eventually_some};
+use keelhaul_lab::one_minute::{eventually, eventually_some};
 
 use crate::calls::{Swap, get, noise, soon};
 use crate::harness::{Member, Shard};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::{Query, ShardClient};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;

@@ -1,6 +1,6 @@
 //! Members that are filled with the files of another member's store.
 
-use keelhaul_lab::{eventually, eventually_some};
+use keelhaul_lab::one_minute::{eventually, eventually_some};
 
 use crate::calls::{Swap, noise};
 use crate::harness::{Member, Shard};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_lab::eventually;
+use keelhaul_lab::one_minute::eventually;
 use rustix::process::Signal;
 use tokio::time::sleep;
 

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::transport::Query;
-use keelhaul_lab::{eventually, eventually_some, files_under};
+use keelhaul_lab::files_under;
+use keelhaul_lab::one_minute::{eventually, eventually_some};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::time::sleep;
 

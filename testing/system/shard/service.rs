@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keelhaul_catalog::Error;
 use keelhaul_catalog::transport::{AttemptContext, Fault, Query};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 

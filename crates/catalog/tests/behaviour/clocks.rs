@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Clock, Context, Effect, Keys, evaluate};
 use keelhaul_catalog::{Error, Retention, WriteKey};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::object::{IdempotencyKey, List};
 
 use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, now_ms, request};

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::transport::{Query, Role, ShardClient, ShardSet};
 use keelhaul_catalog::{Catalog, Error, Options};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{List, ListPage};

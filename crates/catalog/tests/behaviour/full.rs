@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Error};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::units::Size;
 use keelhaul_model::{ErrorKind, Outcome};
 

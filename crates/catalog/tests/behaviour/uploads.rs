@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{Body, Error, Resume, WriteKey};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 
 use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_lab::eventually;
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_chunks::StorageClient;
-use keelhaul_lab::{eventually, files_under, http_get};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{files_under, http_get};
 use keelhaul_model::chunk::{Chunk, Layout};
 use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode};
 use keelhaul_model::object::Hello;

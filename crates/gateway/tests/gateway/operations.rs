@@ -1,7 +1,7 @@
 //! Each operation does what `docs/spec/requests.md` says, on a healthy cluster.
 
 use futures::FutureExt;
-use keelhaul_lab::eventually;
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::cluster::Keeper;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;

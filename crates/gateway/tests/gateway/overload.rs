@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_lab::eventually;
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_node::token::Claims;
 use tokio::time::sleep;

@@ -1,9 +1,8 @@
 //! A dead, paused, full or damaged storage node costs time, and never a right answer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use keelhaul_lab::{eventually, eventually_within};
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::chunk::Chunk;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind, NodeId};
@@ -50,7 +49,7 @@ async fn p5_f_a_paused_replica_is_left_behind_and_its_queue_is_freed() {
     let cluster = upload_through(State::Paused).await;
     assert!(cluster.metric("replicas_left_behind_total").await >= 1.0);
     let is_free = async || cluster.metric("memory_held_bytes").await == 0.0;
-    eventually_within(Duration::from_secs(60), "no page is held", is_free).await;
+    eventually("no page is held", is_free).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

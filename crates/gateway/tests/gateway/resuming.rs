@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Checkpoint, Retention, WriteKey, WriteRequest};
-use keelhaul_lab::eventually;
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, UploadId};
 use keelhaul_model::object::range::{Bounded, Kind};

@@ -1,9 +1,7 @@
 //! A stalled stream holds nothing in the gateway, and nothing behind it.
 
-use std::time::Duration;
-
 use futures::future::join_all;
-use keelhaul_lab::eventually_within;
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::units::Size;
@@ -28,7 +26,7 @@ async fn p5_e_stalled_streams_hold_no_pages_and_the_last_slot_still_works() {
     }
     cluster.await_uploaded(body.len() + 63 * 16 * BLOCK_SIZE).await;
     let is_free = async || cluster.metric("memory_held_bytes").await == 0.0;
-    eventually_within(Duration::from_secs(60), "no page is held", is_free).await;
+    eventually("no page is held", is_free).await;
 
     peer.put("busy", &body).await.unwrap();
     peer.expect("busy", &body).await;

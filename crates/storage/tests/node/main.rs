@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use keelhaul_lab::{TIMEOUT, eventually};
+use keelhaul_lab::TIMEOUT;
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Abandon, Append, Chunk, DropGroup, Fetch, Fetched, GroupEpoch, Health, Holding, Inventory,

@@ -16,7 +16,7 @@ use keelhaul_catalog::{
     Body, BucketName, Catalog, Checkpoint, Cursor, Error, Garbage, Options, Purged, Retention,
     Sample, Write, WriteKey, WriteRequest,
 };
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::GroupId;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};

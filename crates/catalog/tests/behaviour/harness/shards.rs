@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use keelhaul_catalog::transport::{Remote, Role, ShardSet};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::units::{Size, Time};
