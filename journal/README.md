@@ -253,6 +253,21 @@ than the times.
 | [Timeouts are derived from a few named times](fewer-timers.md) | Each mechanism had brought its own constants. |
 | [Libraries replace our own signer, histogram and HTTP loops, but not our parser of units](libraries-in-the-servers.md) | The libraries for units would silently change what a config means. |
 
+## Bugs
+
+Each of these says how one bug showed, what caused it, how it was fixed, which test guards it, and what
+the fix cost. The bugs that are still open are in [the README](../README.md#known-issues).
+
+### In the catalog
+
+### In the keeper and storage
+
+### In gateways and the S3 front
+
+### In the clients and commands
+
+### In the tests
+
 ## Replaced
 
 These describe designs that are gone, most of them built around etcd. They are kept for their
