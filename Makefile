@@ -10,7 +10,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 # With one setting everywhere, Go compiles each package once.
 export CGO_ENABLED := 0
 
-.PHONY: bench build checker crates debug demo dist sim sim-shard sim-mutants soak fuzz licences lint format setup clean
+.PHONY: bench build checker crates debug demo dist sim sim-shard sim-mutants soak fuzz known-bugs licences lint format setup clean
 .PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
 
 ## Leaves target/release/keelhaul. It needs no Go.
@@ -105,6 +105,10 @@ test-units:
 	$(CARGO_TEST) --doc
 	python3 -m unittest bench.compare.test_bench
 
+## The tests of the bugs that are still open, which are expected to fail; needs root.
+known-bugs: build checker test-programs
+	testing/known-bugs/run
+
 ## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3
 soak: debug
 	scripts/setup go
@@ -152,6 +156,7 @@ $(RUFF):
 lint: setup $(RUFF)
 	scripts/setup go rustfmt clippy
 	scripts/check-layout
+	testing/known-bugs/run --check-list
 	$(RUFF) format --check
 	$(RUFF) check
 	$(CARGO) fmt --all --check
