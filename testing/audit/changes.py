@@ -10,12 +10,12 @@ import time
 import tomllib
 from pathlib import Path
 
+from answers import Record
 from harness import (
     BUCKET,
     COLLECTION_S,
     SHORT_TIMES,
     Cluster,
-    Record,
     at_once,
     cleanup,
     expect,

@@ -4,7 +4,8 @@ import os
 import shutil
 import time
 
-from harness import COLLECTION_S, Cluster, Record, expect, note, run, scenario, spawn
+from answers import Record
+from harness import COLLECTION_S, Cluster, expect, note, run, scenario, spawn
 
 
 def swap(one, other):

@@ -4,9 +4,10 @@ import datetime
 import shutil
 import time
 
+from answers import Record
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
-from harness import Cluster, Record, expect, metrics, note, run, scenario
+from harness import Cluster, expect, metrics, note, run, scenario
 
 
 def expire_in(farm, name, seconds):

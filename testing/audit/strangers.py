@@ -9,7 +9,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from socket import SO_RCVBUF, SOL_SOCKET
 
-from harness import BUCKET, Cluster, Record, cleanup, expect, metrics, note, scenario
+from answers import Record
+from harness import BUCKET, Cluster, cleanup, expect, metrics, note, scenario
 from raw import Connection, dial, handshake
 
 

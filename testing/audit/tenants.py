@@ -10,8 +10,9 @@ import threading
 import time
 
 import keelhaul
+from answers import Record
 from botocore.exceptions import ClientError
-from harness import BUCKET, COLLECTION_S, Cluster, Record, expect, metrics, note, run, scenario
+from harness import BUCKET, COLLECTION_S, Cluster, expect, metrics, note, run, scenario
 from raw import FORBIDDEN, OK, Connection, decode, key
 
 LARGEST = 2**64 - 1

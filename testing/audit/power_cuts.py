@@ -1,0 +1,305 @@
+"""Each procedure that removes or moves a node is followed, with a power cut after one of its steps.
+
+After the cut the operator starts the machines as the documents say, and goes on. If the last
+command succeeds, all that the topology has left out is stopped and wiped. A command may refuse, but
+either way every object must read back, and must do so again after one more power cut.
+"""
+
+import random
+import shutil
+import time
+import tomllib
+from functools import partial
+from pathlib import Path
+
+from harness import SCENARIOS, Cluster, cleanup, expect, note, run, until, write_toml
+from saved import Saved
+
+# So slow that a move lasts some seconds, and a cut can fall in the middle of it.
+SETTINGS = ["keeper.repair_rate=300KB/s", "keeper.dead_after=5s", "keeper.grace=2s"]
+PATIENCE_S = 90
+
+
+class Site:
+    """What one machine and several have in common."""
+
+    def save_objects(self):
+        self.saved = Saved(self.config)
+        assert self.saved.write(60) and self.is_healthy()
+
+    def admin(self, *arguments, **options):
+        return run("admin", *arguments, "--config", self.config, **options)
+
+    def is_healthy(self):
+        return until(lambda: self.admin("status", quiet=True).returncode == 0, PATIENCE_S / 2)
+
+    def follow(self, steps, cut_after):
+        for number, step in enumerate(steps):
+            step(self)
+            if number == cut_after:
+                note(f"the power is cut after {step.__name__}")
+                self.cut_power()
+        self.expect_everything("after the procedure")
+        self.cut_power()
+        self.expect_everything("after one more power cut")
+
+    def expect_everything(self, when):
+        if not expect(self.is_healthy(), f"{when}: the cluster is not healthy"):
+            self.admin("status")
+        lost = self.saved.unreadable()
+        expect(not lost, f"P1: {when}: {lost} of {len(self.saved.bodies)} objects are unreadable")
+        expect(self.saved.write(4), f"{when}: a write fails")
+
+
+def storage(name, machine, port=7410):
+    return {"name": f"storage-{name}", "role": "storage", "machine": f"m{machine}", "port": port}
+
+
+class Machines(Site):
+    """Seven machines on loopback, run from bundles. The last three begin with no nodes."""
+
+    def __init__(self, edit):
+        self.edit, self.dir = edit, Path("farm").absolute()
+        self.config, self.is_done = self.dir / "client.toml", False
+        self.net = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 250), 2))
+        nodes = [{"name": "gateway-0", "role": "gateway", "machine": "m0", "port": 7400}]
+        nodes += [storage(n, n) for n in range(4)]
+        for n in range(3):
+            for shard in range(2):
+                member = {"name": f"catalog-{shard}-{n}", "role": "catalog", "shard": shard}
+                nodes.append(member | {"machine": f"m{n + shard}", "port": 7420 + 2 * shard})
+        for n in (1, 2):
+            nodes.append(
+                {"name": f"keeper-{n}", "role": "keeper", "machine": f"m{n}", "port": 7430}
+            )
+        self.nodes = {node["name"]: node for node in nodes}
+        self.before = {name: dict(node) for name, node in self.nodes.items()}
+        cleanup.callback(self.on_each, "down", "--force")
+        assert self.write_bundles()
+        self.copy_bundles()
+        self.on_each("up", "--create", "--detach")
+        assert self.is_healthy()
+        self.save_objects()
+
+    def write_bundles(self):
+        hosts = {"m{0..6}": {"host": f"{self.net}.{{1..7}}", "cores": 2, "memory": "4GiB"}}
+        write_toml("topology.toml", {"nodes": list(self.nodes.values()), "machines": hosts})
+        settings = [f"--set={it}" for it in SETTINGS]
+        return (
+            run("generate", "topology.toml", self.dir, "--bundles=new", *settings).returncode == 0
+        )
+
+    def on_each(self, verb, *flags):
+        for bundle in sorted(Path().glob("m?")):
+            done = run("machine", verb, bundle, *flags, quiet=True)
+            if done.returncode != 0:
+                note(f"machine {verb} {bundle}: {done.stderr.decode()[-300:]}")
+
+    def cut_power(self):
+        self.on_each("down", "--force")
+        self.on_each("up", "--detach")
+
+    def left_out(self):
+        """The homes of the nodes that the topology no longer has in their old places."""
+        places = {(name, it["machine"], it["port"]) for name, it in self.nodes.items()}
+        old = {(name, it["machine"], it["port"]) for name, it in self.before.items()}
+        return [Path(machine, "nodes", name) for name, machine, _ in old - places]
+
+    # The steps.
+
+    def generate(self):
+        self.edit(self.nodes)
+        if not self.write_bundles():
+            self.nodes = self.before
+
+    def copy_first_bundles(self):
+        for machine in ("m0", "m1"):
+            shutil.copytree(f"new/{machine}", machine, dirs_exist_ok=True)
+
+    def copy_bundles(self):
+        shutil.copytree("new", ".", dirs_exist_ok=True)
+
+    def start_new_nodes(self):
+        self.on_each("up", "--detach")
+
+    def begin_to_apply(self):
+        until(lambda: self.admin("status", quiet=True).stdout, 20)
+        self.admin("apply", self.dir, within=2)
+
+    def apply(self):
+        until(lambda: self.admin("status", quiet=True).stdout, 20)
+        self.is_done = self.admin("apply", self.dir, within=PATIENCE_S).returncode == 0
+        expect(self.is_done or self.edit in MISTAKES, "a sound change cannot be finished")
+
+    def stop_the_rest(self):
+        if self.is_done:
+            self.on_each("down", "--removed")
+
+    def wipe_or_undo(self):
+        if self.is_done:
+            self.stop_the_rest()
+            drained = [it for it in self.nodes.values() if it.get("drain")]
+            self.on_each("down", "--force")
+            for home in self.left_out() + [
+                Path(it["machine"], "nodes", it["name"]) for it in drained
+            ]:
+                shutil.rmtree(home / "data", ignore_errors=True)
+            self.start_new_nodes()
+            return
+        self.nodes = self.before
+        assert self.write_bundles(), "the edit cannot be undone"
+        self.copy_bundles()
+        self.start_new_nodes()
+        self.apply()
+
+    STEPS = (generate, copy_first_bundles, copy_bundles, start_new_nodes, begin_to_apply, apply)
+    STEPS += (stop_the_rest, wipe_or_undo)
+
+
+def drain_a_node(nodes):
+    nodes["storage-3"]["drain"] = True
+
+
+def remove_a_node(nodes):
+    del nodes["storage-3"]
+
+
+def new_disks(nodes):
+    for n in range(4):
+        del nodes[f"storage-{n}"]
+        nodes[f"storage-{n}b"] = storage(f"{n}b", n, port=7412)
+
+
+def new_machines(nodes):
+    for n in range(3):
+        del nodes[f"storage-{n}"]
+        nodes[f"storage-{n + 4}"] = storage(n + 4, n + 4)
+
+
+def new_machines_under_old_names(nodes):
+    for n in range(3):
+        nodes[f"storage-{n}"]["machine"] = f"m{n + 4}"
+
+
+def join_two_domains(nodes):
+    nodes["storage-2"]["domain"] = nodes["storage-3"]["domain"] = "rack"
+
+
+def remove_the_last_shard(nodes):
+    for n in range(3):
+        del nodes[f"catalog-1-{n}"]
+
+
+def replace_a_member(nodes):
+    nodes["catalog-0-1"]["machine"] = "m4"
+
+
+def replace_a_machine(nodes):
+    del nodes["storage-1"]
+    nodes["storage-4"] = storage(4, 4)
+    for name in ("catalog-0-1", "catalog-1-0", "keeper-1"):
+        nodes[name]["machine"] = "m4"
+
+
+def replace_a_whole_shard(nodes):
+    for n in range(3):
+        nodes[f"catalog-1-{n}"]["machine"] = f"m{n + 4}"
+
+
+PROCEDURES = [drain_a_node, remove_a_node, new_disks, new_machines, join_two_domains]
+PROCEDURES += [remove_the_last_shard, replace_a_member, replace_a_machine]
+# The documents do not offer these, so they may be refused.
+MISTAKES = [new_machines_under_old_names, replace_a_whole_shard]
+
+
+class OneMachine(Site):
+    """A `cluster` command makes all the steps itself, so it is killed after `delay` seconds."""
+
+    def __init__(self, prepare, delay):
+        self.farm = Cluster("--gateways=1", "--storage=6", "--catalog-shards=2", settings=SETTINGS)
+        self.config, self.delay = self.farm.config, delay
+        self.save_objects()
+        self.command = prepare(self.farm)
+
+    def cut_power(self):
+        self.farm.command("down", "--force")
+        self.farm.command("up", "--detach")
+
+    def begin(self):
+        self.farm.command(*self.command, within=self.delay)
+
+    def finish(self):
+        """deployment.md says to run `remove` again, and to finish any other with `apply`."""
+        if self.command[0] == "remove":
+            self.farm.command(*self.command, within=PATIENCE_S)
+        done = self.farm.command("apply", within=PATIENCE_S)
+        if expect(done.returncode == 0, "a sound change cannot be finished"):
+            self.farm.command("down", "--force")
+            topology = tomllib.loads((self.farm.dir / "topology.toml").read_text())
+            staying = {it["name"] for it in topology["nodes"] if not it.get("drain")}
+            for home in (self.farm.dir / "nodes").iterdir():
+                if home.name not in staying:
+                    shutil.rmtree(home / "data", ignore_errors=True)
+            self.farm.command("up", "--detach")
+
+
+def cluster_drain(_):
+    return "drain", "storage-5"
+
+
+def cluster_remove(_):
+    return "remove", "storage-5"
+
+
+def cluster_remove_shard(_):
+    return "remove", "shard-1"
+
+
+def cluster_replace(_):
+    return "replace", "catalog-0-1"
+
+
+def delete_from_the_topology(farm):
+    with farm.editing() as nodes:
+        for name in ("storage-3", "storage-4", "storage-5", *farm.nodes("catalog-1")):
+            del nodes[name]
+    return ("apply",)
+
+
+def delete_and_add(farm):
+    delete_from_the_topology(farm)
+    return "add", "storage", "--count=3"
+
+
+def a_dead_machine(farm):
+    """The runbook of that name, whose last command is the one that is interrupted."""
+    farm.kill("catalog-0-2", "storage-2")
+    for name in ("catalog-0-2", "storage-2"):
+        shutil.rmtree(farm.data(name))
+    time.sleep(1)
+    farm.command("replace", "catalog-0-2")
+    farm.command("add", "storage", "--no-wait")
+    return "remove", "storage-2"
+
+
+COMMANDS = [cluster_drain, cluster_remove, cluster_remove_shard, cluster_replace]
+COMMANDS += [delete_from_the_topology, delete_and_add, a_dead_machine]
+
+
+def on_machines(edit, cut_after):
+    Machines(edit).follow(Machines.STEPS, cut_after)
+
+
+def on_one_machine(prepare, delay):
+    OneMachine(prepare, delay).follow([OneMachine.begin, OneMachine.finish], 0)
+
+
+for edit in PROCEDURES + MISTAKES:
+    # Every scenario has a cut after its last step, so that step needs no scenario of its own.
+    for number, step in enumerate(Machines.STEPS[:-1]):
+        name = f"{__name__}.{edit.__name__}.{step.__name__}"
+        SCENARIOS[name] = partial(on_machines, edit, number)
+for prepare in COMMANDS:
+    for delay_ms in (20, 60, 200, 700, 2500):
+        name = f"{__name__}.{prepare.__name__}.{delay_ms}ms"
+        SCENARIOS[name] = partial(on_one_machine, prepare, delay_ms / 1000)
